@@ -1,0 +1,306 @@
+//! Commands, their operations and their results.
+//!
+//! Invariant: a command takes effect whole or not at all, and at most once per key.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    MAX_COMMAND_STATE_BYTES, MAX_NAME_BYTES, MAX_OPERATION_COUNT, MAX_STATE_KEY_BYTES,
+    MAX_STATE_VALUE_BYTES,
+};
+use crate::{Account, AccountId, CommandKey, QuantityId, RegionId, StateEntry};
+
+/// A cell or an account of the region that executes the command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Location {
+    /// The cell with this index.
+    Cell(u32),
+    /// The account with this ID. A credit creates it.
+    Account(AccountId),
+}
+
+impl std::fmt::Display for Location {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Cell(cell) => write!(formatter, "cell {cell}"),
+            Self::Account(account) => write!(formatter, "account {account}"),
+        }
+    }
+}
+
+/// One step of a command.
+///
+/// In `Get`, `Put` and `Delete`, `account` selects an account's application state, and `None` the
+/// region's. An `expected_version` of 0 requires that the entry is absent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum Operation {
+    /// Moves `amount` units within the region.
+    Move {
+        from: Location,
+        to: Location,
+        quantity: QuantityId,
+        amount: u64,
+    },
+    /// Creates `amount` units and logs them under `reason`.
+    Source {
+        to: Location,
+        quantity: QuantityId,
+        amount: u64,
+        reason: String,
+    },
+    /// Destroys `amount` units and logs them under `reason`.
+    Sink {
+        from: Location,
+        quantity: QuantityId,
+        amount: u64,
+        reason: String,
+    },
+    /// Sends `account`, with its application state, to the neighbor `to_region`.
+    Carry {
+        account: AccountId,
+        to_region: RegionId,
+    },
+    /// Refuses the command unless the region holds `account`.
+    RequireAccount { account: AccountId },
+    /// Reads the entry `key`.
+    Get {
+        account: Option<AccountId>,
+        key: String,
+        expected_version: Option<u64>,
+    },
+    /// Writes the entry `key`, creating `account` if necessary.
+    Put {
+        account: Option<AccountId>,
+        key: String,
+        value: Bytes,
+        expected_version: Option<u64>,
+    },
+    /// Removes the entry `key`, if it exists.
+    Delete {
+        account: Option<AccountId>,
+        key: String,
+        expected_version: Option<u64>,
+    },
+}
+
+/// An atomic list of operations with an idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Command {
+    /// Retries reuse the key. It is scoped to one region.
+    pub key: CommandKey,
+    /// Who issued the command, for the feed. A retry may name another caller.
+    pub caller: String,
+    /// The steps, executed in order.
+    pub operations: Vec<Operation>,
+}
+
+impl Command {
+    /// Checks the size limits, which do not depend on a region's state.
+    pub fn validate(&self) -> Result<(), CommandError> {
+        check_size("caller length", self.caller.len(), 0, MAX_NAME_BYTES)?;
+        check_size(
+            "operation count",
+            self.operations.len(),
+            1,
+            MAX_OPERATION_COUNT,
+        )?;
+        let mut value_bytes = 0;
+        for operation in &self.operations {
+            match operation {
+                Operation::Source { reason, .. } | Operation::Sink { reason, .. } => {
+                    check_size("reason length", reason.len(), 1, MAX_NAME_BYTES)?;
+                }
+                Operation::Get { key, .. }
+                | Operation::Put { key, .. }
+                | Operation::Delete { key, .. } => {
+                    check_size("key length", key.len(), 1, MAX_STATE_KEY_BYTES)?;
+                }
+                _ => {}
+            }
+            if let Operation::Put { value, .. } = operation {
+                check_size("value length", value.len(), 0, MAX_STATE_VALUE_BYTES)?;
+                value_bytes += value.len();
+            }
+        }
+        check_size(
+            "total value length",
+            value_bytes,
+            0,
+            MAX_COMMAND_STATE_BYTES,
+        )
+    }
+}
+
+fn check_size(
+    parameter: &str,
+    size: usize,
+    minimum: usize,
+    maximum: usize,
+) -> Result<(), CommandError> {
+    if (minimum..=maximum).contains(&size) {
+        return Ok(());
+    }
+    Err(CommandError::InvalidSize {
+        parameter: parameter.to_owned(),
+        size,
+        minimum,
+        maximum,
+    })
+}
+
+/// What a `Get` or a `Put` returned. Other operations have no output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum OperationOutput {
+    /// The `entry` that the `Get` at `operation_index` read, if it exists.
+    Read {
+        operation_index: u16,
+        entry: Option<StateEntry>,
+    },
+    /// The `version` that the `Put` at `operation_index` wrote.
+    Written { operation_index: u16, version: u64 },
+}
+
+/// The stored result of a command. A retry returns it again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum CommandOutcome {
+    /// Every operation took effect.
+    Applied { outputs: Vec<OperationOutput> },
+    /// The operation at `operation_index` was refused, and the command had no effect.
+    Refused {
+        operation_index: u16,
+        refusal: Refusal,
+    },
+}
+
+/// The answer to a command that was executed, now or earlier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandReply {
+    /// The result of the first execution.
+    pub outcome: CommandOutcome,
+    /// The region's tick number at the first execution.
+    pub tick: u64,
+    /// Whether the key was already known, so that nothing was executed.
+    pub is_duplicate: bool,
+}
+
+/// Why the state of a region does not permit a write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum Refusal {
+    #[error("{location}, quantity {quantity}: amount {amount} exceeds balance {balance}")]
+    InsufficientBalance {
+        location: Location,
+        quantity: QuantityId,
+        amount: u64,
+        balance: u64,
+    },
+    #[error("{location}, quantity {quantity}: amount {amount} overflows balance {balance}")]
+    BalanceOverflow {
+        location: Location,
+        quantity: QuantityId,
+        amount: u64,
+        balance: u64,
+    },
+    #[error("cell {cell} is not below cell_count {cell_count}")]
+    UnknownCell { cell: u32, cell_count: u32 },
+    #[error("quantity {quantity} is not registered in this region")]
+    UnknownQuantity { quantity: QuantityId },
+    #[error("account {account} is not in this region")]
+    AccountNotFound { account: AccountId },
+    #[error("account {account} was carried to region {to_region}")]
+    AccountMoved {
+        account: AccountId,
+        to_region: RegionId,
+    },
+    #[error("to_region {to_region} is not a neighbor of this region")]
+    NotNeighbor { to_region: RegionId },
+    #[error("the link to region {to_region} is at its bound of unacknowledged parcels")]
+    ParcelEscrowFull { to_region: RegionId },
+    #[error("the link to region {to_region} is halted until an operator reconciles it")]
+    LinkHalted { to_region: RegionId },
+    #[error("key {key:?} has version {version}, not expected_version {expected_version}")]
+    VersionMismatch {
+        key: String,
+        version: u64,
+        expected_version: u64,
+    },
+    #[error("{parameter} would be {size}, above the limit of {maximum}")]
+    LimitExceeded {
+        parameter: String,
+        size: usize,
+        maximum: usize,
+    },
+}
+
+/// Why a command was neither executed nor stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum CommandError {
+    #[error("{parameter} {size} is outside the range {minimum} to {maximum}")]
+    InvalidSize {
+        parameter: String,
+        size: usize,
+        minimum: usize,
+        maximum: usize,
+    },
+    #[error("key {key} was already used with different operations")]
+    KeyReused { key: CommandKey },
+    #[error("key {key} is not above the retention watermark {watermark}; its outcome is unknown")]
+    KeyExpired {
+        key: CommandKey,
+        watermark: CommandKey,
+    },
+    #[error("key {key} is dated {ahead_ms} ms ahead; max_clock_skew is {max_clock_skew_ms} ms")]
+    KeyInFuture {
+        key: CommandKey,
+        ahead_ms: u64,
+        max_clock_skew_ms: u64,
+    },
+}
+
+/// One committed command in a region's feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedEntry {
+    /// The position in the region's feed: consecutive, from 1.
+    pub sequence: u64,
+    /// The leader's wall clock at execution.
+    pub unix_time_ms: u64,
+    /// The region's tick number at execution.
+    pub tick: u64,
+    /// The command.
+    pub command: Command,
+    /// Its result.
+    pub outcome: CommandOutcome,
+}
+
+/// Consecutive entries of a region's feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// The entries, oldest first.
+    pub entries: Vec<FeedEntry>,
+    /// The oldest retained sequence number. A reader that asked for an earlier one missed entries.
+    pub first_retained_sequence: u64,
+    /// The sequence number of the newest committed command, or 0.
+    pub last_sequence: u64,
+}
+
+/// What a region knows about an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum AccountLookup {
+    /// The region holds the account.
+    Present(Account),
+    /// `account` is in a parcel that `to_region` has not acknowledged; it may have arrived.
+    InTransit {
+        to_region: RegionId,
+        account: Account,
+    },
+    /// The account was carried to `to_region`, which has credited it.
+    Moved { to_region: RegionId },
+    /// The region has never held the account.
+    Unknown,
+}

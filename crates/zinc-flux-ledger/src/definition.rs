@@ -1,0 +1,97 @@
+//! What a region is created from.
+//!
+//! Invariant: a definition is self-contained, so a replica never needs the directory.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, QuantityId, RegionId, TickRate};
+
+/// One entry of the quantity registry. Its index is its [`QuantityId`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuantityDefinition {
+    /// The unique name, such as `ore`.
+    pub name: String,
+    /// The physical unit, such as `kg`; for display only.
+    pub unit: String,
+    /// Integer units per physical unit.
+    pub scale: u64,
+    /// Quantities with the same group share their field checkpoints.
+    pub checkpoint_group: u16,
+}
+
+impl QuantityDefinition {
+    /// Defines a unitless quantity in checkpoint group 0.
+    pub fn new(name: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            unit: String::new(),
+            scale: 1,
+            checkpoint_group: 0,
+        }
+    }
+}
+
+/// One border, as one of its two regions sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkDefinition {
+    /// The region on the other side. Two regions share at most one border.
+    pub peer: RegionId,
+    /// This region's cell of each cell pair. Both regions list the pairs in the same order.
+    pub local_cells: Vec<u32>,
+    /// The peer's cell of each cell pair.
+    pub peer_cells: Vec<u32>,
+    /// The initial escrow bound of the outbound link, per quantity.
+    pub bounds: Vec<u64>,
+}
+
+/// The shape of a region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionDefinition {
+    /// The region's ID.
+    pub id: RegionId,
+    /// The number of cells.
+    pub cell_count: u32,
+    /// The initial tick rate.
+    pub tick_rate: TickRate,
+    /// The initial quantity registry.
+    pub quantities: Vec<QuantityDefinition>,
+    /// The borders, indexed by [`LinkId`](crate::LinkId).
+    pub links: Vec<LinkDefinition>,
+    /// Opaque parameters for the host's physics, such as a terrain seed.
+    pub host_parameters: Bytes,
+}
+
+/// One versioned value of application state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateEntry {
+    /// At least 1, and increased by every write.
+    pub version: u64,
+    /// The host's bytes.
+    pub value: Bytes,
+}
+
+/// The host's keyed bytes, committed atomically with the integers.
+pub type ApplicationState = BTreeMap<String, StateEntry>;
+
+/// A keyed, sparse cell with its own application state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// The non-zero balances.
+    pub balances: BTreeMap<QuantityId, u64>,
+    /// Application state that travels with the account.
+    pub state: ApplicationState,
+}
+
+/// What a region holds at creation. Its sums become the region's initial totals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionContents {
+    /// One column of `cell_count` values per quantity. A missing or empty column is zero.
+    pub columns: Vec<Vec<u64>>,
+    /// The accounts.
+    pub accounts: BTreeMap<AccountId, Account>,
+    /// The region's own application state.
+    pub state: ApplicationState,
+}

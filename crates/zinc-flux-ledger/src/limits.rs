@@ -1,0 +1,43 @@
+//! Size limits. Input beyond a limit is refused before anything changes.
+
+/// Quantities in a world.
+pub const MAX_QUANTITY_COUNT: usize = 1024;
+/// Cells in a region.
+pub const MAX_CELL_COUNT: usize = 1 << 22;
+/// Cells times quantities in a region.
+pub const MAX_REGION_VALUE_COUNT: usize = 1 << 24;
+/// Borders of a region.
+pub const MAX_LINK_COUNT: usize = 1024;
+/// Cell pairs times quantities on a link.
+pub const MAX_LANE_COUNT: usize = 1 << 20;
+/// The escrow bound per link and quantity. It keeps wrapping counter differences unambiguous.
+pub const MAX_ESCROW_BOUND: u64 = (1 << 63) - 1;
+/// The slowest tick rate.
+pub const MIN_TICK_HZ: f64 = 0.0001;
+/// The fastest tick rate.
+pub const MAX_TICK_HZ: f64 = 10_000.0;
+
+/// Bytes in a quantity name, a reason or a caller name.
+pub const MAX_NAME_BYTES: usize = 64;
+/// Distinct source and sink reasons in a region.
+pub const MAX_REASON_COUNT: usize = 1024;
+/// Operations in a command.
+pub const MAX_OPERATION_COUNT: usize = 64;
+/// Accounts in a region. Arriving parcels are accepted beyond it.
+pub const MAX_ACCOUNT_COUNT: usize = 1 << 20;
+
+/// Bytes in the key of an application state entry.
+pub const MAX_STATE_KEY_BYTES: usize = 128;
+/// Bytes in the value of an application state entry.
+pub const MAX_STATE_VALUE_BYTES: usize = 64 << 10;
+/// Bytes of application state values that one command writes and reads.
+pub const MAX_COMMAND_STATE_BYTES: usize = 256 << 10;
+/// Bytes of application state in an account. Merging a parcel may exceed it.
+pub const MAX_ACCOUNT_STATE_BYTES: usize = 256 << 10;
+/// Bytes of application state in a region, accounts included. Arriving parcels may exceed it.
+pub const MAX_REGION_STATE_BYTES: usize = 64 << 20;
+
+/// Unacknowledged parcels on a link.
+pub const MAX_PARCEL_COUNT: usize = 1024;
+/// Bytes of unacknowledged parcels on a link. A single larger parcel travels alone.
+pub const MAX_PARCEL_BYTES: usize = 1 << 20;
