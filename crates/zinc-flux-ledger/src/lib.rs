@@ -8,6 +8,7 @@ mod command;
 mod definition;
 mod ids;
 pub mod limits;
+pub mod world;
 
 pub use command::*;
 pub use definition::*;

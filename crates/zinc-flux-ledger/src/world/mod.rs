@@ -1,0 +1,14 @@
+//! The definition of a world: its quantities, regions and borders.
+//!
+//! Invariant: a [`WorldDefinition`] that passes [`WorldDefinition::validate`] yields region
+//! definitions whose links are symmetric and whose cell indexes are in range.
+
+mod definition;
+mod generator;
+mod validation;
+
+pub use definition::{
+    BorderDefinition, DEFAULT_ESCROW_BOUND, MAX_REGION_COUNT, RegionParameters, WorldDefinition,
+};
+pub use generator::{CellLayout, GridLayout, Topology};
+pub use validation::{WorldError, validate_quantity};
