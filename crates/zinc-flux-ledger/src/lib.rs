@@ -4,6 +4,7 @@
 //! a reason, so faulty physics cannot break conservation. The crate performs no I/O and reads no
 //! clock, so it runs unchanged in a node and in the simulator.
 
+pub mod audit;
 mod command;
 mod definition;
 mod ids;

@@ -1,0 +1,309 @@
+//! The checks of one cut.
+
+use std::collections::BTreeMap;
+
+use super::report::{add_total, get_total};
+use super::{
+    AuditResult, AuditVerdict, CutReport, InboundCut, MAX_LISTED_VIOLATION_COUNT, OutboundCut,
+    QuantityBalance, ReasonTotal, Violation,
+};
+use crate::{QuantityId, RegionId};
+
+/// Checks the cut at `epoch`.
+///
+/// `reports` has one element per region of the world, indexed by region ID, and `None` for a region
+/// that did not report. `previous_reports`, indexed likewise, holds any reports of earlier cuts;
+/// cumulative counters must not have decreased since.
+pub fn audit_cut(
+    epoch: u64,
+    reports: &[Option<CutReport>],
+    previous_reports: &[Option<CutReport>],
+) -> AuditResult {
+    let quantity_count = reports
+        .iter()
+        .flatten()
+        .map(CutReport::count_quantities)
+        .fold(0, usize::max);
+    let mut auditor = Auditor {
+        quantities: vec![QuantityBalance::default(); quantity_count],
+        violations: Vec::new(),
+        violation_count: 0,
+    };
+    for report in reports.iter().flatten() {
+        auditor.check_region(report);
+        auditor.check_links(report, reports);
+        if let Some(previous) = find_report(previous_reports, report.region)
+            && let Some(counter) = find_regressed_counter(previous, report)
+        {
+            let (region, previous_epoch) = (report.region, previous.epoch);
+            auditor.record_violation(Violation::CounterRegression {
+                region,
+                counter,
+                previous_epoch,
+            });
+        }
+    }
+    let missing_regions: Vec<RegionId> = (0..)
+        .zip(reports)
+        .filter(|(_, report)| report.is_none())
+        .map(|(id, _)| RegionId(id))
+        .collect();
+    if missing_regions.is_empty() {
+        auditor.check_world_totals();
+    }
+    let verdict = match (auditor.violation_count, missing_regions.len()) {
+        (0, 0) => AuditVerdict::Balanced,
+        (0, _) => AuditVerdict::Incomplete,
+        _ => AuditVerdict::Violation,
+    };
+    AuditResult {
+        epoch,
+        verdict,
+        region_count: reports.len() as u32,
+        missing_regions,
+        quantities: auditor.quantities,
+        reason_totals: merge_reason_totals(reports),
+        violations: auditor.violations,
+        violation_count: auditor.violation_count,
+    }
+}
+
+struct Auditor {
+    quantities: Vec<QuantityBalance>,
+    violations: Vec<Violation>,
+    violation_count: u64,
+}
+
+impl Auditor {
+    fn record_violation(&mut self, violation: Violation) {
+        self.violation_count += 1;
+        if self.violations.len() < MAX_LISTED_VIOLATION_COUNT {
+            self.violations.push(violation);
+        }
+    }
+
+    /// Checks `cells + accounts + sinks + sent = initial + sources + applied`.
+    fn check_region(&mut self, report: &CutReport) {
+        let (sources, sinks) = report.sum_reason_totals(self.quantities.len());
+        for index in 0..self.quantities.len() {
+            let initial = get_total(&report.initial_totals, index);
+            let cells = get_total(&report.cell_totals, index);
+            let accounts = get_total(&report.account_totals, index);
+            let world = &mut self.quantities[index];
+            add_total(&mut world.initial_total, initial);
+            add_total(&mut world.source_total, sources[index]);
+            add_total(&mut world.sink_total, sinks[index]);
+            add_total(&mut world.cell_total, cells);
+            add_total(&mut world.account_total, accounts);
+
+            let sent = report
+                .outbound
+                .iter()
+                .map(|link| get_total(&link.totals, index));
+            let applied = report
+                .inbound
+                .iter()
+                .map(|link| get_total(&link.totals, index));
+            let drift = subtract_sums(
+                sent.chain([cells, accounts, sinks[index]]),
+                applied.chain([initial, sources[index]]),
+            );
+            if drift != 0 {
+                let (region, quantity) = (report.region, QuantityId(index as u16));
+                self.record_violation(Violation::RegionDrift {
+                    region,
+                    quantity,
+                    drift,
+                });
+            }
+        }
+    }
+
+    fn check_links(&mut self, report: &CutReport, reports: &[Option<CutReport>]) {
+        for outbound in &report.outbound {
+            let (from, to) = (report.region, outbound.to);
+            let receiver = find_report(reports, to);
+            let inbound = receiver.and_then(|receiver| find_inbound(receiver, from));
+            // A link that both ends halted is listed once, for its receiver.
+            if outbound.is_halted && !inbound.is_some_and(|inbound| inbound.is_halted) {
+                self.record_violation(Violation::HaltedLink { from, to });
+            }
+            match inbound {
+                Some(inbound) => self.check_escrow(outbound, inbound),
+                None if receiver.is_some() => {
+                    self.record_violation(Violation::UnpairedLink { from, to })
+                }
+                None => {}
+            }
+        }
+        for inbound in &report.inbound {
+            let (from, to) = (inbound.from, report.region);
+            if inbound.is_halted {
+                self.record_violation(Violation::HaltedLink { from, to });
+            }
+            if find_report(reports, from).is_some_and(|sender| find_outbound(sender, to).is_none())
+            {
+                self.record_violation(Violation::UnpairedLink { from, to });
+            }
+        }
+    }
+
+    fn check_escrow(&mut self, outbound: &OutboundCut, inbound: &InboundCut) {
+        let (from, to) = (inbound.from, outbound.to);
+        let (sent_sequence, applied_sequence) = (outbound.sequence, inbound.sequence);
+        if applied_sequence > sent_sequence {
+            self.record_violation(Violation::SequenceAhead {
+                from,
+                to,
+                sent_sequence,
+                applied_sequence,
+            });
+        }
+        for index in 0..self.quantities.len() {
+            let quantity = QuantityId(index as u16);
+            let sent_parcels = get_total(&outbound.parcel_totals, index);
+            let applied_parcels = get_total(&inbound.parcel_totals, index);
+            let sent_lanes = get_total(&outbound.totals, index).wrapping_sub(sent_parcels);
+            let applied_lanes = get_total(&inbound.totals, index).wrapping_sub(applied_parcels);
+            // Lanes and parcels are checked separately, so that neither can mask the other.
+            for (sent_total, applied_total) in
+                [(sent_lanes, applied_lanes), (sent_parcels, applied_parcels)]
+            {
+                match sent_total.checked_sub(applied_total) {
+                    Some(escrow) => add_total(&mut self.quantities[index].escrow_total, escrow),
+                    None => self.record_violation(Violation::NegativeEscrow {
+                        from,
+                        to,
+                        quantity,
+                        sent_total,
+                        applied_total,
+                    }),
+                }
+            }
+            let (escrow, bound) = (
+                sent_lanes.saturating_sub(applied_lanes),
+                get_total(&outbound.bounds, index),
+            );
+            if escrow > bound {
+                self.record_violation(Violation::EscrowAboveBound {
+                    from,
+                    to,
+                    quantity,
+                    escrow,
+                    bound,
+                });
+            }
+        }
+    }
+
+    fn check_world_totals(&mut self) {
+        for index in 0..self.quantities.len() {
+            let world = &mut self.quantities[index];
+            let drift = subtract_sums(
+                [
+                    world.cell_total,
+                    world.account_total,
+                    world.escrow_total,
+                    world.sink_total,
+                ],
+                [world.initial_total, world.source_total],
+            );
+            world.drift = Some(drift);
+            if drift != 0 {
+                self.record_violation(Violation::WorldDrift {
+                    quantity: QuantityId(index as u16),
+                    drift,
+                });
+            }
+        }
+    }
+}
+
+fn subtract_sums(
+    added_totals: impl IntoIterator<Item = u128>,
+    subtracted_totals: impl IntoIterator<Item = u128>,
+) -> i128 {
+    let sum = added_totals.into_iter().fold(0, u128::wrapping_add);
+    subtracted_totals
+        .into_iter()
+        .fold(sum, u128::wrapping_sub)
+        .cast_signed()
+}
+
+fn find_report(reports: &[Option<CutReport>], region: RegionId) -> Option<&CutReport> {
+    reports.get(region.0 as usize)?.as_ref()
+}
+
+fn find_outbound(report: &CutReport, to: RegionId) -> Option<&OutboundCut> {
+    report.outbound.iter().find(|link| link.to == to)
+}
+
+fn find_inbound(report: &CutReport, from: RegionId) -> Option<&InboundCut> {
+    report.inbound.iter().find(|link| link.from == from)
+}
+
+fn has_decreased(previous_totals: &[u128], totals: &[u128]) -> bool {
+    previous_totals
+        .iter()
+        .enumerate()
+        .any(|(index, &previous)| get_total(totals, index) < previous)
+}
+
+/// Returns the name of a cumulative counter that is lower in `report` than in `previous`.
+fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<String> {
+    let quantity_count = previous.count_quantities();
+    let (previous_sources, previous_sinks) = previous.sum_reason_totals(quantity_count);
+    let (sources, sinks) = report.sum_reason_totals(quantity_count);
+    let region_checks = [
+        ("the tick number", report.tick < previous.tick),
+        (
+            "an initial total",
+            has_decreased(&previous.initial_totals, &report.initial_totals),
+        ),
+        (
+            "an initial total",
+            has_decreased(&report.initial_totals, &previous.initial_totals),
+        ),
+        ("a source total", has_decreased(&previous_sources, &sources)),
+        ("a sink total", has_decreased(&previous_sinks, &sinks)),
+    ];
+    if let Some((counter, _)) = region_checks
+        .iter()
+        .find(|(_, has_regressed)| *has_regressed)
+    {
+        return Some((*counter).to_owned());
+    }
+    let regressed_outbound = previous.outbound.iter().find(|old| {
+        find_outbound(report, old.to).is_none_or(|new| {
+            new.sequence < old.sequence || has_decreased(&old.totals, &new.totals)
+        })
+    });
+    let regressed_inbound = previous.inbound.iter().find(|old| {
+        find_inbound(report, old.from).is_none_or(|new| {
+            new.sequence < old.sequence || has_decreased(&old.totals, &new.totals)
+        })
+    });
+    regressed_outbound
+        .map(|link| format!("a counter of the link to region {}", link.to))
+        .or_else(|| {
+            regressed_inbound.map(|link| format!("a counter of the link from region {}", link.from))
+        })
+}
+
+fn merge_reason_totals(reports: &[Option<CutReport>]) -> Vec<ReasonTotal> {
+    let mut merged: BTreeMap<(QuantityId, &str), ReasonTotal> = BTreeMap::new();
+    for total in reports
+        .iter()
+        .flatten()
+        .flat_map(|report| &report.reason_totals)
+    {
+        merged
+            .entry((total.quantity, &total.reason))
+            .and_modify(|sum| {
+                add_total(&mut sum.source_total, total.source_total);
+                add_total(&mut sum.sink_total, total.sink_total);
+            })
+            .or_insert_with(|| total.clone());
+    }
+    merged.into_values().collect()
+}

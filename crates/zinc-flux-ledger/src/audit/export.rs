@@ -1,0 +1,128 @@
+//! One line of an audit export: raw state, so that a checker trusts none of the runtime's sums.
+//!
+//! Amounts are decimal strings, because totals exceed 2^53.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{CutContents, CutReport};
+
+/// Decimal amounts by quantity name. A missing quantity is zero.
+type NamedAmounts = BTreeMap<String, String>;
+
+/// One region's state at a cut, in the JSON Lines export format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportLine {
+    /// The region ID.
+    pub region: u32,
+    /// The epoch of the cut.
+    pub epoch: u64,
+    /// The region's tick number at the cut.
+    pub tick: u64,
+    /// The cell columns, by quantity name.
+    pub cells: BTreeMap<String, Vec<String>>,
+    /// The balances of each resident account, by account key.
+    pub accounts: BTreeMap<String, NamedAmounts>,
+    /// The region's totals when the world was created.
+    pub initial: NamedAmounts,
+    /// Cumulative units created.
+    pub sources: NamedAmounts,
+    /// Cumulative units destroyed.
+    pub sinks: NamedAmounts,
+    /// The sending end of each link.
+    pub outbound: Vec<OutboundExport>,
+    /// The receiving end of each link.
+    pub inbound: Vec<InboundExport>,
+}
+
+/// The sending end of a link in an [`ExportLine`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutboundExport {
+    /// The receiver's region ID.
+    pub to: u32,
+    /// The sequence number of the latest committed send.
+    pub sequence: u64,
+    /// Cumulative units sent, parcels included.
+    pub totals: NamedAmounts,
+    /// The share of `totals` that parcels carried.
+    pub parcel_totals: NamedAmounts,
+    /// The lane escrow bounds in force at the latest accepted send.
+    pub bounds: NamedAmounts,
+}
+
+/// The receiving end of a link in an [`ExportLine`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InboundExport {
+    /// The sender's region ID.
+    pub from: u32,
+    /// The sequence number of the latest applied send.
+    pub sequence: u64,
+    /// Cumulative units applied, parcels included.
+    pub totals: NamedAmounts,
+    /// The share of `totals` that parcels carried.
+    pub parcel_totals: NamedAmounts,
+}
+
+impl ExportLine {
+    /// Builds the line of one region in the cut at `epoch`. `quantity_names` is indexed by
+    /// quantity ID.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an account holds a quantity that has no element in `quantity_names`.
+    pub fn new(
+        epoch: u64,
+        report: &CutReport,
+        contents: &CutContents,
+        quantity_names: &[String],
+    ) -> Self {
+        let (sources, sinks) = report.sum_reason_totals(quantity_names.len());
+        let columns = contents
+            .cells
+            .iter()
+            .map(|column| column.iter().map(u64::to_string).collect());
+        let accounts = contents.accounts.iter().map(|(key, balances)| {
+            let named_balances = balances.iter().map(|(quantity, amount)| {
+                (
+                    quantity_names[usize::from(quantity.0)].clone(),
+                    amount.to_string(),
+                )
+            });
+            (key.clone(), named_balances.collect())
+        });
+        let outbound = report.outbound.iter().map(|link| OutboundExport {
+            to: link.to.0,
+            sequence: link.sequence,
+            totals: name_amounts(quantity_names, &link.totals),
+            parcel_totals: name_amounts(quantity_names, &link.parcel_totals),
+            bounds: name_amounts(quantity_names, &link.bounds),
+        });
+        let inbound = report.inbound.iter().map(|link| InboundExport {
+            from: link.from.0,
+            sequence: link.sequence,
+            totals: name_amounts(quantity_names, &link.totals),
+            parcel_totals: name_amounts(quantity_names, &link.parcel_totals),
+        });
+        Self {
+            region: report.region.0,
+            epoch,
+            tick: report.tick,
+            cells: quantity_names.iter().cloned().zip(columns).collect(),
+            accounts: accounts.collect(),
+            initial: name_amounts(quantity_names, &report.initial_totals),
+            sources: name_amounts(quantity_names, &sources),
+            sinks: name_amounts(quantity_names, &sinks),
+            outbound: outbound.collect(),
+            inbound: inbound.collect(),
+        }
+    }
+}
+
+fn name_amounts(quantity_names: &[String], amounts: &[impl ToString]) -> NamedAmounts {
+    quantity_names
+        .iter()
+        .cloned()
+        .zip(amounts.iter().map(ToString::to_string))
+        .collect()
+}

@@ -1,0 +1,19 @@
+//! Audit arithmetic over the reports of one consistent cut.
+//!
+//! Escrow is `sent - applied`, so a signed world sum balances for any combination of region
+//! states, even after a rollback. Duplication appears only as negative escrow. The audit therefore
+//! checks every region and every link, and not only the sum.
+
+mod auditor;
+mod export;
+mod report;
+mod result;
+#[cfg(test)]
+mod tests;
+
+pub use auditor::audit_cut;
+pub use export::{ExportLine, InboundExport, OutboundExport};
+pub use report::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
+pub use result::{
+    AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
+};

@@ -1,0 +1,129 @@
+//! What one region contributes to a cut.
+//!
+//! Every vector of totals is indexed by quantity ID, and a missing element is zero.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{QuantityId, RegionId};
+
+/// A region's committed totals at a cut marker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutReport {
+    /// The reporting region.
+    pub region: RegionId,
+    /// The epoch of the marker, which is at least the epoch of the cut.
+    pub epoch: u64,
+    /// The tick number at the marker.
+    pub tick: u64,
+    /// The sums of the cell columns, recomputed at the marker.
+    pub cell_totals: Vec<u128>,
+    /// The sums of the resident accounts, recomputed at the marker. Parcels are excluded.
+    pub account_totals: Vec<u128>,
+    /// The sums of cells and accounts when the world was created.
+    pub initial_totals: Vec<u128>,
+    /// Cumulative sources and sinks.
+    pub reason_totals: Vec<ReasonTotal>,
+    /// The sending end of each link.
+    pub outbound: Vec<OutboundCut>,
+    /// The receiving end of each link.
+    pub inbound: Vec<InboundCut>,
+}
+
+/// The cumulative sources and sinks of one quantity with one reason.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReasonTotal {
+    /// The quantity that was created or destroyed.
+    pub quantity: QuantityId,
+    /// The reason code.
+    pub reason: String,
+    /// The units created.
+    pub source_total: u128,
+    /// The units destroyed.
+    pub sink_total: u128,
+}
+
+/// The sending end of a link at a cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutboundCut {
+    /// The receiver.
+    pub to: RegionId,
+    /// The sequence number of the latest committed send.
+    pub sequence: u64,
+    /// Cumulative units sent, parcels included.
+    pub totals: Vec<u128>,
+    /// The share of `totals` that parcels carried.
+    pub parcel_totals: Vec<u128>,
+    /// The lane escrow bounds in force at the latest accepted send of each quantity.
+    pub bounds: Vec<u64>,
+    /// Whether this end halted the link.
+    pub is_halted: bool,
+}
+
+/// The receiving end of a link at a cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InboundCut {
+    /// The sender.
+    pub from: RegionId,
+    /// The sequence number of the latest applied send.
+    pub sequence: u64,
+    /// Cumulative units applied, parcels included.
+    pub totals: Vec<u128>,
+    /// The share of `totals` that parcels carried.
+    pub parcel_totals: Vec<u128>,
+    /// Whether this end halted the link.
+    pub is_halted: bool,
+}
+
+/// A region's raw balances at a cut, for an export.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CutContents {
+    /// One cell column per quantity.
+    pub cells: Vec<Vec<u64>>,
+    /// The balances of each resident account, by account key.
+    pub accounts: BTreeMap<String, Vec<(QuantityId, u64)>>,
+}
+
+impl CutReport {
+    /// Returns the source totals and the sink totals of the first `quantity_count` quantities.
+    pub(super) fn sum_reason_totals(&self, quantity_count: usize) -> (Vec<u128>, Vec<u128>) {
+        let (mut sources, mut sinks) = (vec![0; quantity_count], vec![0; quantity_count]);
+        for total in &self.reason_totals {
+            let index = usize::from(total.quantity.0);
+            if index < quantity_count {
+                add_total(&mut sources[index], total.source_total);
+                add_total(&mut sinks[index], total.sink_total);
+            }
+        }
+        (sources, sinks)
+    }
+
+    /// Returns the number of quantities that the report mentions.
+    pub fn count_quantities(&self) -> usize {
+        let region_lengths = [
+            &self.cell_totals,
+            &self.account_totals,
+            &self.initial_totals,
+        ]
+        .map(Vec::len);
+        let reason_lengths = self
+            .reason_totals
+            .iter()
+            .map(|total| usize::from(total.quantity.0) + 1);
+        (region_lengths.into_iter().chain(reason_lengths))
+            .chain(self.outbound.iter().map(|link| link.totals.len()))
+            .chain(self.inbound.iter().map(|link| link.totals.len()))
+            .fold(0, usize::max)
+    }
+}
+
+/// Returns `totals[index]`, or zero for an absent quantity.
+pub(super) fn get_total<T: Copy + Into<u128>>(totals: &[T], index: usize) -> u128 {
+    totals.get(index).map_or(0, |&total| total.into())
+}
+
+/// Adds modulo 2^128, which keeps every balance equation exact and cannot panic on a corrupt report.
+pub(super) fn add_total(total: &mut u128, amount: u128) {
+    *total = total.wrapping_add(amount);
+}
