@@ -1,0 +1,101 @@
+//! Errors of opening and writing the log.
+
+use std::io;
+
+/// A failed file system operation.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot {operation} {file_name}: {cause}")]
+pub struct IoError {
+    /// The operation, as a verb.
+    pub operation: &'static str,
+    /// The file, relative to the data directory.
+    pub file_name: String,
+    /// The operating system's error.
+    pub cause: io::Error,
+}
+
+/// The `file_name` of operations on the directory itself.
+pub(crate) const DATA_DIRECTORY: &str = "the data directory";
+
+pub(crate) trait IoContext<T> {
+    fn with_operation(self, operation: &'static str, file_name: &str) -> Result<T, IoError>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_operation(self, operation: &'static str, file_name: &str) -> Result<T, IoError> {
+        self.map_err(|cause| IoError {
+            operation,
+            file_name: file_name.to_owned(),
+            cause,
+        })
+    }
+}
+
+/// Damage other than a torn last batch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum Corruption {
+    /// The identity file is unreadable.
+    #[error("the identity file is missing or fails its checksum")]
+    Identity,
+    /// A batch is unreadable although a later one is valid.
+    #[error(
+        "the batch at log position {position} is missing or fails its checksum; the log ends at position {end_position}"
+    )]
+    MissingBatch { position: u64, end_position: u64 },
+    /// A batch has a valid checksum and invalid contents.
+    #[error("the batch at log position {position} contains a malformed record")]
+    MalformedRecord { position: u64 },
+    /// A group's entries do not follow its snapshot.
+    #[error("the entries of group {group} do not follow a snapshot")]
+    IncompleteGroup { group: u32 },
+}
+
+/// Why a data directory cannot be opened.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum OpenError {
+    /// Another process holds the lock.
+    #[error("the data directory is locked by another process")]
+    Locked,
+    /// The directory holds files of another program.
+    #[error(
+        "the data directory has no Zinc Flux identity and is not empty: it contains {file_name:?}"
+    )]
+    ForeignFile { file_name: String },
+    /// The directory belongs to another world.
+    #[error(
+        "the data directory belongs to world_id {actual:032x}, but this node has world_id {expected:032x}"
+    )]
+    ForeignWorld { expected: u128, actual: u128 },
+    /// The directory belongs to another node of this world.
+    #[error("the data directory belongs to node_id {actual}, but this node has node_id {expected}")]
+    ForeignNode { expected: u32, actual: u32 },
+    /// Another release wrote the directory.
+    #[error(
+        "the data directory has format version {actual}, but this release reads version {expected}"
+    )]
+    UnsupportedVersion { expected: u32, actual: u32 },
+    /// The log is corrupt and `refuse_corruption` is set. No file was changed.
+    #[error(
+        "the data directory is corrupt and has no replica to recover from: {0}; restore a backup"
+    )]
+    Corrupt(Corruption),
+    /// A file system operation failed.
+    #[error(transparent)]
+    Io(#[from] IoError),
+    /// The state recovered from a corrupt log could not be rewritten.
+    #[error(transparent)]
+    Write(#[from] WriteError),
+}
+
+/// Why a batch is not durable. The node must stop without acknowledging it.
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    /// A file system operation failed.
+    #[error(transparent)]
+    Io(#[from] IoError),
+    /// An earlier write failed, so the contents of the log's tail are unknown.
+    #[error("the log refuses writes after a failed write; restart the node")]
+    Poisoned,
+}

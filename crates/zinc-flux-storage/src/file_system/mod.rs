@@ -1,0 +1,44 @@
+//! The file operations that the log needs, on one flat directory.
+//!
+//! Invariant: callers assume durability only after `sync` (contents) and `sync_directory` (names).
+
+mod aligned_buffer;
+mod real;
+mod simulated;
+
+use std::io;
+
+pub(crate) use aligned_buffer::AlignedBuffer;
+pub use real::RealFileSystem;
+pub use simulated::{DiskImage, SimulatedFileSystem};
+
+/// Alignment of every write's offset, length and memory address.
+pub const SECTOR_BYTES: usize = 4096;
+
+/// A node's data directory.
+pub trait FileSystem: Send + Sync {
+    /// Takes the exclusive lock until the guard is dropped; fails with `WouldBlock` if it is held.
+    fn lock_directory(&self) -> io::Result<Box<dyn Send>>;
+    /// Returns the names in the directory, sorted.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Returns a file's contents.
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>>;
+    /// Opens a file for writing, creating it if necessary. Never truncates.
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>>;
+    /// Renames a file, replacing `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Removes a file.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Runs slow file operations off the commit path. A simulation runs `task` before returning.
+    fn spawn_task(&self, task: Box<dyn FnOnce() + Send>) -> io::Result<()>;
+}
+
+/// An open file.
+pub trait WritableFile: Send {
+    /// Writes all of `data`. The offset, length and address are multiples of [`SECTOR_BYTES`].
+    fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Makes the file's contents durable, including writes of earlier processes.
+    fn sync(&mut self) -> io::Result<()>;
+}

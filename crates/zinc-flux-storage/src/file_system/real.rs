@@ -1,0 +1,129 @@
+//! The operating system's file system.
+//!
+//! Invariant: `sync` returns only after the data is on stable storage. On Linux a file is opened
+//! with `O_DIRECT | O_DSYNC`, so that one system call both writes and syncs. Where direct I/O is
+//! unsupported, writes are buffered and `sync` flushes them.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{self, Path, PathBuf};
+use std::thread;
+
+use super::{FileSystem, WritableFile};
+
+/// A data directory on disk.
+#[derive(Clone, Debug)]
+pub struct RealFileSystem {
+    directory: PathBuf,
+}
+
+impl RealFileSystem {
+    /// Refers to `directory`, which is created with mode 0700 when it is first locked.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self {
+            directory: directory.into(),
+        }
+    }
+}
+
+/// Creates `directory` and its missing ancestors, and syncs the parent of each.
+fn create_directory(directory: &Path) -> io::Result<()> {
+    let Some(parent) = directory.parent().filter(|_| !directory.exists()) else {
+        return Ok(());
+    };
+    create_directory(parent)?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
+    File::open(parent)?.sync_all()
+}
+
+impl FileSystem for RealFileSystem {
+    fn lock_directory(&self) -> io::Result<Box<dyn Send>> {
+        create_directory(&path::absolute(&self.directory)?)?;
+        let directory = File::open(&self.directory)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(&self.directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        fs::read(self.directory.join(name))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        let path = self.directory.join(name);
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).truncate(false).mode(0o600);
+        #[cfg(target_os = "linux")]
+        match options
+            .clone()
+            .custom_flags(libc::O_DIRECT | libc::O_DSYNC)
+            .open(&path)
+        {
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
+            result => return Ok(Box::new(RealFile::new(result?, true))),
+        }
+        Ok(Box::new(RealFile::new(options.open(&path)?, false)))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.directory.join(old_name), self.directory.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.directory.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
+    fn spawn_task(&self, task: Box<dyn FnOnce() + Send>) -> io::Result<()> {
+        thread::Builder::new()
+            .name("wal-segments".to_owned())
+            .spawn(task)
+            .map(drop)
+    }
+}
+
+struct RealFile {
+    file: File,
+    syncs_on_write: bool,
+    needs_sync: bool,
+}
+
+impl RealFile {
+    fn new(file: File, syncs_on_write: bool) -> Self {
+        // A killed process may have left unsynced data in the file.
+        Self {
+            file,
+            syncs_on_write,
+            needs_sync: true,
+        }
+    }
+}
+
+impl WritableFile for RealFile {
+    fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.needs_sync |= !self.syncs_on_write;
+        self.file.write_all_at(data, offset)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if self.needs_sync {
+            self.file.sync_data()?;
+            self.needs_sync = false;
+        }
+        Ok(())
+    }
+}

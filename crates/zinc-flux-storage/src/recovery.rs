@@ -1,0 +1,246 @@
+//! Opens a data directory: locking, identity, scanning, replay and quarantine.
+//!
+//! Invariant: only one batch is ever in flight, so only the last batch can be torn. An unreadable
+//! batch before a valid one is therefore corruption. A damaged last batch is indistinguishable
+//! from a torn one, and has the same effect as an old disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::batch::{BatchHeader, LogEnd};
+use crate::error::{DATA_DIRECTORY, IoContext};
+use crate::identity::{self, IDENTITY_FILE, TEMPORARY_IDENTITY_FILE};
+use crate::replay::Replay;
+use crate::wal::LiveRecords;
+use crate::writer::{Segment, SegmentLayout, format_segment_name, parse_segment_name};
+use crate::{
+    Corruption, FileSystem, IoError, OpenError, Recovered, SECTOR_BYTES, StorageConfig, Wal,
+    WalWriter,
+};
+
+const QUARANTINE_PREFIX: &str = "corrupt-";
+
+/// Locks and recovers a data directory, or initializes an empty one.
+///
+/// Unless `config.refuse_corruption` is set, the segments of a corrupt log are renamed to
+/// `corrupt-*`, replacing any earlier ones, and a new log starts from the state before the damage.
+pub fn open(
+    file_system: Arc<dyn FileSystem>,
+    config: StorageConfig,
+) -> Result<(Wal, WalWriter, Recovered), OpenError> {
+    let directory_lock = match file_system.lock_directory() {
+        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+            return Err(OpenError::Locked);
+        }
+        result => result.with_operation("lock", DATA_DIRECTORY)?,
+    };
+    let names = file_system
+        .list_files()
+        .with_operation("list", DATA_DIRECTORY)?;
+    let is_identity_intact = check_identity(&*file_system, &config, &names)?;
+    let index = LogIndex::scan(
+        &*file_system,
+        &names,
+        identity::compute_identity_checksum(&config),
+    )?;
+    let mut replay = Replay::default();
+    let corruption = index.replay_batches(&*file_system, &mut replay)?;
+    let (mut recovered, live) = replay.finish(corruption);
+    if !is_identity_intact {
+        recovered.corruption.get_or_insert(Corruption::Identity);
+    }
+
+    let Some(corruption) = &recovered.corruption else {
+        let layout = index.into_layout();
+        let wal = Wal::new(config.clone(), live, layout.end.position);
+        return Ok((
+            wal,
+            WalWriter::new(file_system, config, layout, directory_lock)?,
+            recovered,
+        ));
+    };
+    if config.refuse_corruption {
+        return Err(OpenError::Corrupt(corruption.clone()));
+    }
+    quarantine_segments(&*file_system, &names)?;
+    identity::write_identity(&*file_system, &config)?;
+    let mut wal = Wal::new(config.clone(), LiveRecords::default(), 0);
+    let mut writer = WalWriter::new(
+        file_system,
+        config,
+        SegmentLayout::default(),
+        directory_lock,
+    )?;
+    if let Some(mut batch) = wal.encode_initial_batch(&recovered) {
+        writer.write_batch(&mut batch)?;
+        wal.handle_batch_synced(batch);
+    }
+    Ok((wal, writer, recovered))
+}
+
+/// Verifies the identity, or creates it in an empty directory. Returns whether it is intact.
+fn check_identity(
+    file_system: &dyn FileSystem,
+    config: &StorageConfig,
+    names: &[String],
+) -> Result<bool, OpenError> {
+    if names.iter().any(|name| name == IDENTITY_FILE) {
+        return identity::verify_identity(file_system, config);
+    }
+    if names.iter().any(|name| parse_segment_name(name).is_some()) {
+        return Ok(false);
+    }
+    let is_ignored = |name: &str| {
+        name.starts_with('.') || ["lost+found", TEMPORARY_IDENTITY_FILE].contains(&name)
+    };
+    if let Some(name) = names.iter().find(|name| !is_ignored(name)) {
+        return Err(OpenError::ForeignFile {
+            file_name: name.clone(),
+        });
+    }
+    identity::write_identity(file_system, config)?;
+    Ok(true)
+}
+
+fn quarantine_segments(file_system: &dyn FileSystem, names: &[String]) -> Result<(), IoError> {
+    for name in names {
+        if name
+            .strip_prefix(QUARANTINE_PREFIX)
+            .and_then(parse_segment_name)
+            .is_some()
+        {
+            file_system
+                .remove_file(name)
+                .with_operation("remove", name)?;
+        }
+    }
+    for name in names
+        .iter()
+        .filter(|name| parse_segment_name(name).is_some())
+    {
+        file_system
+            .rename_file(name, &format!("{QUARANTINE_PREFIX}{name}"))
+            .with_operation("rename", name)?;
+    }
+    file_system
+        .sync_directory()
+        .with_operation("sync", DATA_DIRECTORY)
+}
+
+fn read_segment(file_system: &dyn FileSystem, number: u64) -> Result<Vec<u8>, IoError> {
+    let name = format_segment_name(number);
+    file_system.read_file(&name).with_operation("read", &name)
+}
+
+struct BatchLocation {
+    header: BatchHeader,
+    segment_number: u64,
+    offset: usize,
+}
+
+/// Every valid batch on disk, dead ones included. One segment at a time is held in memory.
+struct LogIndex {
+    batches: BTreeMap<u64, BatchLocation>,
+    segments: Vec<Segment>,
+    checksum_seed: u32,
+}
+
+impl LogIndex {
+    fn scan(
+        file_system: &dyn FileSystem,
+        names: &[String],
+        checksum_seed: u32,
+    ) -> Result<Self, IoError> {
+        let mut index = Self {
+            batches: BTreeMap::new(),
+            segments: Vec::new(),
+            checksum_seed,
+        };
+        for number in names.iter().filter_map(|name| parse_segment_name(name)) {
+            let contents = read_segment(file_system, number)?;
+            let (mut offset, mut end_position) = (0, 0);
+            while offset < contents.len() {
+                let Some((header, _)) = BatchHeader::decode(&contents[offset..], checksum_seed)
+                else {
+                    offset += SECTOR_BYTES;
+                    continue;
+                };
+                index.batches.insert(
+                    header.position,
+                    BatchLocation {
+                        header,
+                        segment_number: number,
+                        offset,
+                    },
+                );
+                end_position = header.get_end().position.max(end_position);
+                offset += header.get_padded_bytes();
+            }
+            index.segments.push(Segment {
+                number,
+                capacity_bytes: contents.len() as u64,
+                end_position,
+            });
+        }
+        Ok(index)
+    }
+
+    /// Replays the live batches up to the first damaged one, which it reports.
+    fn replay_batches(
+        &self,
+        file_system: &dyn FileSystem,
+        replay: &mut Replay,
+    ) -> Result<Option<Corruption>, IoError> {
+        let Some((_, last)) = self.batches.last_key_value() else {
+            return Ok(None);
+        };
+        let end_position = last.header.get_end().position;
+        let mut position = last.header.first_live_position;
+        let mut previous_checksum = None;
+        let (mut loaded_number, mut contents) = (None, Vec::new());
+        while position < end_position {
+            let missing_batch = Corruption::MissingBatch {
+                position,
+                end_position,
+            };
+            let Some(location) = self.batches.get(&position) else {
+                return Ok(Some(missing_batch));
+            };
+            if loaded_number.replace(location.segment_number) != Some(location.segment_number) {
+                contents = read_segment(file_system, location.segment_number)?;
+            }
+            let batch = contents
+                .get(location.offset..)
+                .and_then(|input| BatchHeader::decode(input, self.checksum_seed))
+                .filter(|(header, _)| {
+                    previous_checksum.is_none_or(|checksum| checksum == header.previous_checksum)
+                });
+            let Some((header, payload)) = batch else {
+                return Ok(Some(missing_batch));
+            };
+            if let Err(corruption) = replay.apply_batch(position, payload) {
+                return Ok(Some(corruption));
+            }
+            (position, previous_checksum) = (header.get_end().position, Some(header.checksum));
+        }
+        Ok(None)
+    }
+
+    fn into_layout(mut self) -> SegmentLayout {
+        self.segments.sort_by_key(|segment| segment.end_position);
+        let (write_offset, end) =
+            self.batches
+                .last_key_value()
+                .map_or((0, LogEnd::default()), |(_, last)| {
+                    (
+                        (last.offset + last.header.get_padded_bytes()) as u64,
+                        last.header.get_end(),
+                    )
+                });
+        SegmentLayout {
+            used_segments: self.segments.into(),
+            write_offset,
+            end,
+        }
+    }
+}

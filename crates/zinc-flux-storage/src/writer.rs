@@ -1,0 +1,277 @@
+//! The blocking back of the log: segment files, their preallocation and their reuse.
+//!
+//! Invariant: a segment is overwritten or removed only after a durable batch has declared all its
+//! batches dead. Segments are ordered by their contents, not their names, so switching segments
+//! needs no rename and no directory sync. While no free segment is ready, the current one grows.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+
+use crate::batch::LogEnd;
+use crate::error::{DATA_DIRECTORY, IoContext};
+use crate::file_system::AlignedBuffer;
+use crate::identity::compute_identity_checksum;
+use crate::{
+    FileSystem, IoError, SECTOR_BYTES, StorageConfig, WritableFile, WriteBatch, WriteError,
+};
+
+/// Size of one zero-filling write, small enough not to delay commits on the same device.
+const ZERO_FILL_BYTES: u64 = 512 << 10;
+
+pub(crate) struct Segment {
+    pub number: u64,
+    pub capacity_bytes: u64,
+    /// Log position after the segment's last batch.
+    pub end_position: u64,
+}
+
+pub(crate) fn format_segment_name(number: u64) -> String {
+    format!("segment-{number:08}.wal")
+}
+
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
+    let number = name
+        .strip_prefix("segment-")?
+        .strip_suffix(".wal")?
+        .parse()
+        .ok()?;
+    (format_segment_name(number) == name).then_some(number)
+}
+
+/// The segment files and the end of the log in them.
+#[derive(Default)]
+pub(crate) struct SegmentLayout {
+    /// In log order. The last one is being written.
+    pub used_segments: VecDeque<Segment>,
+    /// Offset of the next batch in the last used segment.
+    pub write_offset: u64,
+    pub end: LogEnd,
+}
+
+/// The result of a background task: a new segment, or none after a removal.
+type TaskResult = Result<Option<Segment>, IoError>;
+
+/// Writes batches durably. Holds the data directory's lock until it is dropped.
+pub struct WalWriter {
+    file_system: Arc<dyn FileSystem>,
+    config: StorageConfig,
+    checksum_seed: u32,
+    layout: SegmentLayout,
+    file: Box<dyn WritableFile>,
+    file_name: String,
+    free_segments: VecDeque<Segment>,
+    next_segment_number: u64,
+    background_task: Option<Receiver<TaskResult>>,
+    is_poisoned: bool,
+    _directory_lock: Box<dyn Send>,
+}
+
+impl WalWriter {
+    pub(crate) fn new(
+        file_system: Arc<dyn FileSystem>,
+        config: StorageConfig,
+        mut layout: SegmentLayout,
+        directory_lock: Box<dyn Send>,
+    ) -> Result<Self, IoError> {
+        if layout.used_segments.is_empty() {
+            layout.used_segments.push_back(create_segment(
+                &*file_system,
+                0,
+                config.min_segment_bytes,
+            )?);
+        }
+        let segments = &layout.used_segments;
+        let file_name = format_segment_name(segments[segments.len() - 1].number);
+        let mut file = file_system
+            .open_file(&file_name)
+            .with_operation("open", &file_name)?;
+        // A killed process may have left its last batch or a new segment's name unsynced.
+        file.sync().with_operation("sync", &file_name)?;
+        file_system
+            .sync_directory()
+            .with_operation("sync", DATA_DIRECTORY)?;
+        Ok(Self {
+            next_segment_number: segments
+                .iter()
+                .map(|segment| segment.number + 1)
+                .max()
+                .unwrap_or(0),
+            checksum_seed: compute_identity_checksum(&config),
+            file_system,
+            config,
+            layout,
+            file,
+            file_name,
+            free_segments: VecDeque::new(),
+            background_task: None,
+            is_poisoned: false,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Writes `batch` and returns once it is durable. After an error, every later call fails.
+    ///
+    /// # Panics
+    /// If `batch` does not follow the previous batch.
+    pub fn write_batch(&mut self, batch: &mut WriteBatch) -> Result<(), WriteError> {
+        if std::mem::replace(&mut self.is_poisoned, true) {
+            return Err(WriteError::Poisoned);
+        }
+        assert_eq!(
+            batch.header.position, self.layout.end.position,
+            "batch {} is out of order",
+            batch.number
+        );
+        batch.preallocated_bytes = self.poll_background_task()?;
+        let byte_count = batch.get_byte_count() as u64;
+        if self.layout.write_offset + byte_count > self.get_current_segment().capacity_bytes {
+            self.switch_segment()?;
+        }
+        let data = batch.seal(self.layout.end.checksum, self.checksum_seed);
+        self.file
+            .write_at(self.layout.write_offset, data)
+            .with_operation("write", &self.file_name)?;
+        self.file.sync().with_operation("sync", &self.file_name)?;
+
+        let (end, write_offset) = (
+            batch.header.get_end(),
+            self.layout.write_offset + byte_count,
+        );
+        (self.layout.end, self.layout.write_offset) = (end, write_offset);
+        let segment = self.get_current_segment();
+        segment.end_position = end.position;
+        segment.capacity_bytes = segment.capacity_bytes.max(write_offset);
+        self.release_segments(batch.header.first_live_position);
+        self.resize_free_list(end.position - batch.header.first_live_position)?;
+        batch.is_durable = true;
+        self.is_poisoned = false;
+        Ok(())
+    }
+
+    fn get_current_segment(&mut self) -> &mut Segment {
+        self.layout
+            .used_segments
+            .back_mut()
+            .expect("used_segments is never empty")
+    }
+
+    fn switch_segment(&mut self) -> Result<(), IoError> {
+        if let Some(segment) = self.free_segments.pop_front() {
+            self.file_name = format_segment_name(segment.number);
+            self.file = self
+                .file_system
+                .open_file(&self.file_name)
+                .with_operation("open", &self.file_name)?;
+            self.layout.used_segments.push_back(segment);
+            self.layout.write_offset = 0;
+        }
+        Ok(())
+    }
+
+    /// Frees the segments before `first_live_position`, which never include the current one.
+    fn release_segments(&mut self, first_live_position: u64) {
+        let is_dead = |segment: &mut Segment| segment.end_position <= first_live_position;
+        while let Some(segment) = self.layout.used_segments.pop_front_if(is_dead) {
+            self.free_segments.push_back(segment);
+        }
+    }
+
+    /// Starts creating a segment if none is free, or removing one if most of the space is free.
+    fn resize_free_list(&mut self, live_bytes: u64) -> Result<(), IoError> {
+        if self.background_task.is_some() {
+            return Ok(());
+        }
+        if self.free_segments.is_empty() {
+            let number = self.next_segment_number;
+            self.next_segment_number += 1;
+            let size = (live_bytes / 4)
+                .min(self.config.max_segment_bytes)
+                .max(self.config.min_segment_bytes);
+            return self.start_background_task(move |file_system| {
+                create_segment(file_system, number, size).map(Some)
+            });
+        }
+        let surplus_bytes: u64 = self
+            .free_segments
+            .iter()
+            .skip(2)
+            .map(|segment| segment.capacity_bytes)
+            .sum();
+        if surplus_bytes > live_bytes
+            && let Some(segment) = self.free_segments.pop_back()
+        {
+            let name = format_segment_name(segment.number);
+            return self.start_background_task(move |file_system| {
+                file_system
+                    .remove_file(&name)
+                    .with_operation("remove", &name)
+                    .map(|()| None)
+            });
+        }
+        Ok(())
+    }
+
+    fn start_background_task(
+        &mut self,
+        task: impl FnOnce(&dyn FileSystem) -> TaskResult + Send + 'static,
+    ) -> Result<(), IoError> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let file_system = Arc::clone(&self.file_system);
+        self.background_task = Some(receiver);
+        self.file_system
+            .spawn_task(Box::new(move || drop(sender.send(task(&*file_system)))))
+            .with_operation("start a thread for", DATA_DIRECTORY)
+    }
+
+    /// Collects a finished background task and returns the number of bytes that it zero-filled.
+    fn poll_background_task(&mut self) -> Result<u64, IoError> {
+        let result = match self.background_task.as_ref().map(Receiver::try_recv) {
+            None | Some(Err(TryRecvError::Empty)) => return Ok(0),
+            Some(Err(TryRecvError::Disconnected)) => Ok(None),
+            Some(Ok(result)) => result,
+        };
+        self.background_task = None;
+        let segment = result?;
+        let preallocated_bytes = segment.as_ref().map_or(0, |segment| segment.capacity_bytes);
+        self.free_segments.extend(segment);
+        Ok(preallocated_bytes)
+    }
+}
+
+impl Drop for WalWriter {
+    /// Waits for the background task, which must not write after the lock is released.
+    fn drop(&mut self) {
+        if let Some(receiver) = self.background_task.take() {
+            drop(receiver.recv());
+        }
+    }
+}
+
+/// Creates a zero-filled segment, so that writes to it need no file system journal commit.
+fn create_segment(
+    file_system: &dyn FileSystem,
+    number: u64,
+    size: u64,
+) -> Result<Segment, IoError> {
+    let capacity_bytes = size.next_multiple_of(SECTOR_BYTES as u64);
+    let name = format_segment_name(number);
+    let mut file = file_system
+        .open_file(&name)
+        .with_operation("create", &name)?;
+    let zeros = AlignedBuffer::from_contents(vec![0; capacity_bytes.min(ZERO_FILL_BYTES) as usize]);
+    for offset in (0..capacity_bytes).step_by(ZERO_FILL_BYTES as usize) {
+        let length = ZERO_FILL_BYTES.min(capacity_bytes - offset) as usize;
+        file.write_at(offset, &zeros.as_slice()[..length])
+            .with_operation("preallocate", &name)?;
+    }
+    file.sync().with_operation("sync", &name)?;
+    file_system
+        .sync_directory()
+        .with_operation("sync", DATA_DIRECTORY)?;
+    Ok(Segment {
+        number,
+        capacity_bytes,
+        end_position: 0,
+    })
+}
