@@ -1,5 +1,31 @@
 //! The Raft groups of one node, without I/O.
+//!
+//! [`Replication`] orders opaque entries for many groups over one write-ahead log. It adds to the
+//! `raft` crate what a node with an untrusted disk needs: sessions that fence older incarnations,
+//! a rejoin on every start, and replacement of missing replicas. Liveness is tracked per peer
+//! node, so an idle group costs nothing.
+//!
+//! The caller feeds inputs (`handle_*`), calls [`Replication::process`] and drains the outputs
+//! (`poll_*` and [`Replication::take_write_batch`]).
 
+mod config;
+mod context;
+mod disk;
+mod event;
 mod ids;
+mod log;
+mod membership;
+mod message;
+mod outbox;
+mod peers;
+mod replica;
+mod replication;
+mod status;
 
+pub use config::ReplicationConfig;
+pub use event::{GroupEvent, SnapshotRequest};
 pub use ids::{GroupId, LogId, NodeId, ReplicaId};
+pub use message::MessageError;
+pub use outbox::{MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, Outbox, REPLICATION_CHANNEL, split_packet};
+pub use replication::{GroupError, RecoveryError, Replication};
+pub use status::{GroupStatus, RejoinStatus, ReplicationCounters, Route};

@@ -1,0 +1,40 @@
+//! Settings of a node's Raft groups. They affect availability and cost, never safety.
+
+use std::time::Duration;
+
+use crate::NodeId;
+
+/// Settings of [`Replication`](crate::Replication).
+#[derive(Clone, Debug)]
+pub struct ReplicationConfig {
+    /// This node.
+    pub node_id: NodeId,
+    /// The source of incarnation and replica IDs. It must differ on every start of every node.
+    pub seed: u64,
+    /// The period of heartbeats and retransmissions to nodes that share a group with this one.
+    pub heartbeat_interval: Duration,
+    /// The silence after which a peer is unreachable and its groups start an election.
+    pub peer_timeout: Duration,
+    /// The duration of one sync after which this node transfers leadership of its groups.
+    pub sync_timeout: Duration,
+    /// The minimum interval between appends to a follower outside the commit quorum. Zero sends
+    /// every entry to every follower at once.
+    pub lazy_follower_delay: Duration,
+    /// The readiness of a replica's host before the first call of `set_host_ready`.
+    pub is_host_initially_ready: bool,
+}
+
+impl ReplicationConfig {
+    /// Returns the default timeouts, with eager followers.
+    pub fn new(node_id: NodeId, seed: u64) -> Self {
+        Self {
+            node_id,
+            seed,
+            heartbeat_interval: Duration::from_millis(100),
+            peer_timeout: Duration::from_millis(350),
+            sync_timeout: Duration::from_secs(1),
+            lazy_follower_delay: Duration::ZERO,
+            is_host_initially_ready: true,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The node-wide resources that every replica uses.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::disk::Disk;
+use crate::message::{GroupMessage, ReplicaReport};
+use crate::peers::Peers;
+use crate::replica::LazyScheduler;
+use crate::{GroupEvent, GroupId, NodeId, ReplicaId, ReplicationConfig, ReplicationCounters};
+
+pub(crate) struct Context {
+    pub config: ReplicationConfig,
+    pub now: Duration,
+    pub random: fastrand::Rng,
+    pub disk: Disk,
+    pub is_disk_stalled: bool,
+    pub peers: Peers,
+    /// Whether a route changed since the monitored peers were last derived from the routes.
+    pub has_route_changes: bool,
+    pub lazy_scheduler: LazyScheduler,
+    pub tombstones: FxHashMap<GroupId, ReplicaReport>,
+    /// When to advance a replica. An obsolete timer only causes an advance without effect.
+    pub timers: BTreeSet<(Duration, GroupId)>,
+    /// Leaders that wait for their turn to send a snapshot.
+    pub snapshot_queue: VecDeque<GroupId>,
+    pub events: VecDeque<GroupEvent>,
+    pub counters: ReplicationCounters,
+}
+
+impl Context {
+    pub fn send(&mut self, node: NodeId, group: GroupId, message: GroupMessage) {
+        self.send_after_sync(0, node, group, message);
+    }
+
+    /// Sends `message` once `batch` is synced, to the incarnation of `node` that is current now.
+    pub fn send_after_sync(
+        &mut self,
+        batch: u64,
+        node: NodeId,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
+        // A replica that replaces a lost one on the same node has no one to address there.
+        if node == self.config.node_id {
+            return;
+        }
+        let Some(message) = self.peers.bind_message(self.now, node, group, message) else {
+            return;
+        };
+        if self.disk.is_synced(batch) {
+            self.peers.push_message(node, &message);
+        } else {
+            self.disk.hold_message(batch, node, message);
+        }
+    }
+
+    /// Advances `group` after `delay`, and returns that time.
+    pub fn set_timer(&mut self, group: GroupId, delay: Duration) -> Duration {
+        self.timers.insert((self.now + delay, group));
+        self.now + delay
+    }
+
+    /// Returns a random delay that starts at one heartbeat interval and doubles with
+    /// `attempt_count`, up to 16 to 32 intervals.
+    pub fn draw_backoff(&mut self, attempt_count: u32) -> Duration {
+        (self.config.heartbeat_interval * (1 << attempt_count.min(4)))
+            .mul_f64(1.0 + self.random.f64())
+    }
+
+    pub fn mint_replica_id(&mut self) -> ReplicaId {
+        ReplicaId(self.random.u64(1..))
+    }
+}

@@ -1,0 +1,151 @@
+//! What the groups write to the write-ahead log, and what waits for each sync.
+//!
+//! Invariant: a message that depends on a write is released only by the sync of that write's batch.
+
+use std::time::Duration;
+
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+use zinc_flux_storage::{GroupSnapshot, Wal, WriteBatch};
+
+use crate::message::{NodeMessage, ReplicaReport, encode_value, is_membership_entry};
+use crate::{GroupId, LogId, NodeId, ReplicaId};
+
+/// Further messages that wait for one batch are dropped, like lost packets.
+const MAX_HELD_MESSAGE_COUNT: usize = 1 << 15;
+/// While the open batch is larger, entries and snapshots from leaders are dropped.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+/// The durable record of a group on this node, besides its snapshot and entries.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GroupMetadata {
+    pub vote: Option<Vote>,
+    /// The final state of the replica that was last removed from this node.
+    pub tombstone: Option<ReplicaReport>,
+}
+
+/// The identity and Raft hard state of a live replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub candidate: u64,
+}
+
+/// The state of a replica's log after one of its writes.
+#[derive(Debug)]
+pub(crate) struct LogWrite {
+    pub group: GroupId,
+    pub replica: ReplicaId,
+    pub snapshot_index: Option<u64>,
+    pub last_id: LogId,
+}
+
+/// What one batch's sync releases.
+#[derive(Debug, Default)]
+pub(crate) struct BatchWaiters {
+    pub writes: Vec<LogWrite>,
+    pub messages: Vec<(NodeId, NodeMessage)>,
+}
+
+pub(crate) struct Disk {
+    pub wal: Wal,
+    open_waiters: BatchWaiters,
+    in_flight_waiters: BatchWaiters,
+    sync_started_at: Option<Duration>,
+    synced_batch: u64,
+    /// The batch of the most recent write through this type.
+    last_written_batch: u64,
+    backlog_bytes: usize,
+}
+
+impl Disk {
+    pub fn new(wal: Wal) -> Self {
+        Self {
+            wal,
+            open_waiters: BatchWaiters::default(),
+            in_flight_waiters: BatchWaiters::default(),
+            sync_started_at: None,
+            synced_batch: 0,
+            last_written_batch: 0,
+            backlog_bytes: 0,
+        }
+    }
+
+    fn count_write(&mut self, size_bytes: usize) {
+        self.last_written_batch = self.wal.get_open_batch_number();
+        self.backlog_bytes += size_bytes;
+    }
+
+    pub fn write_entry(&mut self, group: GroupId, entry: &Entry) {
+        self.count_write(entry.data.len());
+        let kind = is_membership_entry(entry).into();
+        self.wal
+            .append_entry(group.0, entry.term, entry.index, kind, &entry.data);
+    }
+
+    pub fn write_snapshot(&mut self, group: GroupId, snapshot: GroupSnapshot) {
+        self.count_write(snapshot.data.len());
+        self.wal.install_snapshot(group.0, snapshot);
+    }
+
+    pub fn write_metadata(&mut self, group: GroupId, metadata: &GroupMetadata) {
+        let data = encode_value(metadata);
+        self.count_write(data.len());
+        self.wal.set_metadata(group.0, data);
+    }
+
+    pub fn write_node_value(&mut self, key: u32, value: bytes::Bytes) {
+        self.count_write(value.len());
+        self.wal.set_node_value(key, value);
+    }
+
+    pub fn get_last_written_batch(&self) -> u64 {
+        self.last_written_batch
+    }
+
+    pub fn is_synced(&self, batch: u64) -> bool {
+        batch <= self.synced_batch
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.backlog_bytes > MAX_BACKLOG_BYTES
+    }
+
+    pub fn get_sync_duration(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.sync_started_at.unwrap_or(now))
+    }
+
+    /// Reports `write` when the open batch is synced.
+    pub fn track_write(&mut self, write: LogWrite) {
+        self.open_waiters.writes.push(write);
+    }
+
+    /// Holds `message` until `batch`, which is open or in flight, is synced.
+    pub fn hold_message(&mut self, batch: u64, node: NodeId, message: NodeMessage) {
+        let is_open = batch == self.wal.get_open_batch_number();
+        let waiters = if is_open {
+            &mut self.open_waiters
+        } else {
+            &mut self.in_flight_waiters
+        };
+        if waiters.messages.len() < MAX_HELD_MESSAGE_COUNT {
+            waiters.messages.push((node, message));
+        }
+    }
+
+    pub fn take_batch(&mut self, now: Duration) -> Option<WriteBatch> {
+        let batch = self.wal.take_batch()?;
+        self.in_flight_waiters = std::mem::take(&mut self.open_waiters);
+        self.sync_started_at = Some(now);
+        self.backlog_bytes = 0;
+        Some(batch)
+    }
+
+    pub fn finish_batch(&mut self, batch: WriteBatch) -> BatchWaiters {
+        self.synced_batch = batch.get_number();
+        self.sync_started_at = None;
+        self.wal.handle_batch_synced(batch);
+        std::mem::take(&mut self.in_flight_waiters)
+    }
+}

@@ -1,0 +1,169 @@
+//! The members of a group and the steps between two sets of voters.
+//!
+//! Invariant: voters change only through a joint configuration. A membership entry holds the whole
+//! resulting configuration, so no protobuf input is ever parsed.
+
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{LogId, NodeId, ReplicaId};
+
+/// The number of voters with which a group tolerates one faulty disk.
+pub(crate) const FULL_VOTER_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub replica: ReplicaId,
+    pub node: NodeId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    /// The entry that holds this configuration.
+    pub id: LogId,
+    pub voters: Vec<Member>,
+    /// The previous voters, while the configuration is joint.
+    pub outgoing_voters: Vec<Member>,
+    pub learners: Vec<Member>,
+    /// The nodes to which a group with one voter is about to grow. A disk from that time names no
+    /// other voter, so its rejoin asks these nodes instead.
+    pub planned_nodes: Vec<NodeId>,
+}
+
+/// Returns the sorted, distinct nodes of `members`.
+pub(crate) fn collect_nodes<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<NodeId> {
+    let mut nodes: Vec<_> = members.into_iter().map(|member| member.node).collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes
+}
+
+impl Membership {
+    pub fn with_single_voter(id: LogId, voter: Member, planned_nodes: &[NodeId]) -> Self {
+        Self {
+            id,
+            voters: vec![voter],
+            planned_nodes: planned_nodes.to_vec(),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing_voters.is_empty()
+    }
+
+    /// Whether `raft` accepts this configuration.
+    pub fn is_valid(&self) -> bool {
+        let is_voter = |learner: &Member| {
+            self.iter_voters()
+                .any(|voter| voter.replica == learner.replica)
+        };
+        !self.voters.is_empty()
+            && self
+                .iter_members()
+                .all(|member| member.replica.0 != raft::INVALID_ID)
+            && !self.learners.iter().any(is_voter)
+    }
+
+    /// Iterates over incoming and outgoing voters, each once.
+    pub fn iter_voters(&self) -> impl Iterator<Item = &Member> {
+        let leaving = self
+            .outgoing_voters
+            .iter()
+            .filter(|member| !self.voters.contains(member));
+        self.voters.iter().chain(leaving)
+    }
+
+    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        self.iter_voters().chain(&self.learners)
+    }
+
+    pub fn contains(&self, replica: ReplicaId) -> bool {
+        self.iter_members().any(|member| member.replica == replica)
+    }
+
+    /// Whether the members that satisfy `predicate` are a majority of each set of voters.
+    pub fn has_quorum(&self, predicate: impl Fn(&Member) -> bool) -> bool {
+        [&self.voters, &self.outgoing_voters]
+            .into_iter()
+            .all(|voters| {
+                voters.is_empty()
+                    || 2 * voters.iter().filter(|voter| predicate(voter)).count() > voters.len()
+            })
+    }
+
+    pub fn with_learners(&self, learners: Vec<Member>) -> Self {
+        Self {
+            learners,
+            ..self.clone()
+        }
+    }
+
+    pub fn enter_joint(&self, voters: Vec<Member>) -> Self {
+        let learners = self
+            .learners
+            .iter()
+            .filter(|learner| !voters.contains(learner))
+            .copied()
+            .collect();
+        Self {
+            voters,
+            outgoing_voters: self.voters.clone(),
+            learners,
+            ..Self::default()
+        }
+    }
+
+    pub fn leave_joint(&self) -> Self {
+        Self {
+            outgoing_voters: Vec::new(),
+            ..self.clone()
+        }
+    }
+
+    pub fn to_conf_state(&self) -> ConfState {
+        let collect_ids =
+            |members: &[Member]| members.iter().map(|member| member.replica.0).collect();
+        ConfState {
+            voters: collect_ids(&self.voters),
+            voters_outgoing: collect_ids(&self.outgoing_voters),
+            learners: collect_ids(&self.learners),
+            ..ConfState::default()
+        }
+    }
+
+    /// Returns the change that takes `raft` from this configuration to its successor `next`.
+    pub fn to_conf_change(&self, next: &Self) -> ConfChangeV2 {
+        let mut change = ConfChangeV2::default();
+        if self.is_joint() {
+            // The empty change leaves a joint configuration.
+            return change;
+        }
+        if next.is_joint() {
+            change.transition = ConfChangeTransition::Explicit;
+        }
+        let removed = self
+            .iter_members()
+            .filter(|member| !next.contains(member.replica));
+        let promoted = next
+            .voters
+            .iter()
+            .filter(|voter| !self.voters.contains(voter));
+        let added = next
+            .learners
+            .iter()
+            .filter(|learner| !self.learners.contains(learner));
+        change.changes = (removed.map(|member| (ConfChangeType::RemoveNode, member)))
+            .chain(promoted.map(|member| (ConfChangeType::AddNode, member)))
+            .chain(added.map(|member| (ConfChangeType::AddLearnerNode, member)))
+            .map(|(change_type, member)| ConfChangeSingle {
+                change_type,
+                node_id: member.replica.0,
+                ..ConfChangeSingle::default()
+            })
+            .collect();
+        change
+    }
+}

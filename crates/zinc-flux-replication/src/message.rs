@@ -1,0 +1,310 @@
+//! The wire format of the replication channel.
+//!
+//! Raft messages are converted to and from plain structures, because the `protobuf` version that
+//! `raft` depends on must not parse input (RUSTSEC-2024-0437).
+
+use bytes::Bytes;
+use raft::eraftpb::{self, Entry, EntryType, MessageType};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::membership::Membership;
+use crate::{GroupId, LogId, ReplicaId};
+
+/// A packet or message that was rejected without any effect.
+#[derive(Debug, thiserror::Error)]
+pub enum MessageError {
+    /// A packet ends inside a message.
+    #[error("packet ends inside a message: remaining_bytes is {remaining_bytes}")]
+    TruncatedPacket {
+        /// The length of the incomplete message.
+        remaining_bytes: usize,
+    },
+    /// The payload is not a message.
+    #[error("replication message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// A field has a value that no peer sends.
+    #[error("replication message has an invalid {0}")]
+    InvalidField(&'static str),
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value)
+        .expect("encoding to memory cannot fail")
+        .into()
+}
+
+pub(crate) fn decode_membership(data: &[u8]) -> Result<Membership, MessageError> {
+    let membership: Membership = postcard::from_bytes(data)?;
+    membership
+        .is_valid()
+        .then_some(membership)
+        .ok_or(MessageError::InvalidField("membership"))
+}
+
+/// A message between two nodes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum NodeMessage {
+    Hello(Hello),
+    /// The sender has accepted a newer incarnation of the receiver than `incarnation`.
+    Superseded {
+        incarnation: u64,
+    },
+    Heartbeat {
+        session: u64,
+        is_reply: bool,
+    },
+    /// Valid only between the two incarnations that `session` is derived from.
+    Group {
+        #[serde(with = "postcard::fixint::le")]
+        session: u64,
+        group: GroupId,
+        message: GroupMessage,
+    },
+}
+
+/// One step of the challenge-response handshake that starts a session.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub incarnation: u64,
+    /// The receiver's incarnation that the sender accepts.
+    pub accepted_incarnation: Option<u64>,
+    pub challenge: u64,
+    /// The challenge of the message that this one answers.
+    pub response: Option<u64>,
+    pub needs_reply: bool,
+}
+
+/// A message about one group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum GroupMessage {
+    Replica {
+        from: ReplicaId,
+        to: ReplicaId,
+        message: ReplicaMessage,
+    },
+    /// Asks for the durable state of the receiver's replica and tombstone.
+    Probe {
+        round: u64,
+    },
+    ProbeReply {
+        round: u64,
+        reports: Vec<ReplicaReport>,
+    },
+    /// Asks the receiver to mint a replica, to be added as a learner to the committed `membership`.
+    CreateReplica {
+        membership: Membership,
+    },
+    ReplicaCreated {
+        membership_id: LogId,
+        replica: ReplicaId,
+    },
+    /// Asks for a committed configuration that is newer than `known_id`.
+    MembershipQuery {
+        known_id: LogId,
+    },
+    CommittedMembership(Membership),
+    UnknownReplica {
+        replica: ReplicaId,
+    },
+}
+
+/// A message between two replicas.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ReplicaMessage {
+    Raft {
+        readiness: Readiness,
+        message: RaftMessage,
+    },
+    /// Reports a follower's state to the presumed leader.
+    FollowerStatus {
+        readiness: Readiness,
+        has_leader: bool,
+    },
+    NotLeader,
+}
+
+/// How much of a replica's role it can fulfil, in increasing order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Readiness {
+    /// Its node does not hold it.
+    Missing,
+    /// It processes no Raft messages.
+    Probing,
+    /// It accepts entries, but is below its log floor or its disk is stalled.
+    Lagging,
+    /// It is a full member whose host is not ready to lead.
+    Following,
+    ReadyToLead,
+}
+
+/// The durable state of a live or removed replica, as a rejoining peer reads it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub last_log_id: LogId,
+    pub committed_membership: Membership,
+    /// The last configuration in the log, committed or not.
+    pub latest_membership: Membership,
+}
+
+/// The Raft message types that cross the network. A type's index is its wire value.
+const MESSAGE_TYPES: [MessageType; 10] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgTimeoutNow,
+];
+
+/// Terms and indexes stay below this value, so that arithmetic on them cannot overflow.
+const MAX_COUNTER: u64 = 1 << 62;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    type_index: u8,
+    term: u64,
+    log_id: LogId,
+    commit: LogId,
+    reject_hint: Option<u64>,
+    /// For a snapshot, the encoded membership.
+    context: Bytes,
+    entries: SmallVec<[WireEntry; 1]>,
+    snapshot: Option<Box<(LogId, Bytes)>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct WireEntry {
+    term: u64,
+    is_membership: bool,
+    data: Bytes,
+}
+
+pub(crate) fn is_membership_entry(entry: &Entry) -> bool {
+    entry.entry_type == EntryType::EntryConfChangeV2
+}
+
+pub(crate) fn build_entry(id: LogId, is_membership: bool, data: Bytes) -> Entry {
+    let entry_type = if is_membership {
+        EntryType::EntryConfChangeV2
+    } else {
+        EntryType::EntryNormal
+    };
+    Entry {
+        entry_type,
+        term: id.term,
+        index: id.index,
+        data,
+        ..Entry::default()
+    }
+}
+
+impl From<eraftpb::Message> for RaftMessage {
+    fn from(mut message: eraftpb::Message) -> Self {
+        let type_index = MESSAGE_TYPES
+            .iter()
+            .position(|&known| known == message.msg_type);
+        let entries = message.take_entries().into_iter().map(|entry| WireEntry {
+            term: entry.term,
+            is_membership: is_membership_entry(&entry),
+            data: entry.data,
+        });
+        let snapshot = message.snapshot.take().map(|snapshot| {
+            let metadata = snapshot.get_metadata();
+            Box::new((
+                LogId {
+                    term: metadata.term,
+                    index: metadata.index,
+                },
+                snapshot.data,
+            ))
+        });
+        Self {
+            type_index: type_index.expect("requests are never forwarded through raft") as u8,
+            term: message.term,
+            log_id: LogId {
+                term: message.log_term,
+                index: message.index,
+            },
+            commit: LogId {
+                term: message.commit_term,
+                index: message.commit,
+            },
+            reject_hint: message.reject.then_some(message.reject_hint),
+            context: message.context,
+            entries: entries.collect(),
+            snapshot,
+        }
+    }
+}
+
+impl RaftMessage {
+    pub fn into_raft(
+        self,
+        from: ReplicaId,
+        to: ReplicaId,
+    ) -> Result<eraftpb::Message, MessageError> {
+        let msg_type = MESSAGE_TYPES.get(usize::from(self.type_index));
+        let snapshot_index = self
+            .snapshot
+            .as_ref()
+            .map_or(0, |snapshot| snapshot.0.index);
+        if self.term == 0 || self.term.max(self.log_id.index).max(snapshot_index) >= MAX_COUNTER {
+            return Err(MessageError::InvalidField("term or index"));
+        }
+        let mut message = eraftpb::Message {
+            msg_type: *msg_type.ok_or(MessageError::InvalidField("type"))?,
+            from: from.0,
+            to: to.0,
+            term: self.term,
+            log_term: self.log_id.term,
+            index: self.log_id.index,
+            commit: self.commit.index,
+            commit_term: self.commit.term,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            context: self.context,
+            ..eraftpb::Message::default()
+        };
+        let mut entries = Vec::with_capacity(self.entries.len());
+        for (entry, index) in self.entries.into_iter().zip(self.log_id.index + 1..) {
+            if !(1..=self.term).contains(&entry.term) {
+                return Err(MessageError::InvalidField("entry term"));
+            }
+            if entry.is_membership {
+                decode_membership(&entry.data)?;
+            }
+            entries.push(build_entry(
+                LogId {
+                    term: entry.term,
+                    index,
+                },
+                entry.is_membership,
+                entry.data,
+            ));
+        }
+        message.entries = entries.into();
+        if let Some((id, data)) = self.snapshot.map(|snapshot| *snapshot) {
+            let membership = decode_membership(&message.context)?;
+            message.set_snapshot(build_snapshot(id, &membership, data));
+        }
+        Ok(message)
+    }
+}
+
+pub(crate) fn build_snapshot(id: LogId, membership: &Membership, data: Bytes) -> eraftpb::Snapshot {
+    let mut snapshot = eraftpb::Snapshot {
+        data,
+        ..eraftpb::Snapshot::default()
+    };
+    let metadata = snapshot.mut_metadata();
+    (metadata.term, metadata.index) = (id.term, id.index);
+    metadata.set_conf_state(membership.to_conf_state());
+    snapshot
+}

@@ -1,0 +1,122 @@
+//! Packs all messages for one peer into one packet, so that a burst costs one write.
+//!
+//! A packet is a sequence of `[channel: u8][length: u32, little-endian][payload]`.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use rustc_hash::FxHashMap;
+
+use crate::{MessageError, NodeId};
+
+/// The channel whose payloads belong to [`Replication::handle_message`](crate::Replication::handle_message).
+pub const REPLICATION_CHANNEL: u8 = 0;
+/// The size limit of a packet.
+pub const MAX_PACKET_BYTES: usize = 256 << 20;
+/// The size limit of an entry, a snapshot or another payload.
+pub const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES - 2 * FULL_PACKET_BYTES;
+
+/// A packet of at least this size takes no further message.
+const FULL_PACKET_BYTES: usize = 1 << 20;
+const INITIAL_PACKET_CAPACITY: usize = 1000;
+const HEADER_BYTES: usize = 5;
+
+/// Outbound packets, in the order of their first message.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    packets: VecDeque<(NodeId, Vec<u8>)>,
+    /// For each peer, the number of its open packet, counted from the first packet ever pushed.
+    open_packets: FxHashMap<NodeId, usize>,
+    popped_count: usize,
+}
+
+impl Outbox {
+    /// Adds a message for `peer`. `encode` appends the payload to the buffer that it is given.
+    pub fn push(&mut self, peer: NodeId, channel: u8, encode: impl FnOnce(&mut Vec<u8>)) {
+        let number = *self.open_packets.entry(peer).or_insert_with(|| {
+            self.packets
+                .push_back((peer, Vec::with_capacity(INITIAL_PACKET_CAPACITY)));
+            self.popped_count + self.packets.len() - 1
+        });
+        let packet = &mut self.packets[number - self.popped_count].1;
+        packet.extend_from_slice(&[channel, 0, 0, 0, 0]);
+        let start = packet.len();
+        encode(packet);
+        let length = u32::try_from(packet.len() - start).expect("a payload is below 4 GiB");
+        packet[start - 4..start].copy_from_slice(&length.to_le_bytes());
+        if packet.len() >= FULL_PACKET_BYTES {
+            self.open_packets.remove(&peer);
+        }
+    }
+
+    /// Removes the oldest packet.
+    pub fn pop(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        let (peer, packet) = self.packets.pop_front()?;
+        if self.open_packets.get(&peer) == Some(&self.popped_count) {
+            self.open_packets.remove(&peer);
+        }
+        self.popped_count += 1;
+        Some((peer, packet))
+    }
+}
+
+/// Iterates over the `(channel, payload)` pairs of `packet`, ending at the first error.
+pub fn split_packet(mut packet: Bytes) -> impl Iterator<Item = Result<(u8, Bytes), MessageError>> {
+    std::iter::from_fn(move || {
+        let remaining_bytes = packet.len();
+        let channel = packet.try_get_u8().ok()?;
+        match packet.try_get_u32_le() {
+            Ok(length) if length as usize <= remaining_bytes - HEADER_BYTES => {
+                Some(Ok((channel, packet.split_to(length as usize))))
+            }
+            _ => {
+                packet.clear();
+                Some(Err(MessageError::TruncatedPacket { remaining_bytes }))
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pop_messages(outbox: &mut Outbox) -> (u32, Vec<(u8, usize)>) {
+        let (peer, packet) = outbox.pop().unwrap();
+        let messages = split_packet(packet.into()).map(Result::unwrap);
+        (
+            peer.0,
+            messages
+                .map(|(channel, payload)| (channel, payload.len()))
+                .collect(),
+        )
+    }
+
+    #[test]
+    fn packs_messages_by_peer_and_closes_full_packets() {
+        let mut outbox = Outbox::default();
+        for (peer, channel, length) in [(1, 0, 3), (2, 1, 0), (1, 2, FULL_PACKET_BYTES), (1, 3, 4)]
+        {
+            outbox.push(NodeId(peer), channel, |buffer| {
+                buffer.resize(buffer.len() + length, 7)
+            });
+        }
+        assert_eq!(
+            pop_messages(&mut outbox),
+            (1, vec![(0, 3), (2, FULL_PACKET_BYTES)])
+        );
+        outbox.push(NodeId(1), 4, |buffer| buffer.push(1));
+        assert_eq!(pop_messages(&mut outbox), (2, vec![(1, 0)]));
+        assert_eq!(pop_messages(&mut outbox), (1, vec![(3, 4), (4, 1)]));
+        assert!(outbox.pop().is_none());
+    }
+
+    #[test]
+    fn rejects_every_truncation() {
+        let packet = Bytes::from_static(&[1, 2, 0, 0, 0, 8, 9]);
+        for length in 1..packet.len() {
+            let results: Vec<_> = split_packet(packet.slice(..length)).collect();
+            assert!(matches!(results[..], [Err(_)]), "length {length}");
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Moves `raft`'s unstable state into the write-ahead log, and reports syncs back to it.
+//!
+//! Invariant: a snapshot, its entries, the vote and the commit index enter one atomic batch, before
+//! any message that depends on them is queued.
+
+use bytes::Bytes;
+use zinc_flux_storage::GroupSnapshot;
+
+use super::Replica;
+use crate::context::Context;
+use crate::disk::{GroupMetadata, LogWrite, Vote};
+use crate::log::MemoryLog;
+use crate::membership::FULL_VOTER_COUNT;
+use crate::message::encode_value;
+use crate::{GroupEvent, LogId};
+
+impl Replica {
+    pub(super) fn write_changes(&mut self, context: &mut Context) {
+        let snapshot_index = self.write_received_snapshot(context);
+        if !self.is_initialized() {
+            return;
+        }
+        if self.write_entries(context) || snapshot_index.is_some() {
+            let last_id = self.raft.store().get_last_id();
+            context.disk.track_write(LogWrite {
+                group: self.group,
+                replica: self.get_id(),
+                snapshot_index,
+                last_id,
+            });
+            self.last_write_batch = context.disk.get_last_written_batch();
+            if self.membership.voters.len() < FULL_VOTER_COUNT {
+                // A learner that is ahead of every voter would set a log floor that none can reach.
+                self.leader_barrier_batch = self.last_write_batch;
+            }
+        }
+        let vote = Some(Vote {
+            replica: self.get_id(),
+            term: self.raft.term,
+            candidate: self.raft.vote,
+        });
+        if vote != self.written_vote {
+            self.written_vote = vote;
+            let tombstone = context.tombstones.get(&self.group).cloned();
+            context
+                .disk
+                .write_metadata(self.group, &GroupMetadata { vote, tombstone });
+            self.last_write_batch = context.disk.get_last_written_batch();
+            self.leader_barrier_batch = self.last_write_batch;
+        }
+        if self.raft.raft_log.committed != self.written_commit_index {
+            self.written_commit_index = self.raft.raft_log.committed;
+            context
+                .disk
+                .wal
+                .set_commit_index(self.group.0, self.written_commit_index);
+        }
+    }
+
+    /// Returns whether there were entries to write.
+    fn write_entries(&mut self, context: &mut Context) -> bool {
+        let log = &mut self.raft.r.raft_log;
+        if log.unstable.entries.is_empty() {
+            return false;
+        }
+        for entry in &log.unstable.entries {
+            context.disk.write_entry(self.group, entry);
+            log.store.append(entry.clone());
+        }
+        let last_id = log.store.get_last_id();
+        log.stable_entries(last_id.index, last_id.term);
+        true
+    }
+
+    /// Writes the snapshot that `raft` has accepted, if any, and returns its index.
+    fn write_received_snapshot(&mut self, context: &mut Context) -> Option<u64> {
+        let snapshot = self.raft.snap()?;
+        let id = LogId {
+            term: snapshot.get_metadata().term,
+            index: snapshot.get_metadata().index,
+        };
+        let data = snapshot.data.clone();
+        self.raft.raft_log.stable_snap(id.index);
+        self.raft.raft_log.applied = id.index;
+        *self.raft.mut_store() = MemoryLog::new(id);
+        self.install_snapshot(context, id, data);
+        context.counters.installed_snapshot_count += 1;
+        Some(id.index)
+    }
+
+    /// Replaces the stored and the delivered state by `data`, with the current membership.
+    pub(super) fn install_snapshot(&mut self, context: &mut Context, id: LogId, data: Bytes) {
+        self.snapshot.size_bytes = data.len();
+        let header = encode_value(&self.membership);
+        let snapshot = GroupSnapshot {
+            term: id.term,
+            index: id.index,
+            header,
+            data: data.clone(),
+        };
+        context.disk.write_snapshot(self.group, snapshot);
+        context.events.push_back(GroupEvent::StateLoaded {
+            group: self.group,
+            index: id.index,
+            data,
+        });
+    }
+
+    pub fn handle_write_synced(&mut self, write: &LogWrite) {
+        if write.replica != self.get_id() {
+            return;
+        }
+        if let Some(index) = write.snapshot_index {
+            self.raft.on_persist_snap(index);
+        }
+        self.raft
+            .on_persist_entries(write.last_id.index, write.last_id.term);
+    }
+}

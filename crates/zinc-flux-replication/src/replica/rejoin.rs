@@ -1,0 +1,301 @@
+//! The rejoin that follows every start from disk.
+//!
+//! An old disk has valid checksums, so a replica cannot know what it has forgotten. Invariant: it
+//! processes no Raft message before it has read the durable state of all other voters, each read
+//! starting after all of them fenced its older incarnations. It then adopts their highest term
+//! without a free vote, and supports no candidate below their longest log (the log floor).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Replica;
+use crate::context::Context;
+use crate::membership::{FULL_VOTER_COUNT, Member};
+use crate::message::{GroupMessage, ReplicaReport, decode_membership, is_membership_entry};
+use crate::{LogId, NodeId, RejoinStatus};
+
+/// The default value is a finished rejoin.
+#[derive(Debug, Default)]
+pub(super) struct Rejoin {
+    probe: Option<Box<Probe>>,
+    log_floor: Option<LogId>,
+    /// Nodes that an operator declared lost. Their state is not read.
+    waived_nodes: BTreeSet<NodeId>,
+}
+
+#[derive(Debug, Default)]
+struct Probe {
+    round: u64,
+    /// The nodes that had fenced this node when `round` started.
+    fenced_nodes: BTreeSet<NodeId>,
+    /// Nodes that contacted this replica, and may know a configuration newer than its own.
+    informants: BTreeSet<NodeId>,
+    /// Each node's latest reports, and the round that they answer.
+    replies: BTreeMap<NodeId, (u64, Vec<ReplicaReport>)>,
+    retry_at: Duration,
+    attempt_count: u32,
+}
+
+/// The peers whose state a rejoin must read.
+struct RequiredPeers {
+    /// Every replica that may hold a vote of this one.
+    voters: Vec<Member>,
+    /// The voters whose logs, with this replica's forgotten one, hold every committed entry.
+    floor_voters: Vec<Member>,
+    /// The nodes of `voters`, and the planned nodes of a group with a single voter.
+    nodes: BTreeSet<NodeId>,
+}
+
+impl Rejoin {
+    pub fn start() -> Self {
+        Self {
+            probe: Some(Box::default()),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.probe.is_some() && self.log_floor.is_none()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.probe.is_none() && self.log_floor.is_none()
+    }
+
+    pub fn permits_candidate(&self, last_log_id: LogId) -> bool {
+        !self.is_probing()
+            && self
+                .log_floor
+                .is_none_or(|log_floor| last_log_id >= log_floor)
+    }
+
+    /// Reads the peers again, because the entry at the log floor may have been truncated since.
+    pub fn refresh_log_floor(&mut self) {
+        if self.log_floor.is_some() {
+            self.probe.get_or_insert_default();
+        }
+    }
+
+    pub fn add_informant(&mut self, node: NodeId) {
+        if let Some(probe) = &mut self.probe {
+            probe.informants.insert(node);
+        }
+    }
+
+    pub fn reset_backoff(&mut self) {
+        if let Some(probe) = &mut self.probe {
+            (probe.retry_at, probe.attempt_count) = (Duration::ZERO, 0);
+        }
+    }
+}
+
+impl Probe {
+    fn get_current_reports(&self, node: NodeId) -> Option<&[ReplicaReport]> {
+        let (round, reports) = self.replies.get(&node)?;
+        (*round == self.round && self.fenced_nodes.contains(&node)).then_some(reports)
+    }
+
+    fn find_report(&self, member: &Member) -> Option<&ReplicaReport> {
+        self.get_current_reports(member.node)?
+            .iter()
+            .find(|report| report.replica == member.replica)
+    }
+
+    /// A node that has lost its replica stays missing: an unknown replica is never an empty log.
+    fn list_missing_nodes(&self, required: &RequiredPeers) -> Vec<NodeId> {
+        let is_missing = |node: &NodeId| {
+            self.get_current_reports(*node).is_none()
+                || required
+                    .voters
+                    .iter()
+                    .any(|voter| voter.node == *node && self.find_report(voter).is_none())
+        };
+        required.nodes.iter().copied().filter(is_missing).collect()
+    }
+}
+
+impl Replica {
+    /// Describes the written state. The caller holds it back until that state is synced.
+    pub(super) fn build_report(&self) -> ReplicaReport {
+        let log = &self.raft.raft_log;
+        let pending_entry = log
+            .store
+            .iter_after(log.applied)
+            .rfind(|entry| is_membership_entry(entry));
+        let pending = pending_entry
+            .map(|entry| decode_membership(&entry.data).expect("entries are validated on receipt"));
+        ReplicaReport {
+            replica: self.get_id(),
+            term: self.raft.term,
+            last_log_id: log.store.get_last_id(),
+            committed_membership: self.membership.clone(),
+            latest_membership: pending.unwrap_or_else(|| self.membership.clone()),
+        }
+    }
+
+    /// Writes all pending state and returns its description for a rejoining peer.
+    pub fn answer_probe(&mut self, context: &mut Context) -> Option<ReplicaReport> {
+        self.write_changes(context);
+        self.is_initialized().then(|| self.build_report())
+    }
+
+    pub fn handle_probe_reply(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
+        if let Some(probe) = self
+            .rejoin
+            .probe
+            .as_mut()
+            .filter(|probe| probe.round == round)
+        {
+            probe.replies.insert(node, (round, reports));
+        }
+    }
+
+    pub fn is_rejoined(&self) -> bool {
+        self.rejoin.is_finished()
+    }
+
+    pub fn waive_nodes(&mut self, nodes: &[NodeId]) {
+        if !self.rejoin.is_finished() {
+            self.rejoin.waived_nodes.extend(nodes);
+            self.rejoin.refresh_log_floor();
+            self.rejoin.reset_backoff();
+        }
+    }
+
+    /// Derives the required peers from the longest known log, which holds every configuration that
+    /// its reporters could have committed.
+    fn find_required_peers(&self, context: &Context, probe: &Probe) -> RequiredPeers {
+        let own_report = self.build_report();
+        let reports = probe
+            .replies
+            .values()
+            .flat_map(|(_, reports)| reports)
+            .chain([&own_report]);
+        let newest =
+            reports.max_by_key(|report| (report.last_log_id, report.committed_membership.id));
+        let ReplicaReport {
+            committed_membership,
+            latest_membership,
+            ..
+        } = newest.unwrap_or(&own_report);
+        let is_required = |node: &NodeId| !self.rejoin.waived_nodes.contains(node);
+        let is_peer = |voter: &&Member| voter.replica != self.get_id() && is_required(&voter.node);
+
+        let voters = latest_membership.iter_voters().chain(
+            committed_membership
+                .iter_voters()
+                .filter(|voter| !latest_membership.contains(voter.replica)),
+        );
+        let voters: Vec<_> = voters.filter(is_peer).copied().collect();
+        // Commits under a joint configuration reach a majority of the outgoing voters. The incoming
+        // ones may still be learners, which cannot campaign with the floor that they would set.
+        let floor_voters = if latest_membership.outgoing_voters.len() >= FULL_VOTER_COUNT {
+            latest_membership
+                .outgoing_voters
+                .iter()
+                .filter(is_peer)
+                .copied()
+                .collect()
+        } else {
+            latest_membership
+                .iter_voters()
+                .filter(is_peer)
+                .copied()
+                .collect()
+        };
+        let planned_nodes = latest_membership.planned_nodes.iter().copied();
+        let planned_nodes =
+            planned_nodes.filter(|node| *node != context.config.node_id && is_required(node));
+        let nodes = voters
+            .iter()
+            .map(|voter| voter.node)
+            .chain(planned_nodes)
+            .collect();
+        RequiredPeers {
+            voters,
+            floor_voters,
+            nodes,
+        }
+    }
+
+    pub(super) fn get_rejoin_status(&self, context: &Context) -> RejoinStatus {
+        match &self.rejoin.probe {
+            Some(probe) if self.raft.leader_id == raft::INVALID_ID => RejoinStatus::Waiting {
+                nodes: probe.list_missing_nodes(&self.find_required_peers(context, probe)),
+            },
+            _ if self.rejoin.is_finished() => RejoinStatus::Finished,
+            _ => RejoinStatus::CatchingUp,
+        }
+    }
+
+    pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
+        if let Some(mut probe) = self.rejoin.probe.take() {
+            let required = self.find_required_peers(context, &probe);
+            if probe.list_missing_nodes(&required).is_empty() {
+                self.finish_probe(context, &probe, &required);
+            } else {
+                self.send_probes(context, &mut probe, &required);
+                self.rejoin.probe = Some(probe);
+            }
+        }
+        if let Some(log_floor) = self.rejoin.log_floor {
+            let index = self.raft.raft_log.persisted;
+            if self
+                .raft
+                .raft_log
+                .term(index)
+                .is_ok_and(|term| LogId { term, index } >= log_floor)
+            {
+                self.rejoin = Rejoin::default();
+            }
+        }
+    }
+
+    fn send_probes(&self, context: &mut Context, probe: &mut Probe, required: &RequiredPeers) {
+        let nodes = required.nodes.iter().copied();
+        let fenced_nodes: BTreeSet<_> = nodes
+            .filter(|&node| context.peers.get_session(node).is_some())
+            .collect();
+        let has_new_nodes = !required.nodes.is_subset(&probe.informants);
+        if !fenced_nodes.is_subset(&probe.fenced_nodes) {
+            // Until its fence, a peer could commit with an older incarnation's acknowledgement,
+            // so the state that the others reported before then is out of date.
+            (probe.round, probe.fenced_nodes) = (context.random.u64(1..), fenced_nodes);
+        } else if context.now < probe.retry_at && !has_new_nodes {
+            return;
+        }
+        probe.informants.extend(&required.nodes);
+        for &node in &probe.informants {
+            context.send(node, self.group, GroupMessage::Probe { round: probe.round });
+        }
+        let delay = context.draw_backoff(probe.attempt_count / 4);
+        probe.retry_at = context.set_timer(self.group, delay);
+        probe.attempt_count += 1;
+    }
+
+    fn finish_probe(&mut self, context: &mut Context, probe: &Probe, required: &RequiredPeers) {
+        let floor_reports = required
+            .floor_voters
+            .iter()
+            .filter_map(|voter| probe.find_report(voter));
+        let log_floor = floor_reports
+            .map(|report| report.last_log_id)
+            .max()
+            .unwrap_or_default();
+        if self.rejoin.log_floor.replace(log_floor).is_none() {
+            let reports = required
+                .voters
+                .iter()
+                .filter_map(|voter| probe.find_report(voter));
+            let term = reports
+                .map(|report| report.term)
+                .fold(self.raft.term, u64::max);
+            self.raft.become_follower(term, raft::INVALID_ID);
+            self.raft.vote = self.raft.id;
+            context.counters.lagging_rejoin_count += u64::from(log_floor > self.get_last_log_id());
+            for &voter in &required.voters {
+                self.send_follower_status(context, voter);
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Routes inbound messages to replicas, and creates and removes replicas on a peer's word.
+//!
+//! Invariant: a replica is deleted only on a committed configuration that is newer than its own
+//! and excludes it. Replica IDs are never added twice, so that exclusion is final.
+
+use std::time::Duration;
+
+use super::{INCARNATION_HISTORY_KEY, Replication};
+use crate::membership::{Member, Membership, collect_nodes};
+use crate::message::{GroupMessage, NodeMessage, ReplicaMessage, encode_value};
+use crate::peers::PeerChange;
+use crate::replica::Replica;
+use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId};
+
+impl Replication {
+    /// Processes one payload of [`REPLICATION_CHANNEL`](crate::REPLICATION_CHANNEL) from `peer`.
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        payload: &[u8],
+    ) -> Result<(), MessageError> {
+        let message = postcard::from_bytes(payload)?;
+        if self.is_superseded {
+            return Ok(());
+        }
+        self.handle_peer_activity(now, peer);
+        let peers = &mut self.context.peers;
+        match message {
+            NodeMessage::Group {
+                session,
+                group,
+                message,
+            } => {
+                if peers.check_session(now, peer, session) {
+                    self.apply_peer_changes();
+                    return self.handle_group_message(peer, group, message);
+                }
+                self.context.counters.fenced_message_count += 1;
+            }
+            NodeMessage::Hello(hello) => peers.handle_hello(now, peer, &hello),
+            NodeMessage::Heartbeat { session, is_reply } => {
+                if peers.check_session(now, peer, session) && !is_reply {
+                    peers.handle_heartbeat(peer, session);
+                }
+            }
+            NodeMessage::Superseded { incarnation } if incarnation == peers.incarnation => {
+                self.stop_superseded(peer)
+            }
+            NodeMessage::Superseded { .. } => {}
+        }
+        self.apply_peer_changes();
+        Ok(())
+    }
+
+    fn stop_superseded(&mut self, reporter: NodeId) {
+        self.is_superseded = true;
+        for replica in self.groups.replicas.values_mut() {
+            replica.step_down(&mut self.context);
+        }
+        self.context
+            .events
+            .push_back(GroupEvent::IdentitySuperseded { reporter });
+    }
+
+    pub(super) fn apply_peer_changes(&mut self) {
+        while let Some((node, change)) = self.context.peers.changes.pop_front() {
+            tracing::debug!(
+                node = self.context.config.node_id.0,
+                peer = node.0,
+                ?change,
+                "peer state changed"
+            );
+            if change == PeerChange::Restarted {
+                let history = encode_value(&self.context.peers.history);
+                self.context
+                    .disk
+                    .write_node_value(INCARNATION_HISTORY_KEY, history);
+            }
+            let replicas = self.groups.replicas.iter_mut();
+            let groups = replicas.filter_map(|(&group, replica)| {
+                replica.handle_peer_change(node, change).then_some(group)
+            });
+            for group in groups.collect::<Vec<_>>() {
+                self.groups.mark_dirty(group);
+            }
+        }
+    }
+
+    fn handle_group_message(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        message: GroupMessage,
+    ) -> Result<(), MessageError> {
+        match (message, self.groups.mark_dirty(group)) {
+            (GroupMessage::Replica { from, to, message }, Some(replica))
+                if replica.get_id() == to =>
+            {
+                let is_member = replica.get_membership().contains(from);
+                replica.handle_message(
+                    &mut self.context,
+                    Member {
+                        replica: from,
+                        node,
+                    },
+                    message,
+                )?;
+                if !is_member {
+                    self.send_committed_membership(node, group, LogId::default());
+                }
+            }
+            (GroupMessage::Replica { to, message, .. }, _) => {
+                self.reject_message(node, group, to, &message)
+            }
+            (GroupMessage::Probe { round }, replica) => {
+                let report = replica.and_then(|replica| replica.answer_probe(&mut self.context));
+                let reports = report
+                    .into_iter()
+                    .chain(self.context.tombstones.get(&group).cloned())
+                    .collect();
+                let batch = self.context.disk.get_last_written_batch();
+                self.context.send_after_sync(
+                    batch,
+                    node,
+                    group,
+                    GroupMessage::ProbeReply { round, reports },
+                );
+                self.send_committed_membership(node, group, LogId::default());
+            }
+            (GroupMessage::CreateReplica { membership }, _) => {
+                self.create_replica(node, group, &membership)
+            }
+            (GroupMessage::MembershipQuery { known_id }, _) => {
+                self.send_committed_membership(node, group, known_id)
+            }
+            (GroupMessage::CommittedMembership(membership), _) => {
+                self.learn_membership(node, group, &membership)
+            }
+            (GroupMessage::ProbeReply { round, reports }, Some(replica)) => {
+                replica.handle_probe_reply(node, round, reports)
+            }
+            (
+                GroupMessage::ReplicaCreated {
+                    membership_id,
+                    replica: id,
+                },
+                Some(replica),
+            ) => {
+                replica.handle_replica_created(Member { replica: id, node }, membership_id);
+            }
+            (GroupMessage::UnknownReplica { replica: id }, Some(replica)) => {
+                replica.handle_unknown_replica(id)
+            }
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    fn reject_message(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        replica: ReplicaId,
+        message: &ReplicaMessage,
+    ) {
+        if !matches!(message, ReplicaMessage::NotLeader) {
+            self.context
+                .send(node, group, GroupMessage::UnknownReplica { replica });
+            self.send_committed_membership(node, group, LogId::default());
+        }
+    }
+
+    fn find_committed_membership(&self, group: GroupId) -> Option<&Membership> {
+        let removed = self
+            .context
+            .tombstones
+            .get(&group)
+            .map(|tombstone| &tombstone.committed_membership);
+        self.groups
+            .get_initialized(group)
+            .map(Replica::get_membership)
+            .or(removed)
+    }
+
+    fn send_committed_membership(&mut self, node: NodeId, group: GroupId, known_id: LogId) {
+        if let Some(membership) = self
+            .find_committed_membership(group)
+            .filter(|membership| membership.id > known_id)
+        {
+            self.context.send(
+                node,
+                group,
+                GroupMessage::CommittedMembership(membership.clone()),
+            );
+        }
+    }
+
+    fn learn_membership(&mut self, sender: NodeId, group: GroupId, membership: &Membership) {
+        let Some(replica) = self.groups.mark_dirty(group) else {
+            return;
+        };
+        if !replica.is_initialized()
+            || !membership.is_valid()
+            || membership.id <= replica.get_membership().id
+        {
+            return;
+        }
+        if membership.contains(replica.get_id()) {
+            replica.handle_committed_membership(membership);
+            let nodes = collect_nodes(membership.iter_voters());
+            // A sender that has left the group does not know whether this replica was removed later.
+            if !nodes.contains(&sender) {
+                for node in nodes {
+                    self.context.send(
+                        node,
+                        group,
+                        GroupMessage::MembershipQuery {
+                            known_id: membership.id,
+                        },
+                    );
+                }
+            }
+        } else if let Some(replica) = self.groups.replicas.remove(&group) {
+            replica.remove(&mut self.context, membership);
+        }
+    }
+
+    /// Mints a replica for the leader on `node`. A repeated request gets the same ID; a request
+    /// for a newer `membership` gets a new one.
+    fn create_replica(&mut self, node: NodeId, group: GroupId, membership: &Membership) {
+        self.learn_membership(node, group, membership);
+        let replica = match self.groups.replicas.get(&group) {
+            Some(replica)
+                if replica.is_initialized() || replica.get_membership().id > membership.id =>
+            {
+                return self.send_committed_membership(node, group, membership.id);
+            }
+            Some(replica) if replica.get_membership().id == membership.id => replica.get_id(),
+            _ => {
+                let replica = Replica::create_empty(&mut self.context, group, membership.id);
+                let id = replica.get_id();
+                self.groups.insert(group, replica);
+                id
+            }
+        };
+        self.context.send(
+            node,
+            group,
+            GroupMessage::ReplicaCreated {
+                membership_id: membership.id,
+                replica,
+            },
+        );
+    }
+}

@@ -1,0 +1,241 @@
+//! The set of a node's replicas, and the calls that drive it.
+//!
+//! Invariant: work per call is proportional to the groups that received input. Only a change of a
+//! peer's liveness and the slow idle check visit every group.
+
+mod dispatch;
+mod operations;
+mod schedule;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use zinc_flux_storage::{Recovered, RecoveredGroup, Wal, WriteBatch};
+
+pub use self::operations::GroupError;
+use crate::context::Context;
+use crate::disk::{Disk, GroupMetadata};
+use crate::peers::Peers;
+use crate::replica::Replica;
+use crate::{
+    GroupEvent, GroupId, MessageError, NodeId, Outbox, ReplicationConfig, ReplicationCounters,
+};
+
+/// The key of the node value that holds the peers' incarnations. Callers use other keys.
+const INCARNATION_HISTORY_KEY: u32 = u32::MAX;
+
+/// Stored replication state that passed its checksum but cannot be decoded.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The state of one group.
+    #[error("the stored state of group {0} cannot be decoded: {1}")]
+    Group(GroupId, MessageError),
+    /// The incarnations of the peers.
+    #[error("the stored peer incarnations cannot be decoded: {0}")]
+    Incarnations(#[from] postcard::Error),
+}
+
+/// The replicas of a node, with the list of those that must be advanced.
+#[derive(Default)]
+struct ReplicaSet {
+    replicas: FxHashMap<GroupId, Box<Replica>>,
+    dirty_groups: Vec<GroupId>,
+}
+
+impl ReplicaSet {
+    fn get_initialized(&self, group: GroupId) -> Option<&Replica> {
+        self.replicas
+            .get(&group)
+            .map(Box::as_ref)
+            .filter(|replica| replica.is_initialized())
+    }
+
+    /// Returns the replica of `group` for modification, and queues it for `advance`.
+    fn mark_dirty(&mut self, group: GroupId) -> Option<&mut Replica> {
+        let replica = self.replicas.get_mut(&group)?;
+        if !std::mem::replace(&mut replica.is_dirty, true) {
+            self.dirty_groups.push(group);
+        }
+        Some(replica)
+    }
+
+    fn insert(&mut self, group: GroupId, replica: Replica) {
+        self.replicas.insert(group, Box::new(replica));
+        self.mark_dirty(group);
+    }
+}
+
+/// All Raft groups of one node.
+pub struct Replication {
+    context: Context,
+    groups: ReplicaSet,
+    /// Leaders that wait for a reply.
+    retransmit_groups: Vec<GroupId>,
+    /// Leaders that have left the snapshot queue and are not finished.
+    snapshot_senders: Vec<GroupId>,
+    next_heartbeat_at: Duration,
+    next_idle_check_at: Duration,
+    is_superseded: bool,
+}
+
+impl Replication {
+    /// Restores the replicas in `recovered`. Their state is delivered as events.
+    pub fn new(
+        config: ReplicationConfig,
+        wal: Wal,
+        recovered: Recovered,
+        now: Duration,
+    ) -> Result<Self, RecoveryError> {
+        let history = recovered.node_values.get(&INCARNATION_HISTORY_KEY);
+        let history = history.map(|data| postcard::from_bytes(data)).transpose()?;
+        let mut random = fastrand::Rng::with_seed(config.seed);
+        let context = Context {
+            config,
+            now,
+            peers: Peers::new(history.unwrap_or_default(), random.fork()),
+            random,
+            disk: Disk::new(wal),
+            is_disk_stalled: false,
+            has_route_changes: true,
+            lazy_scheduler: Default::default(),
+            tombstones: Default::default(),
+            timers: Default::default(),
+            snapshot_queue: Default::default(),
+            events: Default::default(),
+            counters: Default::default(),
+        };
+        let mut replication = Self {
+            context,
+            groups: ReplicaSet::default(),
+            retransmit_groups: Vec::new(),
+            snapshot_senders: Vec::new(),
+            next_heartbeat_at: now,
+            next_idle_check_at: now,
+            is_superseded: false,
+        };
+        for (key, stored) in recovered.groups {
+            replication
+                .restore_group(GroupId(key), stored)
+                .map_err(|error| RecoveryError::Group(GroupId(key), error))?;
+        }
+        Ok(replication)
+    }
+
+    fn restore_group(
+        &mut self,
+        group: GroupId,
+        stored: RecoveredGroup,
+    ) -> Result<(), MessageError> {
+        let metadata = stored
+            .metadata
+            .map(|data| postcard::from_bytes(&data))
+            .transpose()?;
+        let GroupMetadata { vote, tombstone } = metadata.unwrap_or_default();
+        self.context
+            .tombstones
+            .extend(tombstone.map(|tombstone| (group, tombstone)));
+        match (vote, stored.snapshot) {
+            (Some(vote), Some(snapshot)) => {
+                let replica = Replica::recover(
+                    &mut self.context,
+                    group,
+                    vote,
+                    snapshot,
+                    stored.entries,
+                    stored.commit_index,
+                )?;
+                self.groups.insert(group, replica);
+            }
+            // A log that was truncated at a corruption may lack either part; the replica is then missing.
+            (None, Some(_)) => self.context.disk.wal.clear_log(group.0),
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    /// Records that bytes arrived from `peer`. Call it for every packet on any channel, because
+    /// other traffic replaces heartbeats.
+    pub fn handle_peer_activity(&mut self, now: Duration, peer: NodeId) {
+        self.set_time(now);
+        self.context.peers.record_activity(self.context.now, peer);
+    }
+
+    /// Records that the connection to `peer` was closed or refused. Its groups start elections.
+    pub fn handle_peer_disconnected(&mut self, now: Duration, peer: NodeId) {
+        self.set_time(now);
+        self.context.peers.mark_unreachable(peer);
+    }
+
+    /// Records that `batch` is durable, and releases what waited for it.
+    pub fn handle_batch_synced(&mut self, now: Duration, batch: WriteBatch) {
+        self.set_time(now);
+        let waiters = self.context.disk.finish_batch(batch);
+        for write in &waiters.writes {
+            if let Some(replica) = self.groups.mark_dirty(write.group) {
+                replica.handle_write_synced(write);
+            }
+        }
+        for (node, message) in &waiters.messages {
+            self.context.peers.push_message(*node, message);
+        }
+    }
+
+    /// Threads read the clock before they take the node's lock, so `now` may step back slightly.
+    fn set_time(&mut self, now: Duration) {
+        self.context.now = self.context.now.max(now);
+    }
+
+    /// Removes the next event.
+    pub fn poll_event(&mut self) -> Option<GroupEvent> {
+        self.context.events.pop_front()
+    }
+
+    /// Removes the next packet to send.
+    pub fn poll_transmit(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.context.peers.pop_packet(self.context.now)
+    }
+
+    /// Returns the outbox, so that other channels share this node's packets.
+    pub fn get_outbox_mut(&mut self) -> &mut Outbox {
+        &mut self.context.peers.outbox
+    }
+
+    /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
+    pub fn take_write_batch(&mut self, now: Duration) -> Option<WriteBatch> {
+        self.context.disk.take_batch(now)
+    }
+
+    /// Stores a value of this node in the next batch. `key` must be below `u32::MAX`.
+    pub fn set_node_value(&mut self, key: u32, value: Bytes) {
+        assert_ne!(key, INCARNATION_HISTORY_KEY, "key is reserved");
+        self.context.disk.write_node_value(key, value);
+    }
+
+    /// Whether every entry, vote and node value written so far is durable.
+    pub fn is_synced(&self) -> bool {
+        self.context
+            .disk
+            .is_synced(self.context.disk.get_last_written_batch())
+    }
+
+    /// Whether the current sync has exceeded `sync_timeout`.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.context.is_disk_stalled
+    }
+
+    /// Whether `peer`, which shares a group with this node, currently responds.
+    pub fn is_peer_reachable(&self, peer: NodeId) -> bool {
+        self.context.peers.is_reachable(peer)
+    }
+
+    /// Returns the write-ahead log, for its statistics.
+    pub fn get_wal(&self) -> &Wal {
+        &self.context.disk.wal
+    }
+
+    /// Returns the totals since the start.
+    pub fn get_counters(&self) -> ReplicationCounters {
+        self.context.counters
+    }
+}

@@ -1,0 +1,223 @@
+//! What callers can ask of one group. Each change takes effect in the next `process`.
+
+use bytes::Bytes;
+
+use super::Replication;
+use crate::context::Context;
+use crate::membership::collect_nodes;
+use crate::replica::Replica;
+use crate::{GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest};
+
+/// A refused operation on a group. It changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum GroupError {
+    #[error("this node holds no replica of group {group}")]
+    NoReplica { group: GroupId },
+    #[error("this node holds or has held a replica of group {group}")]
+    AlreadyExists { group: GroupId },
+    #[error("this node does not lead group {group}")]
+    NotLeader { group: GroupId },
+    #[error("group {group} has no reachable, caught-up successor whose host is ready")]
+    NoSuccessor { group: GroupId },
+    #[error("size_bytes {size_bytes} is outside 1..={MAX_PAYLOAD_BYTES}")]
+    InvalidSize { size_bytes: usize },
+    #[error("nodes {nodes:?} must be distinct and at least one")]
+    InvalidNodes { nodes: Vec<NodeId> },
+    #[error("the surviving voters of group {group} are no quorum")]
+    NoQuorum { group: GroupId },
+}
+
+fn check_size(data: &[u8]) -> Result<(), GroupError> {
+    let is_valid = (1..=MAX_PAYLOAD_BYTES).contains(&data.len());
+    is_valid.then_some(()).ok_or(GroupError::InvalidSize {
+        size_bytes: data.len(),
+    })
+}
+
+fn check_nodes(nodes: &[NodeId]) -> Result<(), GroupError> {
+    let has_duplicate = (1..nodes.len()).any(|index| nodes[..index].contains(&nodes[index]));
+    if nodes.is_empty() || has_duplicate {
+        Err(GroupError::InvalidNodes {
+            nodes: nodes.to_vec(),
+        })
+    } else {
+        Ok(())
+    }
+}
+
+impl Replication {
+    fn modify_replica(
+        &mut self,
+        group: GroupId,
+    ) -> Result<(&mut Replica, &mut Context), GroupError> {
+        let replica = self
+            .groups
+            .mark_dirty(group)
+            .filter(|replica| replica.is_initialized());
+        Ok((
+            replica.ok_or(GroupError::NoReplica { group })?,
+            &mut self.context,
+        ))
+    }
+
+    /// Creates `group` with the state `snapshot` and this node as its only voter. It then grows to
+    /// one voter on each of `nodes`, also across restarts. Call it once per group and world.
+    pub fn create_group(
+        &mut self,
+        group: GroupId,
+        snapshot: Bytes,
+        nodes: &[NodeId],
+    ) -> Result<(), GroupError> {
+        check_size(&snapshot)?;
+        check_nodes(nodes)?;
+        if self.groups.replicas.contains_key(&group) || self.context.tombstones.contains_key(&group)
+        {
+            return Err(GroupError::AlreadyExists { group });
+        }
+        self.groups.insert(
+            group,
+            Replica::create_first(&mut self.context, group, snapshot, nodes),
+        );
+        Ok(())
+    }
+
+    /// Appends `data` to the log of a group that this node leads. After `NotLeader`, a
+    /// `LeadershipLost` event has been or will be delivered.
+    pub fn propose(&mut self, group: GroupId, data: Bytes) -> Result<LogId, GroupError> {
+        check_size(&data)?;
+        self.modify_replica(group)?.0.propose(data)
+    }
+
+    /// Confirms leadership with a quorum, then delivers `ReadReady` with `token`. A loss of
+    /// leadership drops the request.
+    pub fn request_read_index(&mut self, group: GroupId, token: u64) -> Result<(), GroupError> {
+        self.modify_replica(group)?.0.request_read_index(token)
+    }
+
+    /// Makes the leader move the voters to `nodes`. If it removes itself, it prefers the first
+    /// node as its successor. A new leader needs the call again.
+    pub fn set_target_nodes(&mut self, group: GroupId, nodes: &[NodeId]) -> Result<(), GroupError> {
+        check_nodes(nodes)?;
+        self.modify_replica(group)?.0.set_target_nodes(nodes)
+    }
+
+    /// Starts to transfer leadership to `node`, or to any ready voter, and returns the successor.
+    /// Proposals succeed until `LeadershipLost`, which follows once all of them are committed, or
+    /// after 100 ms. If the successor fails first, this node stays the leader.
+    pub fn transfer_leadership(
+        &mut self,
+        group: GroupId,
+        node: Option<NodeId>,
+    ) -> Result<NodeId, GroupError> {
+        let (replica, context) = self.modify_replica(group)?;
+        replica.transfer_leadership(context, node)
+    }
+
+    /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.
+    pub fn step_down(&mut self, group: GroupId) {
+        if let Ok((replica, context)) = self.modify_replica(group) {
+            replica.step_down(context);
+        }
+    }
+
+    /// Sets whether this node's host can lead `group`. Elections prefer ready replicas, and a
+    /// leader that is not ready transfers leadership as soon as another voter is.
+    pub fn set_host_ready(&mut self, group: GroupId, is_ready: bool) {
+        if let Some(replica) = self.groups.mark_dirty(group) {
+            replica.set_host_ready(is_ready);
+        }
+    }
+
+    /// Answers a `SnapshotRequested` event with the state as of that event. It may be called later.
+    pub fn provide_snapshot(&mut self, request: SnapshotRequest, data: Bytes) {
+        if let Ok((replica, context)) = self.modify_replica(request.group) {
+            replica.provide_snapshot(context, &request, data);
+        }
+    }
+
+    /// Lets this node's replica rejoin without reading the state of `lost_nodes`. Call it on every
+    /// survivor. It loses committed entries only if a survivor's disk is also old.
+    ///
+    /// After `NoQuorum`, only [`force_group`](Self::force_group) releases the group.
+    pub fn recover_group(
+        &mut self,
+        group: GroupId,
+        lost_nodes: &[NodeId],
+    ) -> Result<(), GroupError> {
+        let (replica, _) = self.modify_replica(group)?;
+        if !replica
+            .get_membership()
+            .has_quorum(|voter| !lost_nodes.contains(&voter.node))
+        {
+            return Err(GroupError::NoQuorum { group });
+        }
+        replica.waive_nodes(lost_nodes);
+        Ok(())
+    }
+
+    /// Restarts `group` from this replica's log alone, then grows it to `nodes`. Entries that only
+    /// other replicas hold are lost. Call it on one survivor only, the one with the longest log,
+    /// and only if no quorum of the old voters is running.
+    pub fn force_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Result<(), GroupError> {
+        check_nodes(nodes)?;
+        let (replica, context) = self.modify_replica(group)?;
+        replica.force_single_voter(context, nodes);
+        Ok(())
+    }
+
+    /// Whether proposals to `group` succeed on this node.
+    pub fn is_leader(&self, group: GroupId) -> bool {
+        self.groups
+            .get_initialized(group)
+            .is_some_and(Replica::is_serving)
+    }
+
+    /// Returns the leader that this node's replica of `group` knows, without allocating.
+    pub fn get_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.groups.get_initialized(group)?.get_leader_node()
+    }
+
+    /// Returns where `group` is, according to this node's replica or its tombstone.
+    pub fn get_route(&self, group: GroupId) -> Option<Route> {
+        self.groups
+            .get_initialized(group)
+            .map(Replica::get_route)
+            .or_else(|| {
+                let membership = &self.context.tombstones.get(&group)?.committed_membership;
+                let voters = collect_nodes(membership.iter_voters());
+                Some(Route {
+                    leader: None,
+                    term: membership.id.term,
+                    voters,
+                    membership_id: membership.id,
+                })
+            })
+    }
+
+    /// Returns the state of this node's replica of `group`.
+    pub fn get_group_status(&self, group: GroupId) -> Option<GroupStatus> {
+        Some(
+            self.groups
+                .get_initialized(group)?
+                .get_status(&self.context),
+        )
+    }
+
+    /// Iterates over the groups of which this node holds a replica, in no particular order.
+    pub fn iter_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.groups
+            .replicas
+            .iter()
+            .filter(|(_, replica)| replica.is_initialized())
+            .map(|(&group, _)| group)
+    }
+
+    /// Whether every replica of this node has finished its rejoin.
+    pub fn is_rejoined(&self) -> bool {
+        self.groups
+            .replicas
+            .values()
+            .all(|replica| replica.is_rejoined())
+    }
+}

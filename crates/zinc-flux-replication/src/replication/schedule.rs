@@ -1,0 +1,187 @@
+//! Runs timers and advances the replicas that have work.
+//!
+//! All periodic work shares the heartbeat's wake-up, and a node that is awake shortly before a
+//! heartbeat is due sends it early, so that a busy node never wakes for a timer.
+
+use std::time::Duration;
+
+use super::Replication;
+
+/// The period after which an idle follower checks its leader, and an empty replica is dropped.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A node starts no further snapshot transfer while either limit is reached.
+const MAX_SNAPSHOT_TRANSFER_COUNT: usize = 16;
+const MAX_SNAPSHOT_TRANSFER_BYTES: usize = 2 << 20;
+
+impl Replication {
+    /// Runs due timers and turns all inputs since the last call into events, packets and writes.
+    pub fn process(&mut self, now: Duration) {
+        self.set_time(now);
+        let now = self.context.now;
+        let interval = self.context.config.heartbeat_interval;
+        if self.is_superseded {
+            self.next_heartbeat_at = now + interval;
+            return;
+        }
+        let is_heartbeat_due = now + interval / 5 >= self.next_heartbeat_at;
+        self.detect_silent_peers();
+        self.apply_peer_changes();
+        if is_heartbeat_due {
+            self.next_heartbeat_at = now + interval;
+            self.run_periodic_checks();
+        }
+        self.advance_dirty_replicas();
+        self.flush_lazy_followers();
+        self.start_snapshots();
+        self.advance_dirty_replicas();
+        if is_heartbeat_due {
+            self.context.peers.send_heartbeats(now, interval / 2);
+        }
+    }
+
+    /// Whether a call since the last `process` has left work for the next one.
+    pub fn has_pending_work(&self) -> bool {
+        !self.is_superseded
+            && (!self.groups.dirty_groups.is_empty() || !self.context.peers.changes.is_empty())
+    }
+
+    /// Returns the time at which `process` must run even without input.
+    pub fn get_next_timeout(&self) -> Duration {
+        if self.is_superseded {
+            return self.next_heartbeat_at;
+        }
+        if self.has_pending_work() {
+            return self.context.now;
+        }
+        let timer = self.context.timers.first().map(|(deadline, _)| *deadline);
+        let silence = self
+            .context
+            .peers
+            .find_least_recent()
+            .map(|(time, _)| time + self.context.config.peer_timeout);
+        timer
+            .into_iter()
+            .chain(silence)
+            .fold(self.next_heartbeat_at, Duration::min)
+    }
+
+    fn detect_silent_peers(&mut self) {
+        let context = &mut self.context;
+        // After a pause of this process, the peers' messages are still unread.
+        let lateness = context.now.saturating_sub(self.next_heartbeat_at);
+        if lateness > context.config.heartbeat_interval / 2 {
+            context.peers.discount_silence(context.now, lateness);
+        }
+        while let Some((time, node)) = context.peers.find_least_recent()
+            && context.now >= time + context.config.peer_timeout
+        {
+            context.peers.mark_unreachable(node);
+        }
+    }
+
+    fn run_periodic_checks(&mut self) {
+        let context = &mut self.context;
+        if std::mem::take(&mut context.has_route_changes) {
+            let nodes = self
+                .groups
+                .replicas
+                .values()
+                .flat_map(|replica| replica.iter_nodes());
+            let nodes = nodes
+                .filter(|&node| node != context.config.node_id)
+                .collect();
+            context.peers.set_monitored_nodes(context.now, nodes);
+        }
+        let is_disk_stalled =
+            context.disk.get_sync_duration(context.now) >= context.config.sync_timeout;
+        if std::mem::replace(&mut context.is_disk_stalled, is_disk_stalled) != is_disk_stalled {
+            tracing::warn!(is_disk_stalled, sync_timeout = ?context.config.sync_timeout, "disk state changed");
+            for group in self.groups.replicas.keys().copied().collect::<Vec<_>>() {
+                self.groups.mark_dirty(group);
+            }
+        }
+        for group in self.retransmit_groups.drain(..) {
+            if let Some(replica) = self.groups.mark_dirty(group) {
+                replica.is_retransmit_queued = false;
+                replica.retransmit(context);
+            }
+        }
+        if context.now >= self.next_idle_check_at {
+            self.next_idle_check_at = context.now + IDLE_CHECK_INTERVAL;
+            self.groups
+                .replicas
+                .retain(|_, replica| !replica.check_idle(context) || replica.is_initialized());
+        }
+    }
+
+    fn advance_dirty_replicas(&mut self) {
+        while let Some(&(deadline, group)) = self.context.timers.first()
+            && deadline <= self.context.now
+        {
+            self.context.timers.pop_first();
+            self.groups.mark_dirty(group);
+        }
+        for group in self.groups.dirty_groups.drain(..) {
+            let Some(replica) = self.groups.replicas.get_mut(&group) else {
+                continue;
+            };
+            replica.is_dirty = false;
+            replica.advance(&mut self.context);
+            if !replica.is_retransmit_queued && replica.needs_retransmit() {
+                replica.is_retransmit_queued = true;
+                self.retransmit_groups.push(group);
+            }
+        }
+    }
+
+    fn flush_lazy_followers(&mut self) {
+        let context = &mut self.context;
+        while let Some(check) = context.lazy_scheduler.poll_commit_check(context.now) {
+            if let Some(replica) = self.groups.replicas.get(&check.group) {
+                replica.check_commit(context, &check);
+            }
+        }
+        while let Some((node, groups)) = context
+            .lazy_scheduler
+            .poll_flush(context.now, context.config.lazy_follower_delay)
+        {
+            for group in groups {
+                if let Some(replica) = self.groups.mark_dirty(group) {
+                    replica.flush_deferred_entries(context, node);
+                }
+            }
+        }
+    }
+
+    fn start_snapshots(&mut self) {
+        let context = &mut self.context;
+        while let Some(key) = context.disk.wal.poll_checkpoint_request() {
+            if let Some(replica) = self.groups.replicas.get_mut(&crate::GroupId(key)) {
+                replica.start_checkpoint(context);
+            }
+        }
+        while !context.snapshot_queue.is_empty() {
+            let mut total_bytes = 0;
+            self.snapshot_senders.retain(|group| {
+                let size = self
+                    .groups
+                    .replicas
+                    .get(group)
+                    .and_then(|replica| replica.get_transfer_size(context));
+                total_bytes += size.unwrap_or(0);
+                size.is_some()
+            });
+            if self.snapshot_senders.len() >= MAX_SNAPSHOT_TRANSFER_COUNT
+                || total_bytes >= MAX_SNAPSHOT_TRANSFER_BYTES
+            {
+                break;
+            }
+            if let Some(group) = context.snapshot_queue.pop_front()
+                && let Some(replica) = self.groups.replicas.get_mut(&group)
+            {
+                replica.start_snapshot_transfer(context);
+                self.snapshot_senders.push(group);
+            }
+        }
+    }
+}

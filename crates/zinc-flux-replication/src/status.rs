@@ -1,0 +1,71 @@
+//! Read-only views of a group, for routing and for operators.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogId, NodeId};
+
+/// Where a group is, as far as this node knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The leader's node, if one is known and reachable.
+    pub leader: Option<NodeId>,
+    /// The term of this view. Of two views, the one with the higher term is newer.
+    pub term: u64,
+    /// The nodes that hold voters, sorted. During a replacement it lists old and new voters.
+    pub voters: Vec<NodeId>,
+    /// The entry that committed `voters`.
+    pub membership_id: LogId,
+}
+
+/// The progress of a replica's rejoin after a start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RejoinStatus {
+    /// The replica takes no part in the group until it has read the state of its peers.
+    Waiting {
+        /// The nodes that are unreachable or have lost their replica.
+        nodes: Vec<NodeId>,
+    },
+    /// The replica follows, but its log is shorter than a peer's was.
+    CatchingUp,
+    /// The replica is a full member.
+    Finished,
+}
+
+/// The state of this node's replica of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The leader and the voters.
+    pub route: Route,
+    /// The nodes that hold learners.
+    pub learners: Vec<NodeId>,
+    /// Whether a membership change is under way.
+    pub is_reconfiguring: bool,
+    /// On the leader, the voters that are reachable, rejoined and replicating, itself included.
+    /// Empty on other replicas.
+    pub healthy_voters: Vec<NodeId>,
+    /// The subset of `healthy_voters` that can take over leadership now.
+    pub ready_voters: Vec<NodeId>,
+    /// The progress of this replica's rejoin.
+    pub rejoin: RejoinStatus,
+    /// The last entry in this replica's log.
+    pub last_log_id: LogId,
+    /// The index of the last delivered entry.
+    pub applied_index: u64,
+}
+
+/// Totals since the start of the node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicationCounters {
+    /// Elections that this node won.
+    pub election_count: u64,
+    /// Rejoins that found a peer's log ahead of the local one.
+    pub lagging_rejoin_count: u64,
+    /// Messages discarded because they were from or to another incarnation.
+    pub fenced_message_count: u64,
+    /// Snapshots received from a leader.
+    pub installed_snapshot_count: u64,
+    /// Membership entries applied.
+    pub membership_change_count: u64,
+    /// Slow commits that made lazy followers eager.
+    pub hedge_count: u64,
+}
