@@ -277,12 +277,13 @@ pub struct FeedEntry {
     pub outcome: CommandOutcome,
 }
 
-/// Consecutive entries of a region's feed.
+/// A range of a region's feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPage {
     /// The entries, oldest first.
     pub entries: Vec<FeedEntry>,
-    /// The oldest retained sequence number. A reader that asked for an earlier one missed entries.
+    /// Every command from this sequence number on is retained. Of the earlier ones, only the most
+    /// recent that applied a source or a sink remain, so a reader that asked for them missed entries.
     pub first_retained_sequence: u64,
     /// The sequence number of the newest committed command, or 0.
     pub last_sequence: u64,

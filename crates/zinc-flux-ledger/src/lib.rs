@@ -3,14 +3,40 @@
 //! Invariant: there is no balance setter. Every write is a move, a send, or a source or sink with
 //! a reason, so faulty physics cannot break conservation. The crate performs no I/O and reads no
 //! clock, so it runs unchanged in a node and in the simulator.
+//!
+//! | Type | Held by | Job |
+//! |---|---|---|
+//! | [`RegionState`] | Every replica | Committed state; changed only by applying records |
+//! | [`RegionLeader`] | The leader | Speculative state; produces records |
+//! | [`OpenTick`] | The host | One tick's reads and writes; owns the leader meanwhile |
+//! | [`LinkExchange`] | The leader | Frames to and from the neighbors |
 
 pub mod audit;
+mod codec;
 mod command;
+mod config;
 mod definition;
+mod error;
+mod exchange;
+mod halo;
 mod ids;
+mod leader;
 pub mod limits;
+mod record;
+mod state;
+mod tick;
 pub mod world;
 
+pub use codec::{DecodeError, FORMAT_VERSION};
 pub use command::*;
+pub use config::LedgerConfig;
 pub use definition::*;
+pub use error::WriteError;
+pub use exchange::{FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame};
 pub use ids::*;
+pub use leader::RegionLeader;
+pub use state::{
+    AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, LinkCounters,
+    ReconcileError, Reconciliation, RecordChanges, RecordError, RegionState,
+};
+pub use tick::{Flux, OpenTick, SealedTick, SendSummary};

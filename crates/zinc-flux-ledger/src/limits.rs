@@ -41,3 +41,23 @@ pub const MAX_REGION_STATE_BYTES: usize = 64 << 20;
 pub const MAX_PARCEL_COUNT: usize = 1024;
 /// Bytes of unacknowledged parcels on a link. A single larger parcel travels alone.
 pub const MAX_PARCEL_BYTES: usize = 1 << 20;
+
+/// Idempotency keys that a region retains. Beyond it, the smallest key is evicted.
+pub const MAX_KEY_COUNT: usize = 1 << 18;
+/// Bytes of refusals and outputs that a region retains with its keys.
+pub const MAX_OUTCOME_BYTES: usize = 16 << 20;
+/// A key is evicted when the region's newest key is dated this much later.
+pub const KEY_RETENTION_MS: u64 = 600_000;
+/// Idempotency keys that a region retains regardless of their age.
+pub const MIN_KEY_COUNT: usize = 4096;
+
+/// Bytes of the most recent commands in a region's feed.
+pub const MAX_FEED_BYTES: usize = 2 << 20;
+/// Bytes of older commands in a region's feed, which are those that applied a source or a sink.
+pub const MAX_FEED_ARCHIVE_BYTES: usize = 4 << 20;
+/// Bytes after which a feed page ends.
+pub const MAX_FEED_PAGE_BYTES: usize = 1 << 20;
+/// Recent cuts that a replica retains.
+pub const MAX_CUT_COUNT: usize = 4;
+/// Bytes in a frame.
+pub const MAX_FRAME_BYTES: usize = 128 << 20;

@@ -1,0 +1,136 @@
+//! Halos: read-only copies of a neighbor's border cells.
+//!
+//! Invariant: a halo includes everything that its reader has sent to those cells, applied or not.
+//! Otherwise a fast region would push against a stale gradient until its slow neighbor ticks. The
+//! publisher transmits its cells with its `applied` counters, and the reader adds `sent - applied`.
+
+use std::collections::BTreeMap;
+
+use crate::codec::{DecodeError, PackedVector, Reader, encode_vector, write_index};
+use crate::limits::MAX_QUANTITY_COUNT;
+use crate::state::Link;
+
+/// Encodes this region's border cells of `quantities` for the neighbor on `link`.
+pub(crate) fn encode_halo(link: &Link, quantities: &[usize], live_columns: &[Vec<u64>]) -> Vec<u8> {
+    let mut halo = Vec::with_capacity(quantities.len() * link.get_pair_count() * 10);
+    let mut values = Vec::new();
+    for &quantity in quantities {
+        values.clear();
+        values.extend(
+            link.local_cells
+                .iter()
+                .map(|&cell| live_columns[quantity][cell as usize]),
+        );
+        write_index(quantity, &mut halo);
+        encode_vector(&values, &mut halo);
+        encode_vector(
+            &link.inbound.counters.lanes[link.get_lane_range(quantity)],
+            &mut halo,
+        );
+    }
+    halo
+}
+
+/// Calls `visit(quantity, cell_values, applied_counters)` for each quantity in an encoded halo.
+#[inline]
+pub(crate) fn read_halo<'a>(
+    halo: &'a [u8],
+    pair_count: usize,
+    mut visit: impl FnMut(usize, PackedVector<'a>, PackedVector<'a>),
+) -> Result<(), DecodeError> {
+    let mut reader = Reader::new(halo);
+    while !reader.is_empty() {
+        let quantity = reader.read_index("quantity", MAX_QUANTITY_COUNT)?;
+        let cell_values = PackedVector::read(&mut reader, pair_count)?;
+        visit(
+            quantity,
+            cell_values,
+            PackedVector::read(&mut reader, pair_count)?,
+        );
+    }
+    Ok(())
+}
+
+/// One quantity of a neighbor's halo. Each vector has one element per cell pair.
+#[derive(Clone, Default)]
+pub(crate) struct HaloColumn {
+    is_present: bool,
+    pub published_values: Vec<u64>,
+    /// The units sent on each lane that `published_values` does not include.
+    pub later_sends: Vec<u64>,
+    /// `published_values` plus the later sends on all lanes that lead to the same cell.
+    pub values: Vec<u64>,
+}
+
+/// The halo of one neighbor, as the open tick sees it.
+pub(crate) struct HaloView {
+    /// `(pair, first_pair)` for each pair whose peer cell also belongs to an earlier pair.
+    shared_pairs: Vec<(usize, usize)>,
+    columns: Vec<HaloColumn>,
+}
+
+impl HaloView {
+    pub fn new(link: &Link) -> Self {
+        let mut first_pairs = BTreeMap::new();
+        let pairs = (link.peer_cells.iter().enumerate())
+            .map(|(pair, cell)| (pair, *first_pairs.entry(cell).or_insert(pair)));
+        let shared_pairs = pairs
+            .filter(|(pair, first_pair)| pair != first_pair)
+            .collect();
+        Self {
+            shared_pairs,
+            columns: Vec::new(),
+        }
+    }
+
+    pub fn get_column(&self, quantity: usize) -> Option<&HaloColumn> {
+        self.columns
+            .get(quantity)
+            .filter(|column| column.is_present)
+    }
+
+    /// Recomputes the view from the neighbor's validated `halo` and this region's sends.
+    pub fn refresh(&mut self, link: &Link, halo: &[u8]) {
+        self.columns
+            .iter_mut()
+            .for_each(|column| column.is_present = false);
+        read_halo(
+            halo,
+            link.get_pair_count(),
+            |quantity, cell_values, applied_counters| {
+                self.columns
+                    .resize_with(link.bounds.len(), HaloColumn::default);
+                // The neighbor may have registered a quantity earlier than this region.
+                let Some(column) = self.columns.get_mut(quantity) else {
+                    return;
+                };
+                let HaloColumn {
+                    is_present,
+                    published_values,
+                    later_sends,
+                    values,
+                } = column;
+                *is_present = true;
+                cell_values.copy_to(published_values);
+                link.outbound.counters.lanes[link.get_lane_range(quantity)].clone_into(later_sends);
+                applied_counters.for_each(|pair, units| {
+                    later_sends[pair] = later_sends[pair].wrapping_sub(units)
+                });
+                values.clear();
+                values.extend(
+                    published_values
+                        .iter()
+                        .zip(&*later_sends)
+                        .map(|(value, &units)| value.saturating_add(units)),
+                );
+                for &(pair, first_pair) in &self.shared_pairs {
+                    values[first_pair] = values[first_pair].saturating_add(later_sends[pair]);
+                }
+                for &(pair, first_pair) in &self.shared_pairs {
+                    values[pair] = values[first_pair];
+                }
+            },
+        )
+        .expect("the halo was validated on receipt");
+    }
+}

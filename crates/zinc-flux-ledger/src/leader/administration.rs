@@ -1,0 +1,171 @@
+//! Changes to a region's configuration, cut markers, and halting and reconciling links.
+//!
+//! Invariant: each change is an entry of the open record and takes effect only on commit. Every
+//! call is idempotent, so that its caller can retry after an unknown outcome.
+
+use super::RegionLeader;
+use crate::limits::MAX_ESCROW_BOUND;
+use crate::record::{Event, write_event};
+use crate::state::Undo;
+use crate::{
+    CutMarker, Direction, HaltCause, LinkCounters, LinkId, QuantityDefinition, QuantityId,
+    Reconciliation, TickRate, WriteError,
+};
+
+fn check_bound(bound: u64) -> Result<(), WriteError> {
+    if bound <= MAX_ESCROW_BOUND {
+        Ok(())
+    } else {
+        Err(WriteError::InvalidBound { bound })
+    }
+}
+
+impl RegionLeader {
+    /// Changes the tick rate. Deferred flow is logged too, because the next tick may be distant.
+    pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
+        if self.append_tick_rate(tick_rate) {
+            self.checkpoint_fields();
+        }
+    }
+
+    /// Returns whether the rate changed.
+    pub(crate) fn append_tick_rate(&mut self, tick_rate: TickRate) -> bool {
+        let is_change = tick_rate != self.logged.tick_rate;
+        if is_change {
+            self.undo_log.push(Undo::TickRate(self.logged.tick_rate));
+            self.append_event(&Event::SetTickRate(tick_rate));
+        }
+        is_change
+    }
+
+    /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.
+    pub fn set_link_bound(
+        &mut self,
+        link: LinkId,
+        quantity: QuantityId,
+        bound: u64,
+    ) -> Result<(), WriteError> {
+        let (link_index, quantity_index) = (self.check_link(link)?, self.check_quantity(quantity)?);
+        check_bound(bound)?;
+        if self.logged.links[link_index].bounds[quantity_index] != bound {
+            self.undo_log
+                .push(self.logged.save_bounds(link_index, quantity_index));
+            self.append_event(&Event::SetBound {
+                link,
+                quantity,
+                bound,
+            });
+        }
+        Ok(())
+    }
+
+    /// Extends the region's registry to `registry`, which lists all quantities from ID 0. New
+    /// quantities start at zero, with the escrow bound `bound` on every link.
+    pub fn add_quantities(
+        &mut self,
+        registry: &[QuantityDefinition],
+        bound: u64,
+    ) -> Result<(), WriteError> {
+        check_bound(bound)?;
+        for (index, (registered, definition)) in
+            self.logged.quantities.iter().zip(registry).enumerate()
+        {
+            if registered.name != definition.name {
+                return Err(WriteError::RegistryConflict {
+                    quantity: QuantityId(index as u16),
+                    registered_name: registered.name.clone(),
+                    name: definition.name.clone(),
+                });
+            }
+        }
+        let quantity_count = registry.len();
+        self.logged
+            .check_quantity_count(quantity_count)
+            .map_err(|error| WriteError::TooManyQuantities {
+                quantity_count,
+                cause: error.to_string(),
+            })?;
+        for definition in registry.iter().skip(self.logged.quantities.len()) {
+            self.append_quantity(definition.clone(), bound);
+        }
+        Ok(())
+    }
+
+    pub(super) fn append_quantity(&mut self, definition: QuantityDefinition, bound: u64) {
+        self.append_event(&Event::AddQuantity { definition, bound });
+        self.live_columns
+            .push(vec![0; self.logged.cell_count as usize]);
+        self.has_deferred_flow.push(false);
+    }
+
+    /// Appends `marker`, unless the region has already reached its epoch.
+    pub fn append_marker(&mut self, marker: CutMarker) {
+        if marker.epoch > self.logged.marker.epoch {
+            self.checkpoint_wrapped_fields();
+            // Only committed states retain cuts, so the event is not applied here.
+            write_event(&Event::Marker(marker), &mut self.record);
+            self.logged.marker = marker;
+        }
+    }
+
+    /// Stops one end of `link` until it is reconciled. A halted end keeps its first cause.
+    pub fn halt_link(
+        &mut self,
+        link: LinkId,
+        direction: Direction,
+        cause: HaltCause,
+    ) -> Result<(), WriteError> {
+        self.append_halt(self.check_link(link)?, direction, cause);
+        Ok(())
+    }
+
+    pub(super) fn append_halt(&mut self, link: usize, direction: Direction, cause: HaltCause) {
+        if self.logged.links[link]
+            .get_end(direction)
+            .halt_cause
+            .is_none()
+        {
+            self.append_event(&Event::Halt {
+                link: LinkId(link as u16),
+                direction,
+                cause,
+            });
+        }
+    }
+
+    /// Reconciles and resumes the sending end of `link`. `applied` holds the receiver's committed
+    /// inbound counters, read after its inbound halt committed.
+    pub fn reconcile_outbound(
+        &mut self,
+        link: LinkId,
+        applied: &LinkCounters,
+    ) -> Result<Reconciliation, WriteError> {
+        self.check_link(link)?;
+        let reconciliation = self.logged.plan_reconciliation(link, applied)?;
+        self.append_event(&Event::ReconcileOutbound {
+            link,
+            applied: applied.clone(),
+        });
+        Ok(reconciliation)
+    }
+
+    /// Resumes the receiving end of `link`, after the sender's `reconciliation` has committed.
+    pub fn reconcile_inbound(
+        &mut self,
+        link: LinkId,
+        reconciliation: &Reconciliation,
+    ) -> Result<(), WriteError> {
+        if self.logged.links[self.check_link(link)?]
+            .inbound
+            .halt_cause
+            .is_some()
+        {
+            let parcel_totals = reconciliation.receiver_parcel_totals.clone();
+            self.append_event(&Event::ReconcileInbound {
+                link,
+                parcel_totals,
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,79 @@
+//! Exactly-once execution of commands.
+//!
+//! Invariant: a command's effects, key and result join one record, so they commit together.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::RegionLeader;
+use crate::codec::write_value;
+use crate::record::write_command;
+use crate::state::{Execution, Undo};
+use crate::{Command, CommandError, CommandOutcome, CommandReply};
+
+impl RegionLeader {
+    /// Executes `command` unless its key is known, in which case it returns the first result.
+    ///
+    /// The result reflects uncommitted state, also for a duplicate or an error. It may leave the
+    /// region only after the open record and all earlier ones have committed.
+    pub fn execute_command(
+        &mut self,
+        command: &Command,
+        unix_time_ms: u64,
+    ) -> Result<CommandReply, CommandError> {
+        command.validate()?;
+        let (key, fingerprint) = (command.key, self.compute_fingerprint(command));
+        if let Some(reply) = self.logged.keys.find_reply(key, fingerprint)? {
+            return Ok(reply);
+        }
+        let ahead_ms = key.get_unix_time_ms().saturating_sub(unix_time_ms);
+        let max_clock_skew_ms =
+            u64::try_from(self.config.max_clock_skew.as_millis()).unwrap_or(u64::MAX);
+        if ahead_ms > max_clock_skew_ms {
+            return Err(CommandError::KeyInFuture {
+                key,
+                ahead_ms,
+                max_clock_skew_ms,
+            });
+        }
+
+        let savepoint = self.create_savepoint();
+        let mut execution =
+            Execution::for_leader(&mut self.logged, &mut self.live_columns, &mut self.undo_log);
+        let outcome = match execution.execute_operations(&command.operations) {
+            Ok(outputs) => CommandOutcome::Applied { outputs },
+            Err((operation_index, refusal)) => {
+                self.roll_back_to(savepoint);
+                CommandOutcome::Refused {
+                    operation_index,
+                    refusal,
+                }
+            }
+        };
+        let tick = self.logged.tick;
+        self.logged.keys.insert(key, fingerprint, tick, &outcome);
+        self.logged.command_count += 1;
+        self.undo_log.push(Undo::Command(key));
+        let feed_entry = (
+            self.logged.command_count,
+            unix_time_ms,
+            tick,
+            command,
+            &outcome,
+        );
+        write_command(fingerprint, &feed_entry, &mut self.record);
+        Ok(CommandReply {
+            outcome,
+            tick,
+            is_duplicate: false,
+        })
+    }
+
+    /// Hashes the encoded operations, using the end of the open record as scratch space.
+    fn compute_fingerprint(&mut self, command: &Command) -> u64 {
+        let start = self.record.len();
+        write_value(&command.operations, &mut self.record);
+        let fingerprint = xxh3_64(&self.record[start..]);
+        self.record.truncate(start);
+        fingerprint
+    }
+}

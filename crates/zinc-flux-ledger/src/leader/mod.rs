@@ -1,0 +1,165 @@
+//! The speculative state of a region's leader, which runs ahead of the committed state.
+//!
+//! Invariant: `logged` equals what every replica will hold after it applies all records that this
+//! leader has produced, the open one included. `live_columns` differs from its columns only by
+//! conserving interior flow that awaits a field checkpoint. Neither is ever exposed as a
+//! [`RegionState`], so neither can reach a frame or a cut.
+
+mod administration;
+mod checkpoint;
+mod commands;
+mod inbound;
+
+use crate::codec::FORMAT_VERSION;
+use crate::halo::HaloView;
+use crate::record::{Event, write_event};
+use crate::state::Undo;
+use crate::{
+    LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
+};
+
+/// What the leader knows about one border beyond the logged state.
+pub(crate) struct LeaderLink {
+    /// Whether the open tick has already advanced the outbound sequence number.
+    pub has_sent: bool,
+    /// Whether the bound refused outflow in the latest tick.
+    pub is_throttled: bool,
+    pub halo: HaloView,
+}
+
+/// A position to which the open record and the speculative state can be rolled back.
+#[derive(Clone, Copy)]
+pub(crate) struct Savepoint {
+    record_length: usize,
+    undo_length: usize,
+}
+
+/// A region's leader. Create it when the whole log is applied, and drop it on deposition.
+///
+/// Every write joins the one open record. [`take_record`](Self::take_record) seals that record
+/// between ticks; otherwise the next tick's record includes it. Every sealed record must be
+/// proposed, in order.
+pub struct RegionLeader {
+    pub(crate) config: LedgerConfig,
+    pub(crate) logged: RegionState,
+    pub(crate) live_columns: Vec<Vec<u64>>,
+    /// Whether each quantity may have interior flow that is not logged.
+    pub(crate) has_deferred_flow: Vec<bool>,
+    pub(crate) links: Vec<LeaderLink>,
+    /// The open record. It always starts with the format version.
+    pub(crate) record: Vec<u8>,
+    pub(crate) undo_log: Vec<Undo>,
+}
+
+impl RegionLeader {
+    /// Starts from the committed `state`.
+    pub fn new(state: &RegionState, config: LedgerConfig) -> Self {
+        let mut logged = state.clone();
+        logged.feed = Default::default();
+        logged.cuts = Default::default();
+        let links = state.links.iter().map(|link| LeaderLink {
+            has_sent: false,
+            is_throttled: false,
+            halo: HaloView::new(link),
+        });
+        Self {
+            config,
+            logged,
+            live_columns: state.columns.values.clone(),
+            has_deferred_flow: vec![false; state.quantities.len()],
+            links: links.collect(),
+            record: vec![FORMAT_VERSION],
+            undo_log: Vec::new(),
+        }
+    }
+
+    /// Returns the region's ID.
+    pub fn get_id(&self) -> RegionId {
+        self.logged.id
+    }
+
+    /// Returns the number of sealed ticks, uncommitted ones included.
+    pub fn get_tick(&self) -> u64 {
+        self.logged.tick
+    }
+
+    /// Returns the tick rate, including an uncommitted change.
+    pub fn get_tick_rate(&self) -> TickRate {
+        self.logged.tick_rate
+    }
+
+    /// Returns the epoch of the latest marker, including an uncommitted one.
+    pub fn get_epoch(&self) -> u64 {
+        self.logged.marker.epoch
+    }
+
+    /// Returns the size of the open record's entries, which is 0 if there is nothing to propose.
+    pub fn get_open_record_bytes(&self) -> usize {
+        self.record.len() - size_of_val(&FORMAT_VERSION)
+    }
+
+    /// Seals and returns the open record, unless it is empty.
+    pub fn take_record(&mut self) -> Option<Vec<u8>> {
+        (self.get_open_record_bytes() > 0).then(|| self.seal_record())
+    }
+
+    pub(crate) fn seal_record(&mut self) -> Vec<u8> {
+        self.checkpoint_wrapped_fields();
+        self.logged.keys.evict_keys();
+        self.undo_log.clear();
+        let mut record = std::mem::replace(&mut self.record, vec![FORMAT_VERSION]);
+        record.shrink_to_fit();
+        record
+    }
+
+    /// Appends the entries that `write` encodes, and applies them to the logged state.
+    #[inline]
+    pub(crate) fn append_entries(&mut self, write: impl FnOnce(&RegionState, &mut Vec<u8>)) {
+        let start = self.record.len();
+        write(&self.logged, &mut self.record);
+        self.logged.apply_own_entries(&self.record[start..]);
+    }
+
+    pub(crate) fn append_event(&mut self, event: &Event) {
+        self.append_entries(|_, record| write_event(event, record));
+    }
+
+    pub(crate) fn create_savepoint(&self) -> Savepoint {
+        Savepoint {
+            record_length: self.record.len(),
+            undo_length: self.undo_log.len(),
+        }
+    }
+
+    /// Reverts every logged write after `savepoint`, in the live and the logged state.
+    pub(crate) fn roll_back_to(&mut self, savepoint: Savepoint) {
+        for undo in self.undo_log.drain(savepoint.undo_length..).rev() {
+            self.logged.revert_write(undo, &mut self.live_columns);
+        }
+        self.logged.revert_entries(
+            &self.record[savepoint.record_length..],
+            &mut self.live_columns,
+        );
+        self.record.truncate(savepoint.record_length);
+    }
+
+    #[inline]
+    pub(crate) fn check_quantity(&self, quantity: QuantityId) -> Result<usize, WriteError> {
+        let index = usize::from(quantity.0);
+        if index < self.live_columns.len() {
+            Ok(index)
+        } else {
+            Err(Refusal::UnknownQuantity { quantity }.into())
+        }
+    }
+
+    #[inline]
+    pub(crate) fn check_link(&self, link: LinkId) -> Result<usize, WriteError> {
+        let (index, link_count) = (usize::from(link.0), self.links.len());
+        if index < link_count {
+            Ok(index)
+        } else {
+            Err(WriteError::UnknownLink { link, link_count })
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! Application of a commit record.
+//!
+//! Invariant: the result depends only on the state and the record, so all replicas agree. The
+//! leader builds its speculative state with the same functions.
+
+use multiversion::multiversion;
+use serde::{Deserialize, Serialize};
+
+use super::link::adjust_total;
+use super::{Execution, RegionState};
+use crate::codec::{DecodeError, PackedVector, Reader, check_field};
+use crate::limits::MAX_ESCROW_BOUND;
+use crate::record::{Entry, Event, LaneWrite, ReasonWrite, Sign};
+use crate::{
+    AccountId, CommandKey, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId,
+    ReconcileError, Refusal, RegionId,
+};
+
+/// An account that a parcel delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The account.
+    pub account: AccountId,
+    /// The region that sent it.
+    pub from_region: RegionId,
+}
+
+/// A summary of one applied record.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AppliedRecord {
+    /// The number of the tick that the record holds, if any.
+    pub tick: Option<u64>,
+    /// The record's last cut marker, if any.
+    pub marker: Option<CutMarker>,
+    /// The accounts that arrived, in order.
+    pub arrivals: Vec<Arrival>,
+    /// The number of commands, refused ones included. They are the newest entries of the feed.
+    pub command_count: usize,
+    /// Whether the tick rate, a bound, the quantity registry or a link's halt state changed.
+    pub has_configuration_change: bool,
+}
+
+/// Why a record cannot be applied. A correct leader never produces such a record.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum RecordError {
+    #[error("malformed record: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("the record changes quantity {quantity} by {imbalance} units without a source or sink")]
+    Unbalanced {
+        quantity: QuantityId,
+        imbalance: i128,
+    },
+    #[error("the state refuses a logged write: {0}")]
+    Refused(#[from] Refusal),
+    #[error("the record executes key {key} a second time")]
+    RepeatedKey { key: CommandKey },
+    #[error("the state refuses a logged reconciliation: {0}")]
+    Reconciliation(#[from] ReconcileError),
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn apply_entries(
+    state: &mut RegionState,
+    mut reader: Reader,
+    summary: &mut AppliedRecord,
+) -> Result<(), RecordError> {
+    while !reader.is_empty() {
+        match Entry::read(&mut reader, state)? {
+            Entry::Lanes(write) => state.apply_lanes(write),
+            Entry::Reason(write) => state.apply_reason(write),
+            Entry::Advance {
+                link,
+                direction,
+                step,
+            } => state.advance_sequence(link, direction, step),
+            Entry::Acknowledge { link, lag, escrow } => {
+                state.apply_acknowledgement(link, lag, escrow)
+            }
+            Entry::Checkpoint {
+                quantity,
+                differences,
+            } => {
+                state.columns.apply_checkpoint(quantity, differences);
+            }
+            Entry::Tick => {
+                state.tick = state.tick.wrapping_add(1);
+                summary.tick = Some(state.tick);
+            }
+            Entry::Command {
+                fingerprint,
+                feed_entry,
+                bytes,
+            } => {
+                state.apply_command(fingerprint, &feed_entry, bytes)?;
+                summary.command_count += 1;
+            }
+            Entry::Event(event) => state.apply_event(*event, summary)?,
+        }
+    }
+    Ok(())
+}
+
+impl RegionState {
+    /// Applies the committed record at log index `index` and checks that it balances.
+    ///
+    /// After an error the state is partly changed, and the replica must not use it again.
+    pub fn apply_record(
+        &mut self,
+        index: u64,
+        record: &[u8],
+    ) -> Result<AppliedRecord, RecordError> {
+        let mut summary = AppliedRecord::default();
+        apply_entries(self, Reader::open_versioned(record)?, &mut summary)?;
+        self.columns.check_balance()?;
+        self.keys.evict_keys();
+        self.applied_index = index;
+        Ok(summary)
+    }
+
+    /// Applies entries that the leader has just encoded to its speculative state.
+    pub(crate) fn apply_own_entries(&mut self, entries: &[u8]) {
+        if let Err(error) = apply_entries(self, Reader::new(entries), &mut AppliedRecord::default())
+        {
+            panic!("region {} produced an invalid entry: {error}", self.id);
+        }
+    }
+
+    #[inline(always)]
+    fn apply_lanes(&mut self, write: LaneWrite) {
+        let LaneWrite {
+            link,
+            direction,
+            quantity,
+            amounts,
+        } = write;
+        let link = &mut self.links[link];
+        if direction == Direction::Outbound {
+            link.bounds_at_send[quantity] = link.bounds[quantity];
+        }
+        let lane_range = link.get_lane_range(quantity);
+        let (end, cells) = link.split_end(direction);
+        let lanes = &mut end.counters.lanes[lane_range];
+        let total =
+            self.columns
+                .write_cells(quantity, direction.get_sign(), amounts, |pair, amount| {
+                    lanes[pair] = lanes[pair].wrapping_add(amount);
+                    cells[pair] as usize
+                });
+        adjust_total(&mut end.counters.lane_totals[quantity], Sign::Credit, total);
+    }
+
+    #[inline(always)]
+    fn apply_reason(&mut self, write: ReasonWrite) {
+        let ReasonWrite {
+            sign,
+            quantity,
+            reason,
+            first_cell,
+            amounts,
+        } = write;
+        let total = self
+            .columns
+            .write_cells(quantity, sign, amounts, |index, _| first_cell + index);
+        self.add_reason_total(reason, QuantityId(quantity as u16), sign, total);
+    }
+
+    /// Adds `amount`, modulo 2^128, to the sources (`Sign::Credit`) or sinks of `reason`.
+    pub(crate) fn add_reason_total(
+        &mut self,
+        reason: &str,
+        quantity: QuantityId,
+        sign: Sign,
+        amount: u128,
+    ) {
+        let quantities = match self.reasons.get_mut(reason) {
+            Some(quantities) => quantities,
+            None => self.reasons.entry(reason.to_owned()).or_default(),
+        };
+        let totals = quantities.entry(quantity).or_default();
+        let total = match sign {
+            Sign::Credit => &mut totals.source_total,
+            Sign::Debit => &mut totals.sink_total,
+        };
+        adjust_total(total, Sign::Credit, amount);
+        // Zero totals are absent, so that adding the negated amount restores the exact state.
+        if *totals == Default::default() {
+            quantities.remove(&quantity);
+            if quantities.is_empty() {
+                self.reasons.remove(reason);
+            }
+        }
+    }
+
+    pub(crate) fn advance_sequence(&mut self, link: usize, direction: Direction, step: u64) {
+        let counters = &mut self.links[link].split_end(direction).0.counters;
+        counters.sequence = counters.sequence.wrapping_add(step);
+    }
+
+    #[inline(always)]
+    fn apply_acknowledgement(&mut self, link: usize, lag: u64, escrow: PackedVector) {
+        let link = &mut self.links[link];
+        let (sent, totals) = (&link.outbound.counters, &mut link.acknowledged_totals);
+        for (total, &sent_total) in totals.iter_mut().zip(&sent.lane_totals) {
+            *total = sent_total as u64;
+        }
+        escrow.for_each(|quantity, units| totals[quantity] = totals[quantity].wrapping_sub(units));
+        link.acknowledge_sequence(sent.sequence.wrapping_sub(lag));
+    }
+
+    fn apply_command(
+        &mut self,
+        fingerprint: u64,
+        entry: &FeedEntry,
+        bytes: &[u8],
+    ) -> Result<(), RecordError> {
+        let key = entry.command.key;
+        if !self
+            .keys
+            .insert(key, fingerprint, entry.tick, &entry.outcome)
+        {
+            return Err(RecordError::RepeatedKey { key });
+        }
+        if matches!(entry.outcome, CommandOutcome::Applied { .. }) {
+            let mut execution = Execution::for_replica(self);
+            execution
+                .execute_operations(&entry.command.operations)
+                .map_err(|(_, refusal)| refusal)?;
+        }
+        self.command_count = entry.sequence;
+        self.feed.push(entry, bytes);
+        Ok(())
+    }
+
+    fn apply_event(
+        &mut self,
+        event: Event,
+        summary: &mut AppliedRecord,
+    ) -> Result<(), RecordError> {
+        let link_count = self.links.len();
+        let check_link = |link: LinkId| {
+            let index = usize::from(link.0);
+            check_field(index < link_count, "link", index).map(|()| index)
+        };
+        let check_bound = |bound| check_field(bound <= MAX_ESCROW_BOUND, "bound", bound as usize);
+        summary.has_configuration_change |=
+            !matches!(event, Event::Marker(_) | Event::Arrival { .. });
+        match event {
+            Event::Marker(marker) => {
+                self.columns.check_balance()?;
+                self.take_cut(marker);
+                summary.marker = Some(marker);
+            }
+            Event::SetTickRate(tick_rate) => self.tick_rate = tick_rate,
+            Event::SetBound {
+                link,
+                quantity,
+                bound,
+            } => {
+                let quantity = usize::from(quantity.0);
+                check_field(quantity < self.quantities.len(), "quantity", quantity)?;
+                check_bound(bound)?;
+                self.links[check_link(link)?].bounds[quantity] = bound;
+            }
+            Event::AddQuantity { definition, bound } => {
+                self.check_quantity_count(self.quantities.len() + 1)?;
+                check_bound(bound)?;
+                self.quantities.push(definition);
+                self.columns.values.push(vec![0; self.cell_count as usize]);
+                self.initial_totals.push(0);
+                self.links
+                    .iter_mut()
+                    .for_each(|link| link.add_quantity(bound));
+            }
+            Event::Arrival { link, parcel } => {
+                let link = check_link(link)?;
+                self.credit_parcel(link, &parcel)?;
+                let from_region = self.links[link].peer;
+                summary.arrivals.push(Arrival {
+                    account: parcel.account_id,
+                    from_region,
+                });
+            }
+            Event::Halt {
+                link,
+                direction,
+                cause,
+            } => {
+                self.links[check_link(link)?]
+                    .split_end(direction)
+                    .0
+                    .halt_cause = Some(cause);
+            }
+            Event::ReconcileOutbound { link, applied } => {
+                self.reconcile_outbound(check_link(link)?, &applied)?;
+            }
+            Event::ReconcileInbound {
+                link,
+                parcel_totals,
+            } => {
+                self.reconcile_inbound(check_link(link)?, &parcel_totals);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! A region's part of a consistent cut.
+//!
+//! Invariant: cut `e` is the state at the first marker with an epoch of at least `e`. A leader logs
+//! that marker before it uses any message from a region that has passed its own (Lai-Yang).
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{RegionState, sum_values};
+use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
+use crate::limits::MAX_CUT_COUNT;
+
+/// The request for a cut. It travels with every frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutMarker {
+    /// The increasing number of the cut, from 1.
+    pub epoch: u64,
+    /// Whether replicas retain a snapshot, for an export or a backup, besides the report.
+    pub retains_state: bool,
+}
+
+/// What a replica retained at one marker.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    /// The recomputed sums and the link totals.
+    pub report: CutReport,
+    /// The snapshot at the marker, if it was requested and has not been released.
+    pub snapshot: Option<Bytes>,
+    /// The epoch of the previous marker. This marker serves every later epoch up to its own.
+    previous_epoch: u64,
+}
+
+/// Why a replica cannot report a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum CutError {
+    #[error("the marker of epoch {epoch} has not committed; the region is at epoch {region_epoch}")]
+    NotReached { epoch: u64, region_epoch: u64 },
+    #[error("the cut at epoch {epoch} is no longer retained")]
+    Evicted { epoch: u64 },
+}
+
+impl RegionState {
+    /// Returns the epoch of the latest committed marker, or 0.
+    pub fn get_epoch(&self) -> u64 {
+        self.marker.epoch
+    }
+
+    /// Returns the cut at `epoch`.
+    pub fn get_cut(&self, epoch: u64) -> Result<&Cut, CutError> {
+        if epoch > self.marker.epoch {
+            return Err(CutError::NotReached {
+                epoch,
+                region_epoch: self.marker.epoch,
+            });
+        }
+        (self.cuts.iter())
+            .find(|cut| cut.previous_epoch < epoch && epoch <= cut.report.epoch)
+            .ok_or(CutError::Evicted { epoch })
+    }
+
+    /// Returns the size of the retained cut snapshot. A replica retains at most one.
+    pub fn get_cut_snapshot_bytes(&self) -> usize {
+        self.cuts
+            .iter()
+            .flat_map(|cut| &cut.snapshot)
+            .map(Bytes::len)
+            .sum()
+    }
+
+    /// Frees the retained cut snapshot. The reports remain.
+    pub fn release_cut_snapshots(&mut self) {
+        for cut in &mut self.cuts {
+            cut.snapshot = None;
+        }
+    }
+
+    /// Returns the raw balances of this state. For an export, decode a [`Cut::snapshot`] first.
+    pub fn get_cut_contents(&self) -> CutContents {
+        let accounts = self.accounts.iter().map(|(id, account)| {
+            let balances = account
+                .balances
+                .iter()
+                .map(|(&quantity, &balance)| (quantity, balance));
+            (id.to_string(), balances.collect())
+        });
+        CutContents {
+            cells: self.columns.values.clone(),
+            accounts: accounts.collect(),
+        }
+    }
+
+    /// Recomputes the sums of this state from its cells and accounts.
+    pub fn build_cut_report(&self) -> CutReport {
+        let reason_totals = self.reasons.iter().flat_map(|(reason, quantities)| {
+            quantities.iter().map(|(&quantity, totals)| ReasonTotal {
+                quantity,
+                reason: reason.clone(),
+                source_total: totals.source_total,
+                sink_total: totals.sink_total,
+            })
+        });
+        let outbound = self.links.iter().map(|link| OutboundCut {
+            to: link.peer,
+            sequence: link.outbound.counters.sequence,
+            totals: link.outbound.counters.sum_totals(),
+            parcel_totals: link.outbound.counters.parcel_totals.clone(),
+            bounds: link.bounds_at_send.clone(),
+            is_halted: link.outbound.halt_cause.is_some(),
+        });
+        let inbound = self.links.iter().map(|link| InboundCut {
+            from: link.peer,
+            sequence: link.inbound.counters.sequence,
+            totals: link.inbound.counters.sum_totals(),
+            parcel_totals: link.inbound.counters.parcel_totals.clone(),
+            is_halted: link.inbound.halt_cause.is_some(),
+        });
+        CutReport {
+            region: self.id,
+            epoch: self.marker.epoch,
+            tick: self.tick,
+            cell_totals: self.sum_cells(),
+            account_totals: self.sum_accounts(),
+            initial_totals: self.initial_totals.clone(),
+            reason_totals: reason_totals.collect(),
+            outbound: outbound.collect(),
+            inbound: inbound.collect(),
+        }
+    }
+
+    /// Advances to `marker` and retains its cut.
+    pub(super) fn take_cut(&mut self, marker: CutMarker) {
+        let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
+        let snapshot = marker.retains_state.then(|| {
+            self.release_cut_snapshots();
+            Bytes::from(self.encode_snapshot())
+        });
+        if self.cuts.len() == MAX_CUT_COUNT {
+            self.cuts.pop_front();
+        }
+        self.cuts.push_back(Cut {
+            report: self.build_cut_report(),
+            snapshot,
+            previous_epoch,
+        });
+    }
+
+    pub(super) fn sum_cells(&self) -> Vec<u128> {
+        self.columns
+            .values
+            .iter()
+            .map(|column| sum_values(column))
+            .collect()
+    }
+
+    pub(super) fn sum_accounts(&self) -> Vec<u128> {
+        let mut totals = vec![0; self.quantities.len()];
+        for (quantity, &balance) in self.accounts.values().flat_map(|account| &account.balances) {
+            totals[usize::from(quantity.0)] += u128::from(balance);
+        }
+        totals
+    }
+}

@@ -1,0 +1,193 @@
+//! The committed state of a region, held by every replica.
+//!
+//! Invariant: outside this crate, a [`RegionState`] changes only by applying a committed record.
+//! Frames, acknowledgements, reads and cuts are built from it alone, so nothing leaves a region
+//! before the record that it reflects has committed.
+
+mod apply;
+mod changes;
+mod columns;
+mod cut;
+mod execution;
+mod feed;
+mod keys;
+mod link;
+mod parcel;
+mod reconcile;
+mod snapshot;
+mod undo;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub use apply::{AppliedRecord, Arrival, RecordError};
+use bytes::Bytes;
+pub use changes::RecordChanges;
+use columns::Columns;
+pub(crate) use columns::{sum_values, write_packed};
+pub use cut::{Cut, CutError, CutMarker};
+pub(crate) use execution::Execution;
+pub use link::{Direction, HaltCause, LinkCounters};
+pub(crate) use link::{Link, Parcel};
+pub use reconcile::{ReconcileError, Reconciliation};
+use serde::{Deserialize, Serialize};
+pub(crate) use undo::Undo;
+
+use crate::{
+    Account, AccountId, AccountLookup, ApplicationState, FeedPage, LinkId, QuantityDefinition,
+    QuantityId, RegionId, TickRate,
+};
+
+/// The cumulative sources and sinks of one quantity with one reason.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReasonTotals {
+    source_total: u128,
+    sink_total: u128,
+}
+
+/// A region's state at one log index. Cell values are the logged ones: they exclude interior flow
+/// since the latest field checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionState {
+    pub(crate) id: RegionId,
+    pub(crate) cell_count: u32,
+    pub(crate) host_parameters: Bytes,
+    pub(crate) quantities: Vec<QuantityDefinition>,
+    pub(crate) applied_index: u64,
+    pub(crate) tick: u64,
+    pub(crate) tick_rate: TickRate,
+    pub(crate) marker: CutMarker,
+    /// A snapshot stores the columns in packed form, after the other fields.
+    #[serde(skip)]
+    pub(crate) columns: Columns,
+    pub(crate) links: Vec<Link>,
+    pub(crate) accounts: BTreeMap<AccountId, Account>,
+    /// The destination of each account that left and has not returned.
+    pub(crate) destinations: BTreeMap<AccountId, RegionId>,
+    pub(crate) application_state: ApplicationState,
+    /// The greatest version that any application state entry has had here.
+    pub(crate) state_version: u64,
+    #[serde(skip)]
+    pub(crate) state_bytes: usize,
+    pub(crate) initial_totals: Vec<u128>,
+    pub(crate) reasons: BTreeMap<String, BTreeMap<QuantityId, ReasonTotals>>,
+    pub(crate) keys: keys::KeyTable,
+    pub(crate) command_count: u64,
+    pub(crate) feed: feed::Feed,
+    #[serde(skip)]
+    pub(crate) cuts: VecDeque<Cut>,
+}
+
+impl RegionState {
+    /// Returns the region's ID.
+    pub fn get_id(&self) -> RegionId {
+        self.id
+    }
+
+    /// Returns the number of cells.
+    pub fn get_cell_count(&self) -> u32 {
+        self.cell_count
+    }
+
+    /// Returns the opaque parameters for the host's physics.
+    pub fn get_host_parameters(&self) -> &Bytes {
+        &self.host_parameters
+    }
+
+    /// Returns the quantity registry, indexed by [`QuantityId`].
+    pub fn get_quantities(&self) -> &[QuantityDefinition] {
+        &self.quantities
+    }
+
+    /// Returns the ID of the quantity called `name`.
+    pub fn find_quantity(&self, name: &str) -> Option<QuantityId> {
+        let index = self
+            .quantities
+            .iter()
+            .position(|quantity| quantity.name == name)?;
+        Some(QuantityId(index as u16))
+    }
+
+    /// Returns the log index of the latest applied record.
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    /// Returns the number of committed ticks.
+    pub fn get_tick(&self) -> u64 {
+        self.tick
+    }
+
+    /// Returns the tick rate.
+    pub fn get_tick_rate(&self) -> TickRate {
+        self.tick_rate
+    }
+
+    /// Returns the logged column of `quantity`, if it is registered.
+    pub fn get_cells(&self, quantity: QuantityId) -> Option<&[u64]> {
+        self.columns
+            .values
+            .get(usize::from(quantity.0))
+            .map(Vec::as_slice)
+    }
+
+    /// Returns the neighbors, in [`LinkId`] order.
+    pub fn list_neighbors(&self) -> impl ExactSizeIterator<Item = RegionId> {
+        self.links.iter().map(|link| link.peer)
+    }
+
+    /// Returns the border shared with `peer`.
+    pub fn find_link(&self, peer: RegionId) -> Option<LinkId> {
+        let index = self.links.iter().position(|link| link.peer == peer)?;
+        Some(LinkId(index as u16))
+    }
+
+    /// Returns the cumulative counters of one end of `link`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the region has no such link.
+    pub fn get_link_counters(&self, link: LinkId, direction: Direction) -> &LinkCounters {
+        &self.links[usize::from(link.0)].get_end(direction).counters
+    }
+
+    /// Returns the accounts that the region holds.
+    pub fn get_accounts(&self) -> &BTreeMap<AccountId, Account> {
+        &self.accounts
+    }
+
+    /// Returns `account`, or where it went.
+    pub fn find_account(&self, account: AccountId) -> AccountLookup {
+        if let Some(contents) = self.accounts.get(&account) {
+            return AccountLookup::Present(contents.clone());
+        }
+        let Some(&to_region) = self.destinations.get(&account) else {
+            return AccountLookup::Unknown;
+        };
+        let links = self.links.iter().filter(|link| link.peer == to_region);
+        match links
+            .flat_map(|link| &link.parcels)
+            .rfind(|parcel| parcel.account_id == account)
+        {
+            Some(parcel) => AccountLookup::InTransit {
+                to_region,
+                account: parcel.account.clone(),
+            },
+            None => AccountLookup::Moved { to_region },
+        }
+    }
+
+    /// Returns the region's own application state.
+    pub fn get_application_state(&self) -> &ApplicationState {
+        &self.application_state
+    }
+
+    /// Returns the number of committed commands, which is the feed's latest sequence number.
+    pub fn get_command_count(&self) -> u64 {
+        self.command_count
+    }
+
+    /// Returns up to `max_entry_count` retained commands above `after_sequence`.
+    pub fn read_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {
+        self.feed.read_page(after_sequence, max_entry_count)
+    }
+}

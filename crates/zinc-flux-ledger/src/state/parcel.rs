@@ -1,0 +1,128 @@
+//! Departure and arrival of accounts.
+//!
+//! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
+
+use super::execution::measure_state;
+use super::{Parcel, RegionState, Undo};
+use crate::limits::MAX_STATE_KEY_BYTES;
+use crate::record::Sign;
+use crate::{Account, AccountId, ApplicationState, Location, Refusal, RegionId};
+
+/// What an arrival replaced.
+pub(crate) struct ArrivalUndo {
+    link: usize,
+    parcel: Parcel,
+    previous: Option<Account>,
+    destination: Option<RegionId>,
+    state_version: u64,
+}
+
+impl RegionState {
+    /// Moves an account into a parcel to `to_region`. Returns the index of the link.
+    pub(super) fn send_parcel(
+        &mut self,
+        account_id: AccountId,
+        to_region: RegionId,
+    ) -> Result<usize, Refusal> {
+        let account = self.require_account(account_id)?;
+        let link = usize::from(
+            self.find_link(to_region)
+                .ok_or(Refusal::NotNeighbor { to_region })?
+                .0,
+        );
+        if self.links[link].outbound.halt_cause.is_some() {
+            return Err(Refusal::LinkHalted { to_region });
+        }
+        if !self.links[link].has_parcel_capacity(account) {
+            return Err(Refusal::ParcelEscrowFull { to_region });
+        }
+        let account = self
+            .replace_account(account_id, None)
+            .expect("the account was found above");
+        self.destinations.insert(account_id, to_region);
+        self.links[link].push_parcel(account_id, account, self.state_version);
+        Ok(link)
+    }
+
+    pub(super) fn revert_carry(&mut self, link: usize) {
+        let parcel = self.links[link].pop_parcel();
+        self.destinations.remove(&parcel.account_id);
+        self.replace_account(parcel.account_id, Some(parcel.account));
+    }
+
+    /// Credits `parcel`, which arrived on `link`. A refusal changes nothing.
+    pub(crate) fn credit_parcel(&mut self, link: usize, parcel: &Parcel) -> Result<Undo, Refusal> {
+        let account_id = parcel.account_id;
+        let mut merged = self.accounts.get(&account_id).cloned().unwrap_or_default();
+        for (&quantity, &amount) in &parcel.account.balances {
+            if usize::from(quantity.0) >= self.quantities.len() {
+                return Err(Refusal::UnknownQuantity { quantity });
+            }
+            let (location, balance) = (Location::Account(account_id), merged.get_balance(quantity));
+            merged.set_balance(
+                quantity,
+                Sign::Credit.apply_checked(location, quantity, balance, amount)?,
+            );
+        }
+        merge_state(&mut merged.state, &parcel.account.state);
+        self.links[link]
+            .inbound
+            .counters
+            .count_parcel(parcel, Sign::Credit);
+        let undo = ArrivalUndo {
+            link,
+            parcel: parcel.clone(),
+            previous: self.replace_account(account_id, Some(merged)),
+            destination: self.destinations.remove(&account_id),
+            state_version: self.state_version,
+        };
+        self.state_version = self.state_version.max(parcel.state_version);
+        Ok(Undo::Arrival(Box::new(undo)))
+    }
+
+    pub(super) fn revert_arrival(&mut self, undo: ArrivalUndo) {
+        self.links[undo.link]
+            .inbound
+            .counters
+            .count_parcel(&undo.parcel, Sign::Debit);
+        self.replace_account(undo.parcel.account_id, undo.previous);
+        self.destinations.extend(
+            undo.destination
+                .map(|region| (undo.parcel.account_id, region)),
+        );
+        self.state_version = undo.state_version;
+    }
+
+    fn replace_account(
+        &mut self,
+        account_id: AccountId,
+        account: Option<Account>,
+    ) -> Option<Account> {
+        let previous = match account {
+            Some(account) => {
+                self.state_bytes += measure_state(&account.state);
+                self.accounts.insert(account_id, account)
+            }
+            None => self.accounts.remove(&account_id),
+        };
+        previous.inspect(|account| self.state_bytes -= measure_state(&account.state))
+    }
+}
+
+/// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
+/// the smallest free N from 1.
+fn merge_state(resident: &mut ApplicationState, arriving: &ApplicationState) {
+    for (key, entry) in arriving {
+        let mut free_key = key.clone();
+        let mut suffix_number = 0;
+        while resident.contains_key(&free_key)
+            || (suffix_number > 0 && arriving.contains_key(&free_key))
+        {
+            suffix_number += 1;
+            let suffix = format!("~{suffix_number}");
+            let stem = &key[..key.floor_char_boundary(MAX_STATE_KEY_BYTES - suffix.len())];
+            free_key = format!("{stem}{suffix}");
+        }
+        resident.insert(free_key, entry.clone());
+    }
+}

@@ -1,0 +1,207 @@
+//! Reconciliation of a link after a fault beyond the model, such as a rolled-back region.
+//!
+//! Invariant: totals only increase, and every increase that no cell paid for is logged. The steps:
+//!
+//! 1. The receiver halts its inbound end, so that its applied counters stop changing.
+//! 2. The sender raises `sent` to those counters and logs the duplicated units as a source.
+//! 3. The receiver logs parcels that no longer exist anywhere as a sink, and resumes.
+//!
+//! Repeating the steps is harmless. A retained parcel whose delivery is uncertain is delivered
+//! again, because a duplicate is logged and an account cannot be replaced.
+
+use serde::{Deserialize, Serialize};
+
+use super::link::adjust_total;
+use super::{LinkCounters, Parcel, RegionState};
+use crate::limits::MAX_ESCROW_BOUND;
+use crate::record::Sign;
+use crate::{AccountId, LinkId, QuantityId};
+
+/// The reason under which discrepancies are logged.
+const RECONCILIATION_REASON: &str = "link_reconciliation";
+
+/// What reconciling a link logs. Totals are indexed by quantity ID.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reconciliation {
+    /// Units that the receiver applied but the sender did not debit. The sender logs a source.
+    pub source_totals: Vec<u128>,
+    /// Units in parcels that neither end holds. The receiver logs a sink.
+    pub sink_totals: Vec<u128>,
+    /// Accounts in retained parcels, which the receiver will credit.
+    pub pending_accounts: Vec<AccountId>,
+    /// The receiver's parcel totals after the sink.
+    pub(crate) receiver_parcel_totals: Vec<u128>,
+}
+
+/// The receiver's counters do not belong to this link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the receiver has {applied_lane_count} lanes, but the sender has {sent_lane_count}")]
+pub struct ReconcileError {
+    sent_lane_count: usize,
+    applied_lane_count: usize,
+}
+
+struct OutboundPlan {
+    reconciliation: Reconciliation,
+    sent: LinkCounters,
+    /// The receiver's counters, extended to the sender's quantities.
+    applied: LinkCounters,
+    /// Parcels up to this sequence number are certain to have arrived.
+    delivered_sequence: u64,
+}
+
+impl RegionState {
+    /// Returns what reconciling the outbound `link` with the receiver's `applied` counters would
+    /// log, without changing anything.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the region has no such link.
+    pub fn plan_reconciliation(
+        &self,
+        link: LinkId,
+        applied: &LinkCounters,
+    ) -> Result<Reconciliation, ReconcileError> {
+        Ok(self
+            .plan_outbound(usize::from(link.0), applied)?
+            .reconciliation)
+    }
+
+    fn plan_outbound(
+        &self,
+        link: usize,
+        applied: &LinkCounters,
+    ) -> Result<OutboundPlan, ReconcileError> {
+        let link = &self.links[link];
+        let (quantity_count, pair_count) = (self.quantities.len(), link.get_pair_count());
+        let (mut sent, mut applied) = (link.outbound.counters.clone(), applied.clone());
+        if !applied.has_shape(applied.lane_totals.len().min(quantity_count), pair_count) {
+            let (sent_lane_count, applied_lane_count) = (sent.lanes.len(), applied.lanes.len());
+            return Err(ReconcileError {
+                sent_lane_count,
+                applied_lane_count,
+            });
+        }
+        applied.resize(quantity_count, pair_count);
+
+        let mut source_totals = vec![0; quantity_count];
+        for (lane, (sent_units, &applied_units)) in
+            sent.lanes.iter_mut().zip(&applied.lanes).enumerate()
+        {
+            if sent_units.wrapping_sub(applied_units) > MAX_ESCROW_BOUND {
+                let excess = applied_units.wrapping_sub(*sent_units).into();
+                source_totals[lane / pair_count] += excess;
+                adjust_total(
+                    &mut sent.lane_totals[lane / pair_count],
+                    Sign::Credit,
+                    excess,
+                );
+                *sent_units = applied_units;
+            }
+        }
+
+        let list_pending = |sequence| {
+            link.parcels
+                .iter()
+                .filter(move |parcel| parcel.sequence > sequence)
+        };
+        let count_delivered = |sequence| {
+            let mut counters = link.outbound.counters.clone();
+            list_pending(sequence).for_each(|parcel| counters.count_parcel(parcel, Sign::Debit));
+            (counters.parcel_digest, counters.parcel_totals)
+        };
+        let is_consistent = count_delivered(applied.sequence)
+            == (applied.parcel_digest, applied.parcel_totals.clone());
+        let delivered_sequence = if is_consistent { applied.sequence } else { 0 };
+        let mut reconciliation = Reconciliation {
+            source_totals,
+            pending_accounts: list_pending(delivered_sequence)
+                .map(|parcel| parcel.account_id)
+                .collect(),
+            ..Reconciliation::default()
+        };
+        for (quantity, delivered) in count_delivered(delivered_sequence)
+            .1
+            .into_iter()
+            .enumerate()
+        {
+            let credited = applied.parcel_totals[quantity];
+            let excess = credited.saturating_sub(delivered);
+            adjust_total(
+                &mut reconciliation.source_totals[quantity],
+                Sign::Credit,
+                excess,
+            );
+            adjust_total(&mut sent.parcel_totals[quantity], Sign::Credit, excess);
+            reconciliation
+                .sink_totals
+                .push(delivered.saturating_sub(credited));
+            reconciliation
+                .receiver_parcel_totals
+                .push(delivered.max(credited));
+        }
+        sent.sequence = sent.sequence.max(applied.sequence).wrapping_add(1);
+        let digests = list_pending(delivered_sequence).map(Parcel::compute_digest);
+        sent.parcel_digest = digests.fold(applied.parcel_digest, u64::wrapping_add);
+        Ok(OutboundPlan {
+            reconciliation,
+            sent,
+            applied,
+            delivered_sequence,
+        })
+    }
+
+    pub(super) fn reconcile_outbound(
+        &mut self,
+        link: usize,
+        applied: &LinkCounters,
+    ) -> Result<(), ReconcileError> {
+        let plan = self.plan_outbound(link, applied)?;
+        self.log_discrepancies(Sign::Credit, &plan.reconciliation.source_totals);
+        let link = &mut self.links[link];
+        link.acknowledge_sequence(plan.delivered_sequence);
+        link.parcels
+            .iter_mut()
+            .for_each(|parcel| parcel.sequence = plan.sent.sequence);
+        link.acknowledged_sequence = plan.applied.sequence;
+        link.acknowledged_totals = plan
+            .applied
+            .lane_totals
+            .iter()
+            .map(|&total| total as u64)
+            .collect();
+        link.outbound.counters = plan.sent;
+        link.outbound.halt_cause = None;
+        link.generation = link.generation.wrapping_add(1);
+        // A rolled-back receiver returns units to escrow, which may then exceed the bound.
+        for quantity in 0..link.bounds.len() {
+            link.bounds_at_send[quantity] =
+                link.bounds_at_send[quantity].max(link.get_escrow(quantity));
+        }
+        Ok(())
+    }
+
+    pub(super) fn reconcile_inbound(&mut self, link: usize, parcel_totals: &[u128]) {
+        let link = &mut self.links[link];
+        link.inbound.halt_cause = None;
+        link.generation = link.generation.wrapping_add(1);
+        let mut sink_totals = Vec::new();
+        for (total, &target) in link
+            .inbound
+            .counters
+            .parcel_totals
+            .iter_mut()
+            .zip(parcel_totals)
+        {
+            sink_totals.push(target.saturating_sub(*total));
+            *total = target.max(*total);
+        }
+        self.log_discrepancies(Sign::Debit, &sink_totals);
+    }
+
+    fn log_discrepancies(&mut self, sign: Sign, totals: &[u128]) {
+        for (quantity, &total) in (0..).map(QuantityId).zip(totals) {
+            self.add_reason_total(RECONCILIATION_REASON, quantity, sign, total);
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! Creation of a region's state, from a definition or from a snapshot.
+//!
+//! Invariant: every state passes `check_shape`, so other modules index without checking again.
+
+use std::collections::BTreeSet;
+
+use super::execution::measure_state;
+use super::link::measure_parcel;
+use super::{Columns, Link, RegionState};
+use crate::codec::{
+    DecodeError, FORMAT_VERSION, PackedVector, Reader, check_field, encode_vector, write_value,
+};
+use crate::limits::{
+    MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_LANE_COUNT, MAX_LINK_COUNT, MAX_QUANTITY_COUNT,
+    MAX_REGION_VALUE_COUNT,
+};
+use crate::{CutMarker, LinkDefinition, RegionContents, RegionDefinition};
+
+impl RegionState {
+    /// Creates a region at tick 0. The sums of `contents` become its initial totals.
+    pub fn new(
+        definition: &RegionDefinition,
+        contents: RegionContents,
+    ) -> Result<Self, DecodeError> {
+        let RegionContents {
+            mut columns,
+            mut accounts,
+            state: application_state,
+        } = contents;
+        for account in accounts.values_mut() {
+            account.balances.retain(|_, balance| *balance != 0);
+        }
+        let states = accounts
+            .values()
+            .map(|account| &account.state)
+            .chain([&application_state]);
+        let versions = states
+            .flat_map(|state| state.values())
+            .map(|entry| entry.version);
+        let mut state = Self {
+            id: definition.id,
+            cell_count: definition.cell_count,
+            host_parameters: definition.host_parameters.clone(),
+            quantities: definition.quantities.clone(),
+            applied_index: 0,
+            tick: 0,
+            tick_rate: definition.tick_rate,
+            marker: CutMarker::default(),
+            columns: Columns::default(),
+            links: definition.links.iter().map(Link::new).collect(),
+            state_version: versions.max().unwrap_or(0),
+            accounts,
+            destinations: Default::default(),
+            application_state,
+            state_bytes: 0,
+            initial_totals: vec![0; definition.quantities.len()],
+            reasons: Default::default(),
+            keys: Default::default(),
+            command_count: 0,
+            feed: Default::default(),
+            cuts: Default::default(),
+        };
+        state.check_shape()?;
+        let cell_count = state.cell_count as usize;
+        check_field(
+            columns.len() <= state.quantities.len(),
+            "column count",
+            columns.len(),
+        )?;
+        columns.resize(state.quantities.len(), Vec::new());
+        for column in &mut columns {
+            check_field(
+                [0, cell_count].contains(&column.len()),
+                "column length",
+                column.len(),
+            )?;
+            column.resize(cell_count, 0);
+        }
+        state.columns = Columns::new(columns);
+        let totals = state.sum_cells().into_iter().zip(state.sum_accounts());
+        state.initial_totals = totals.map(|(cells, accounts)| cells + accounts).collect();
+        state.recount_bytes();
+        Ok(state)
+    }
+
+    /// Returns the region's current shape, tick rate and bounds.
+    pub fn get_definition(&self) -> RegionDefinition {
+        let links = self.links.iter().map(|link| LinkDefinition {
+            peer: link.peer,
+            local_cells: link.local_cells.clone(),
+            peer_cells: link.peer_cells.clone(),
+            bounds: link.bounds.clone(),
+        });
+        RegionDefinition {
+            id: self.id,
+            cell_count: self.cell_count,
+            tick_rate: self.tick_rate,
+            quantities: self.quantities.clone(),
+            links: links.collect(),
+            host_parameters: self.host_parameters.clone(),
+        }
+    }
+
+    /// Encodes everything except the retained cuts. Equal states have equal snapshots.
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let mut snapshot = Vec::with_capacity(self.quantities.len() * self.cell_count as usize * 4);
+        snapshot.push(FORMAT_VERSION);
+        write_value(self, &mut snapshot);
+        for column in &self.columns.values {
+            encode_vector(column, &mut snapshot);
+        }
+        snapshot.shrink_to_fit();
+        snapshot
+    }
+
+    /// Decodes and validates the result of [`encode_snapshot`](Self::encode_snapshot).
+    pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::open_versioned(snapshot)?;
+        let mut state: Self = reader.read_value()?;
+        state.check_shape()?;
+        let columns = (state.quantities.iter())
+            .map(|_| PackedVector::read(&mut reader, state.cell_count as usize))
+            .collect::<Result<Vec<_>, _>>()?;
+        reader.check_end()?;
+        state.columns = Columns::new(columns.into_iter().map(PackedVector::to_vec).collect());
+        state.recount_bytes();
+        Ok(state)
+    }
+
+    /// Prepares the state at a backup's cut for a new world, whose log and epochs start at 0.
+    pub fn reset_for_restore(&mut self) {
+        self.applied_index = 0;
+        self.marker = CutMarker::default();
+        self.cuts.clear();
+    }
+
+    /// Checks that the region stays within the size limits with `quantity_count` quantities.
+    pub(crate) fn check_quantity_count(&self, quantity_count: usize) -> Result<(), DecodeError> {
+        check_field(
+            quantity_count <= MAX_QUANTITY_COUNT,
+            "quantity count",
+            quantity_count,
+        )?;
+        let value_count = quantity_count * self.cell_count as usize;
+        check_field(
+            value_count <= MAX_REGION_VALUE_COUNT,
+            "cell value count",
+            value_count,
+        )?;
+        self.links.iter().try_for_each(|link| {
+            let lane_count = quantity_count * link.get_pair_count();
+            check_field(lane_count <= MAX_LANE_COUNT, "lane count", lane_count)
+        })
+    }
+
+    fn check_shape(&self) -> Result<(), DecodeError> {
+        let (cell_count, quantity_count) = (self.cell_count as usize, self.quantities.len());
+        check_field(cell_count <= MAX_CELL_COUNT, "cell_count", cell_count)?;
+        check_field(
+            self.links.len() <= MAX_LINK_COUNT,
+            "link count",
+            self.links.len(),
+        )?;
+        self.check_quantity_count(quantity_count)?;
+        let total_count = self.initial_totals.len();
+        check_field(
+            total_count == quantity_count,
+            "initial total count",
+            total_count,
+        )?;
+        let mut regions = BTreeSet::from([self.id]);
+        for link in &self.links {
+            check_field(regions.insert(link.peer), "link peer", link.peer.0 as usize)?;
+            check_link_shape(link, cell_count, quantity_count)?;
+        }
+        let parcels = self.links.iter().flat_map(|link| &link.parcels);
+        let accounts = self
+            .accounts
+            .values()
+            .chain(parcels.map(|parcel| &parcel.account));
+        (accounts.flat_map(|account| account.balances.keys()))
+            .chain(self.reasons.values().flat_map(|totals| totals.keys()))
+            .map(|quantity| usize::from(quantity.0))
+            .try_for_each(|quantity| check_field(quantity < quantity_count, "quantity", quantity))
+    }
+
+    fn recount_bytes(&mut self) {
+        let states = self.accounts.values().map(|account| &account.state);
+        self.state_bytes = states
+            .chain([&self.application_state])
+            .map(measure_state)
+            .sum();
+        for link in &mut self.links {
+            link.parcel_bytes = link
+                .parcels
+                .iter()
+                .map(|parcel| measure_parcel(&parcel.account))
+                .sum();
+        }
+        self.keys.recount_bytes();
+        self.feed.recount_bytes();
+    }
+}
+
+fn check_link_shape(
+    link: &Link,
+    cell_count: usize,
+    quantity_count: usize,
+) -> Result<(), DecodeError> {
+    let pair_count = link.get_pair_count();
+    check_field(
+        link.peer_cells.len() == pair_count,
+        "peer cell count",
+        link.peer_cells.len(),
+    )?;
+    for &cell in &link.local_cells {
+        check_field((cell as usize) < cell_count, "border cell", cell as usize)?;
+    }
+    for values in [
+        &link.bounds,
+        &link.bounds_at_send,
+        &link.acknowledged_totals,
+    ] {
+        check_field(
+            values.len() == quantity_count,
+            "link quantity count",
+            values.len(),
+        )?;
+    }
+    for &bound in &link.bounds {
+        check_field(bound <= MAX_ESCROW_BOUND, "escrow bound", bound as usize)?;
+    }
+    [&link.outbound.counters, &link.inbound.counters]
+        .into_iter()
+        .try_for_each(|counters| {
+            check_field(
+                counters.has_shape(quantity_count, pair_count),
+                "lane count",
+                counters.lanes.len(),
+            )
+        })
+}

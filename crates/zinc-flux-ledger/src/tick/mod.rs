@@ -1,0 +1,153 @@
+//! One tick of a region: the whole interface of a host's physics.
+//!
+//! Invariant: a tick commits as one record or is rolled back completely. It owns the region's
+//! leader, so physics runs on any thread without a lock.
+
+mod interior;
+mod reads;
+mod send;
+mod sources;
+
+use std::time::Duration;
+
+pub use interior::Flux;
+use interior::InteriorLog;
+pub use send::SendSummary;
+
+use crate::halo::encode_halo;
+use crate::leader::Savepoint;
+use crate::record::write_tick;
+use crate::{
+    Command, CommandError, CommandReply, LinkExchange, LinkId, QuantityId, RegionLeader, TickRate,
+    WriteError,
+};
+
+/// The record capacity that a tick reserves, so that a typical tick allocates once.
+const INITIAL_RECORD_BYTES: usize = 8 << 10;
+
+/// A tick in progress. End it with [`seal`](Self::seal) or [`roll_back`](Self::roll_back).
+pub struct OpenTick {
+    leader: Box<RegionLeader>,
+    start_time: Duration,
+    savepoint: Savepoint,
+    interior_log: InteriorLog,
+    halo_quantities: Vec<usize>,
+    has_changed_rate: bool,
+}
+
+/// A tick whose record is encoded.
+pub struct SealedTick {
+    leader: Box<RegionLeader>,
+    start_time: Duration,
+    record: Vec<u8>,
+    /// One encoded halo per link, or none at all.
+    halos: Vec<Vec<u8>>,
+}
+
+impl OpenTick {
+    /// Starts the next tick at monotonic time `now`, and credits the inbound transfers.
+    pub fn begin(
+        mut leader: Box<RegionLeader>,
+        exchange: &mut LinkExchange,
+        now: Duration,
+    ) -> Self {
+        leader.record.reserve(INITIAL_RECORD_BYTES);
+        leader.apply_control_input(exchange);
+        let savepoint = leader.create_savepoint();
+        leader.append_entries(|_, record| write_tick(record));
+        for index in 0..leader.links.len() {
+            leader.credit_link(index, exchange);
+            let link = &mut leader.links[index];
+            (link.has_sent, link.is_throttled) = (false, false);
+            link.halo.refresh(
+                &leader.logged.links[index],
+                &exchange.links[index].inbound_halo,
+            );
+        }
+        Self {
+            leader,
+            start_time: now,
+            savepoint,
+            interior_log: InteriorLog::acquire(),
+            halo_quantities: Vec::new(),
+            has_changed_rate: false,
+        }
+    }
+
+    /// Sends the border cells of `quantity`, as they are at the end of this tick, to every neighbor.
+    /// A neighbor reads them with [`get_halo`](Self::get_halo). Call it in every tick.
+    pub fn publish_halo(&mut self, quantity: QuantityId) -> Result<(), WriteError> {
+        let quantity = self.leader.check_quantity(quantity)?;
+        if !self.halo_quantities.contains(&quantity) {
+            self.halo_quantities.push(quantity);
+        }
+        Ok(())
+    }
+
+    /// Executes `command` as part of this tick. See [`RegionLeader::execute_command`].
+    pub fn execute_command(
+        &mut self,
+        command: &Command,
+        unix_time_ms: u64,
+    ) -> Result<CommandReply, CommandError> {
+        self.leader.execute_command(command, unix_time_ms)
+    }
+
+    /// Changes the tick rate, from the next tick on.
+    pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
+        self.has_changed_rate |= self.leader.append_tick_rate(tick_rate);
+    }
+
+    /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.
+    pub fn set_link_bound(
+        &mut self,
+        link: LinkId,
+        quantity: QuantityId,
+        bound: u64,
+    ) -> Result<(), WriteError> {
+        self.leader.set_link_bound(link, quantity, bound)
+    }
+
+    /// Adds the field checkpoints that are due, checks the balance and encodes the record.
+    pub fn seal(self) -> SealedTick {
+        let mut leader = self.leader;
+        self.interior_log.release();
+        if self.has_changed_rate {
+            leader.checkpoint_fields();
+        } else {
+            leader.checkpoint_due_fields();
+        }
+        let halos = (leader.logged.links.iter())
+            .filter(|_| !self.halo_quantities.is_empty())
+            .map(|link| encode_halo(link, &self.halo_quantities, &leader.live_columns))
+            .collect();
+        let record = leader.seal_record();
+        SealedTick {
+            leader,
+            start_time: self.start_time,
+            record,
+            halos,
+        }
+    }
+
+    /// Reverts the tick, its credits included. Writes from before the tick stay in the open record.
+    pub fn roll_back(self) -> Box<RegionLeader> {
+        let mut leader = self.leader;
+        self.interior_log.revert(&mut leader.live_columns);
+        leader.roll_back_to(self.savepoint);
+        leader
+    }
+}
+
+impl SealedTick {
+    /// Returns the region's ID.
+    pub fn get_region_id(&self) -> crate::RegionId {
+        self.leader.get_id()
+    }
+
+    /// Returns the leader and the record to propose.
+    pub fn finish(self, exchange: &mut LinkExchange) -> (Box<RegionLeader>, Vec<u8>) {
+        exchange.handle_sealed_tick(&self.leader, self.start_time, self.halos);
+        (self.leader, self.record)
+    }
+}
