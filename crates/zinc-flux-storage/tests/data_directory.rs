@@ -1,0 +1,221 @@
+//! Behavior of the log on a real directory, and on a simulated one where a fault is needed.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zinc_flux_storage::{
+    Corruption, GroupSnapshot, OpenError, RealFileSystem, Recovered, SECTOR_BYTES,
+    SimulatedFileSystem, StorageConfig, Wal, WalWriter, WriteError, open,
+};
+
+const FIRST_SEGMENT: &str = "segment-00000000.wal";
+
+fn create_config() -> StorageConfig {
+    StorageConfig {
+        wal_max_bytes: 256 << 10,
+        min_segment_bytes: 64 << 10,
+        ..StorageConfig::new(7, 3)
+    }
+}
+
+fn open_directory(
+    path: &Path,
+    config: StorageConfig,
+) -> Result<(Wal, WalWriter, Recovered), OpenError> {
+    open(Arc::new(RealFileSystem::new(path)), config)
+}
+
+fn sync_batch(wal: &mut Wal, writer: &mut WalWriter) {
+    let mut batch = wal.take_batch().unwrap();
+    writer.write_batch(&mut batch).unwrap();
+    wal.handle_batch_synced(batch);
+}
+
+fn create_snapshot(index: u64) -> GroupSnapshot {
+    GroupSnapshot {
+        term: 1,
+        index,
+        header: Bytes::new(),
+        data: vec![index as u8; 10_000].into(),
+    }
+}
+
+/// Returns a directory with three one-sector batches and one flipped bit.
+fn create_damaged_directory(file_name: &str, offset: usize) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut wal, mut writer, _) = open_directory(directory.path(), create_config()).unwrap();
+    wal.set_metadata(0, Bytes::from_static(b"vote"));
+    for index in 1..=3 {
+        wal.append_entry(0, 1, index, 0, b"entry");
+        sync_batch(&mut wal, &mut writer);
+    }
+    drop(writer);
+    let path = directory.path().join(file_name);
+    let mut contents = fs::read(&path).unwrap();
+    contents[offset] ^= 1;
+    fs::write(path, contents).unwrap();
+    directory
+}
+
+#[test]
+fn refuses_locked_and_foreign_directories() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("nested/node");
+    let first = open_directory(&path, create_config()).unwrap();
+    assert!(matches!(
+        open_directory(&path, create_config()),
+        Err(OpenError::Locked)
+    ));
+    drop(first);
+    assert!(matches!(
+        open_directory(&path, StorageConfig::new(8, 3)),
+        Err(OpenError::ForeignWorld {
+            expected: 8,
+            actual: 7
+        })
+    ));
+    assert!(matches!(
+        open_directory(&path, StorageConfig::new(7, 4)),
+        Err(OpenError::ForeignNode {
+            expected: 4,
+            actual: 3
+        })
+    ));
+    assert!(matches!(
+        open_directory(directory.path(), create_config()),
+        Err(OpenError::ForeignFile { .. })
+    ));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn discards_a_torn_last_batch_even_when_corruption_is_refused() {
+    let directory = create_damaged_directory(FIRST_SEGMENT, 2 * SECTOR_BYTES + 40);
+    let config = StorageConfig {
+        refuse_corruption: true,
+        ..create_config()
+    };
+    let (_, _, recovered) = open_directory(directory.path(), config).unwrap();
+    assert_eq!(recovered.groups[&0].entries.len(), 2);
+}
+
+#[test]
+fn refuses_or_quarantines_corruption() {
+    let missing_batch = Corruption::MissingBatch {
+        position: 4096,
+        end_position: 3 * 4096,
+    };
+    for (file_name, offset, expected, entry_count) in [
+        (FIRST_SEGMENT, SECTOR_BYTES + 40, missing_batch, 1),
+        ("zinc-flux.identity", 13, Corruption::Identity, 3),
+    ] {
+        let directory = create_damaged_directory(file_name, offset);
+        let segment = fs::read(directory.path().join(FIRST_SEGMENT)).unwrap();
+        let config = StorageConfig {
+            refuse_corruption: true,
+            ..create_config()
+        };
+        assert!(
+            matches!(open_directory(directory.path(), config), Err(OpenError::Corrupt(actual)) if actual == expected)
+        );
+
+        let (wal, _, recovered) = open_directory(directory.path(), create_config()).unwrap();
+        assert_eq!(recovered.corruption, Some(expected));
+        assert_eq!(recovered.groups[&0].entries.len(), entry_count);
+        assert_eq!(wal.get_open_batch_number(), 1);
+        assert_eq!(
+            fs::read(directory.path().join(format!("corrupt-{FIRST_SEGMENT}"))).unwrap(),
+            segment
+        );
+    }
+}
+
+#[test]
+fn recycles_segments_while_one_group_is_idle() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut wal, mut writer, _) = open_directory(directory.path(), create_config()).unwrap();
+    wal.install_snapshot(1, create_snapshot(5));
+    wal.set_node_value(9, Bytes::from_static(b"view"));
+    for index in 1..=300 {
+        wal.append_entry(0, 1, index, 0, &[1; 30_000]);
+        while let Some(group) = wal.poll_checkpoint_request() {
+            wal.begin_checkpoint(
+                group,
+                create_snapshot(if group == 0 { index } else { 5 }),
+                &[],
+            );
+        }
+        sync_batch(&mut wal, &mut writer);
+        assert!(wal.get_statistics().live_bytes < 512 << 10);
+    }
+    drop(writer);
+    let (_, _, recovered) = open_directory(directory.path(), create_config()).unwrap();
+    let active = &recovered.groups[&0];
+    assert_eq!(
+        active.snapshot.as_ref().unwrap().index + active.entries.len() as u64,
+        300
+    );
+    assert_eq!(recovered.groups[&1].snapshot, Some(create_snapshot(5)));
+    assert_eq!(recovered.node_values[&9], "view");
+}
+
+#[test]
+fn older_snapshot_never_replaces_a_newer_one() {
+    let disk = Arc::new(SimulatedFileSystem::new());
+    let config = StorageConfig {
+        checkpoint_chunk_bytes: 100,
+        ..create_config()
+    };
+    let (mut wal, mut writer, _) = open(disk.clone(), config).unwrap();
+    wal.append_entry(0, 1, 1, 0, b"entry");
+    wal.begin_checkpoint(0, create_snapshot(1), &[]);
+    sync_batch(&mut wal, &mut writer);
+    assert!(
+        wal.has_pending_writes(),
+        "the first checkpoint must still be in progress"
+    );
+    wal.install_snapshot(0, create_snapshot(9));
+    wal.begin_checkpoint(0, create_snapshot(1), &[]);
+    while wal.has_pending_writes() {
+        sync_batch(&mut wal, &mut writer);
+    }
+    drop(writer);
+    assert_eq!(
+        open(disk, create_config()).unwrap().2.groups[&0].snapshot,
+        Some(create_snapshot(9))
+    );
+}
+
+#[test]
+fn commit_index_causes_no_batch_and_one_batch_is_in_flight() {
+    let (mut wal, mut writer, _) =
+        open(Arc::new(SimulatedFileSystem::new()), create_config()).unwrap();
+    wal.append_entry(0, 1, 1, 0, b"entry");
+    sync_batch(&mut wal, &mut writer);
+    wal.set_commit_index(0, 1);
+    assert!(wal.take_batch().is_none());
+    wal.append_entry(0, 1, 2, 0, b"entry");
+    assert_eq!(wal.take_batch().unwrap().get_number(), 2);
+    wal.append_entry(0, 1, 3, 0, b"entry");
+    assert!(wal.take_batch().is_none());
+}
+
+#[test]
+fn refuses_writes_after_a_failed_write() {
+    let disk = Arc::new(SimulatedFileSystem::new());
+    let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+    wal.append_entry(0, 1, 1, 0, b"entry");
+    let mut batch = wal.take_batch().unwrap();
+    disk.set_full(true);
+    assert!(matches!(
+        writer.write_batch(&mut batch),
+        Err(WriteError::Io(_))
+    ));
+    disk.set_full(false);
+    assert!(matches!(
+        writer.write_batch(&mut batch),
+        Err(WriteError::Poisoned)
+    ));
+}
