@@ -146,7 +146,7 @@ impl Membership {
         }
         let removed = self
             .iter_members()
-            .filter(|member| !next.contains(member.replica));
+            .filter(|member| !next.voters.contains(member) && !next.learners.contains(member));
         let promoted = next
             .voters
             .iter()

@@ -59,9 +59,15 @@ impl Replica {
 
     fn apply_membership(&mut self, context: &mut Context, membership: Membership) {
         let change = self.membership.to_conf_change(&membership);
-        self.raft
+        let state = self
+            .raft
             .apply_conf_change(&change)
             .expect("a committed membership follows from its predecessor");
+        assert_eq!(
+            state.voters.len(),
+            membership.voters.len(),
+            "raft disagrees with {membership:?}"
+        );
         let previous = std::mem::replace(&mut self.membership, membership);
         context.counters.membership_change_count += 1;
         // Rewriting the vote makes the commit index durable, so that no later rejoin waits for a
