@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{CutContents, CutReport};
+use crate::{DecodeError, RegionState};
 
 /// Decimal amounts by quantity name. A missing quantity is zero.
 type NamedAmounts = BTreeMap<String, String>;
@@ -65,6 +66,22 @@ pub struct InboundExport {
 }
 
 impl ExportLine {
+    /// Builds the line of one region from its encoded state in the cut at `epoch`.
+    pub fn from_snapshot(epoch: u64, snapshot: &[u8]) -> Result<Self, DecodeError> {
+        let state = RegionState::decode_snapshot(snapshot)?;
+        let names: Vec<_> = state
+            .get_quantities()
+            .iter()
+            .map(|quantity| quantity.name.clone())
+            .collect();
+        Ok(Self::new(
+            epoch,
+            &state.build_cut_report(),
+            &state.get_cut_contents(),
+            &names,
+        ))
+    }
+
     /// Builds the line of one region in the cut at `epoch`. `quantity_names` is indexed by
     /// quantity ID.
     ///

@@ -41,6 +41,21 @@ pub struct AuditResult {
     pub violation_count: u64,
 }
 
+impl AuditResult {
+    /// Appends zero totals up to `quantity_count`, for quantities that no region has added yet.
+    pub fn extend_quantities(&mut self, quantity_count: usize) {
+        let drift = self.missing_regions.is_empty().then_some(0);
+        let length = self.quantities.len().max(quantity_count);
+        self.quantities.resize(
+            length,
+            QuantityBalance {
+                drift,
+                ..QuantityBalance::default()
+            },
+        );
+    }
+}
+
 /// The world totals of one quantity.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuantityBalance {
