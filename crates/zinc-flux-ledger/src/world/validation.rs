@@ -102,12 +102,7 @@ pub fn validate_quantity(
 impl WorldDefinition {
     /// Checks every name, size and reference in the definition.
     pub fn validate(&self) -> Result<(), WorldError> {
-        check_range("world name length", self.name.len(), 0..=MAX_NAME_BYTES)?;
-        check_range(
-            "host_parameters length",
-            self.host_parameters.len(),
-            0..=MAX_HOST_PARAMETER_BYTES,
-        )?;
+        self.validate_metadata()?;
         self.validate_quantities()?;
         let region_count = self.regions.len();
         check_range("region_count", region_count, 1..=MAX_REGION_COUNT)?;
@@ -124,6 +119,16 @@ impl WorldDefinition {
             self.validate_region_size(RegionId(id), region.cell_count)?;
         }
         self.validate_borders()
+    }
+
+    /// Checks the name and the host parameters.
+    pub fn validate_metadata(&self) -> Result<(), WorldError> {
+        check_range("world name length", self.name.len(), 0..=MAX_NAME_BYTES)?;
+        check_range(
+            "host_parameters length",
+            self.host_parameters.len(),
+            0..=MAX_HOST_PARAMETER_BYTES,
+        )
     }
 
     /// Checks the quantity registry.
