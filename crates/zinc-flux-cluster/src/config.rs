@@ -1,0 +1,103 @@
+//! The inputs that a driver gives a node: its identity, its settings and the time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::WorldId;
+use zinc_flux_replication::NodeId;
+
+/// One reading of a node's two clocks. Neither is scaled by [`CoreConfig::clock_rate`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin. All timers use it.
+    pub monotonic: Duration,
+    /// Time since the Unix epoch. It dates commands and may step in either direction.
+    pub unix: Duration,
+}
+
+/// The identity and settings of one node process.
+#[derive(Clone, Debug)]
+pub struct CoreConfig {
+    /// The world that this node belongs to.
+    pub world_id: WorldId,
+    /// This node's ID.
+    pub node_id: NodeId,
+    /// The source of all randomness. It must differ on every start, because incarnation,
+    /// replica and request IDs derive from it.
+    pub seed: u64,
+    /// Peer addresses (`host:port`) that are known before the directory is reachable.
+    pub seed_peers: BTreeMap<NodeId, String>,
+    /// The `host:port` at which peers reach this node.
+    pub peer_address: String,
+    /// The URL at which clients reach this node's HTTP API.
+    pub http_url: String,
+    /// The machine that this node runs on, its smallest failure domain.
+    pub machine: String,
+    /// The rack that holds `machine`, if the deployment has racks.
+    pub rack: Option<String>,
+    /// The factor by which ticks run faster than their nominal rate.
+    pub clock_rate: f64,
+    /// Performance trade-offs.
+    pub tuning: Tuning,
+    /// Whether to emit [`HostEventKind::InboundSequenceHeld`](crate::HostEventKind).
+    /// Off by default, because it costs one event per frame; enable it to measure border latency.
+    pub link_events: bool,
+    /// Whether a replica counts as ready only after the host calls `set_region_ready`.
+    pub requires_region_ready: bool,
+    /// How long a tick may stay open before its leader hands over leadership.
+    pub open_tick_timeout: Duration,
+    /// The time between scheduled audits, or `None` for no scheduled audits.
+    pub audit_interval: Option<Duration>,
+}
+
+impl CoreConfig {
+    /// Returns the default settings for a node that is alone on its machine and has no seed peers.
+    pub fn new(world_id: WorldId, node_id: NodeId, seed: u64) -> Self {
+        Self {
+            world_id,
+            node_id,
+            seed,
+            seed_peers: BTreeMap::new(),
+            peer_address: String::new(),
+            http_url: String::new(),
+            machine: format!("machine-{}", node_id.0),
+            rack: None,
+            clock_rate: 1.0,
+            tuning: Tuning::default(),
+            link_events: false,
+            requires_region_ready: false,
+            open_tick_timeout: Duration::from_secs(5),
+            audit_interval: Some(Duration::from_secs(60)),
+        }
+    }
+}
+
+/// Performance trade-offs. No setting affects safety, and the nodes of a world may differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The longest time for which interior fluxes stay unlogged; 0 logs them in every tick.
+    pub field_checkpoint_interval_ms: u64,
+    /// Whether a frame carries only the changes since the previous frame.
+    pub delta_frames: bool,
+    /// How long records for the second follower are batched; 0 sends them at once.
+    pub lazy_follower_delay_ms: u64,
+    /// Whether a command waits for an imminent tick, to share its write and its sync.
+    pub fold_commands: bool,
+    /// Whether a faster sender transmits only shortly before the receiver's next tick.
+    pub rate_matching: bool,
+}
+
+#[allow(clippy::derivable_impls)]
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            field_checkpoint_interval_ms: 0,
+            delta_frames: false,
+            lazy_follower_delay_ms: 0,
+            fold_commands: false,
+            rate_matching: false,
+        }
+    }
+}

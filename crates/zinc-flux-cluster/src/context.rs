@@ -1,0 +1,88 @@
+//! The services that region hosting and the control plane share.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{NodeId, REPLICATION_CHANNEL, Replication};
+
+use crate::request::{InboundRequests, OutboundRequests};
+use crate::route::RouteTable;
+use crate::{CoreConfig, CoreMetrics, HostEvent, HostEventKind, Now, PacketError};
+
+/// The kinds of message that share a packet.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Channel {
+    Replication = REPLICATION_CHANNEL,
+    Frame,
+    Request,
+    Route,
+    PhysicsFailure,
+}
+
+impl TryFrom<u8> for Channel {
+    type Error = PacketError;
+
+    fn try_from(channel: u8) -> Result<Self, PacketError> {
+        [
+            Self::Replication,
+            Self::Frame,
+            Self::Request,
+            Self::Route,
+            Self::PhysicsFailure,
+        ]
+        .into_iter()
+        .find(|&candidate| candidate as u8 == channel)
+        .ok_or(PacketError::UnknownChannel { channel })
+    }
+}
+
+/// Everything in a node except the state machines that use it.
+pub(crate) struct Context {
+    pub(crate) config: CoreConfig,
+    pub(crate) now: Now,
+    pub(crate) random: fastrand::Rng,
+    pub(crate) replication: Replication,
+    pub(crate) routes: RouteTable,
+    pub(crate) outbound_requests: OutboundRequests,
+    pub(crate) inbound_requests: InboundRequests,
+    pub(crate) events: VecDeque<HostEvent>,
+    pub(crate) metrics: CoreMetrics,
+}
+
+impl Context {
+    /// Threads read the clock before they lock the node, so `now.monotonic` may be slightly old.
+    pub(crate) fn set_time(&mut self, now: Now) {
+        self.now = Now {
+            monotonic: self.now.monotonic.max(now.monotonic),
+            unix: now.unix,
+        };
+    }
+
+    /// Queues `message` for `peer`, and returns its size in bytes.
+    pub(crate) fn send_message(
+        &mut self,
+        peer: NodeId,
+        channel: Channel,
+        message: &impl Serialize,
+    ) -> usize {
+        let mut byte_count = 0;
+        self.replication
+            .get_outbox_mut()
+            .push(peer, channel as u8, |packet| {
+                let start = packet.len();
+                postcard::to_io(message, &mut *packet).expect("messages have only sized sequences");
+                byte_count = packet.len() - start;
+            });
+        byte_count
+    }
+
+    pub(crate) fn emit_event(&mut self, region: RegionId, kind: HostEventKind) {
+        self.events.push_back(HostEvent {
+            time: self.now.monotonic,
+            region,
+            kind,
+        });
+    }
+}

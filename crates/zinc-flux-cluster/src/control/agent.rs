@@ -1,0 +1,284 @@
+//! Every node's side of the directory protocol: it reports, caches the view and follows directives.
+//!
+//! Invariant: nothing on the data path waits for this module. Without the directory, reports time
+//! out and the cached view stays in use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::executor::DirectiveExecutor;
+use super::protocol::{
+    ControlResult, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe, describe_group,
+};
+use super::replica::{can_vote, summarize_replica};
+use super::view::ViewUpdate;
+use super::view_cache::{ViewCache, get_seed_nodes};
+use super::{ClusterView, ControlResponse, DIRECTORY_LEADER, NodeDescriptor};
+use crate::context::Context;
+use crate::region::RegionHost;
+use crate::request::Destination;
+use crate::{RegionRequest, Request, RequestError, RequestId};
+
+/// The time between two reports when nothing changes.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The time from a change to its report, during which further changes accumulate.
+const CHANGE_REPORT_DELAY: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(super) struct Agent {
+    /// Distinguishes this process from earlier ones with the same node ID.
+    pub boot_id: u64,
+    /// Whether the directory has answered this process, so that the view is not from an old disk.
+    pub has_reached_directory: bool,
+    cache: ViewCache,
+    executor: DirectiveExecutor,
+    next_report_time: Duration,
+    pending_report: Option<RequestId>,
+    /// Latched, so that a replica which moves here later does not make the node unready.
+    has_been_ready: bool,
+    is_stopping: bool,
+    has_started_regions: bool,
+}
+
+impl Agent {
+    pub fn new(context: &mut Context, node_values: &BTreeMap<u32, Bytes>) -> Self {
+        Self {
+            boot_id: context.random.u64(..),
+            has_reached_directory: false,
+            cache: ViewCache::new(context, node_values),
+            executor: DirectiveExecutor::default(),
+            next_report_time: context.now.monotonic,
+            pending_report: None,
+            has_been_ready: false,
+            is_stopping: false,
+            has_started_regions: false,
+        }
+    }
+
+    pub fn get_view(&self) -> &Arc<ClusterView> {
+        &self.cache.view
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let report_time = self
+            .pending_report
+            .is_none()
+            .then_some(self.next_report_time);
+        report_time
+            .into_iter()
+            .chain(self.executor.get_next_timeout())
+            .min()
+    }
+
+    pub fn schedule_report(&mut self, context: &Context) {
+        self.next_report_time = self
+            .next_report_time
+            .min(context.now.monotonic + CHANGE_REPORT_DELAY);
+    }
+
+    pub fn begin_shutdown(&mut self, context: &Context) {
+        self.is_stopping = true;
+        self.next_report_time = context.now.monotonic;
+    }
+
+    pub fn process(&mut self, context: &mut Context, regions: &mut RegionHost) {
+        if !self.has_started_regions && self.cache.view.is_running() {
+            self.has_started_regions = true;
+            regions.set_world_running(true);
+        }
+        if self.executor.poll_completion(context) {
+            self.schedule_report(context);
+        }
+        if self.pending_report.is_none() && context.now.monotonic >= self.next_report_time {
+            self.send_report(context, regions);
+        }
+    }
+
+    fn send_report(&mut self, context: &mut Context, regions: &RegionHost) {
+        let report = self.build_report(context, regions);
+        self.add_missing_quantities(context, &report);
+        let config = &context.config;
+        let descriptor = Box::new(NodeDescriptor {
+            peer_address: config.peer_address.clone(),
+            http_url: config.http_url.clone(),
+            machine: config.machine.clone(),
+            rack: config.rack.clone(),
+        });
+        let request = PeerRequest::SubmitReport(descriptor, report);
+        self.pending_report =
+            Some(context.send_control_request(DIRECTORY_LEADER, request, REQUEST_TIMEOUT));
+        // The jitter spreads out nodes that a pushed view has synchronized.
+        self.next_report_time =
+            context.now.monotonic + REPORT_INTERVAL.mul_f64(1.0 - context.random.f64() / 4.0);
+    }
+
+    fn add_missing_quantities(&self, context: &mut Context, report: &NodeReport) {
+        let Some(world) = &self.cache.view.world else {
+            return;
+        };
+        for GroupReport { group, status, .. } in &report.led_groups {
+            if status
+                .as_ref()
+                .is_some_and(|status| usize::from(status.quantity_count) < world.quantities.len())
+            {
+                let registry = world
+                    .quantities
+                    .iter()
+                    .cloned()
+                    .zip(world.escrow_bounds.iter().copied());
+                let request = Request::Region(
+                    RegionId(group.0),
+                    RegionRequest::AddQuantities(registry.collect()),
+                );
+                context.send_request(Destination::Leader(*group), request, REPORT_INTERVAL);
+            }
+        }
+    }
+
+    /// Handles the response to a report or to a view request.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        regions: &mut RegionHost,
+        id: RequestId,
+        result: ControlResult,
+    ) {
+        let is_report = self
+            .pending_report
+            .take_if(|pending_id| *pending_id == id)
+            .is_some();
+        match result {
+            Ok(ControlResponse::Peer(PeerResponse::Directives(update, directives))) => {
+                self.has_reached_directory = true;
+                self.apply_update(context, &update);
+                self.executor
+                    .replace_directives(context, regions, directives);
+            }
+            Ok(ControlResponse::Peer(PeerResponse::View(update))) => {
+                self.apply_update(context, &update)
+            }
+            Err(RequestError::Control(error)) if is_report => {
+                tracing::warn!(%error, "the directory refuses this node");
+            }
+            Err(_) if is_report => {
+                // The directory may have moved, so any peer's view can be newer than this one.
+                let groups = self.cache.assigned_groups.iter().take(4);
+                let mut peers = get_seed_nodes(context);
+                peers.extend(
+                    groups
+                        .filter_map(|&group| self.cache.view.find_group_nodes(group))
+                        .flatten(),
+                );
+                peers.retain(|&peer| peer != context.config.node_id);
+                if let Some(peer) = context.random.choice(peers) {
+                    self.fetch_view(context, peer);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_pushed_view(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        update: &ViewUpdate,
+    ) {
+        if update.base_version > self.cache.view.version {
+            self.fetch_view(context, sender);
+        }
+        self.apply_update(context, update);
+        self.schedule_report(context);
+    }
+
+    fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
+        let previous_view = Arc::clone(&self.cache.view);
+        if self.cache.apply_update(context, update) && self.cache.view.world != previous_view.world
+        {
+            self.schedule_report(context);
+        }
+    }
+
+    fn fetch_view(&self, context: &mut Context, peer: NodeId) {
+        let request = PeerRequest::FetchView(self.cache.view.version);
+        context.send_control_request(Destination::Node(peer), request, REQUEST_TIMEOUT);
+    }
+
+    pub fn build_report(&mut self, context: &Context, regions: &RegionHost) -> NodeReport {
+        let mut report = NodeReport {
+            view_version: self.cache.view.version,
+            accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
+            is_ready: self.check_readiness(context).is_empty(),
+            ..NodeReport::default()
+        };
+        let mut groups = self.cache.assigned_groups.clone();
+        groups.extend(context.replication.iter_groups());
+        groups.sort_unstable();
+        groups.dedup();
+        for group in groups {
+            let replica = summarize_replica(context, group);
+            report.replica_count += u32::from(replica.is_some() && group != GroupId::DIRECTORY);
+            let Some(replica) = replica.filter(|replica| replica.can_vote) else {
+                report.lagging_groups.push(group);
+                continue;
+            };
+            if replica.is_leader {
+                let region = RegionId(group.0);
+                let epoch = regions
+                    .get_state(region)
+                    .map_or(0, |state| state.get_epoch());
+                report.max_epoch = report.max_epoch.max(epoch);
+                report.led_groups.push(GroupReport {
+                    group,
+                    term: replica.term,
+                    voter_nodes: replica.voter_nodes,
+                    is_reconfiguring: replica.is_reconfiguring,
+                    status: regions.get_status(region),
+                });
+            }
+        }
+        report
+    }
+
+    /// Returns the reasons why this node is not ready.
+    pub fn check_readiness(&mut self, context: &Context) -> Vec<String> {
+        if self.is_stopping {
+            return vec!["the node is shutting down".to_owned()];
+        }
+        if let Err(error) = self.cache.view.require_running() {
+            return vec![error.to_string()];
+        }
+        if !self.has_been_ready {
+            let mut lagging_groups = self
+                .cache
+                .assigned_groups
+                .iter()
+                .filter(|&&group| !can_vote(context, group));
+            if let Some(&group) = lagging_groups.next() {
+                let (name, other_count) = (describe_group(group), lagging_groups.count());
+                return vec![format!(
+                    "the replicas of {name} and {other_count} other groups have not caught up"
+                )];
+            }
+            self.has_been_ready = true;
+        }
+        Vec::new()
+    }
+
+    pub fn probe_replica(&self, context: &Context, group: GroupId) -> ReplicaProbe {
+        ReplicaProbe {
+            boot_id: self.boot_id,
+            has_world: self.has_world(context),
+            replica: summarize_replica(context, group),
+        }
+    }
+
+    pub fn has_world(&self, context: &Context) -> bool {
+        self.cache.view.world.is_some() || context.replication.iter_groups().next().is_some()
+    }
+}

@@ -1,0 +1,255 @@
+//! Creates the first replica of the directory and of each region.
+//!
+//! Invariant: a group is created only on an operator's request, and only after every node that could
+//! hold an earlier group of that ID has answered that it holds none. An empty disk alone therefore
+//! never starts a second copy of a region or of a world.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::directory::DirectoryState;
+use super::operation::{Continuation, SurveyPurpose, SurveyResult};
+use super::protocol::{PeerRequest, format_nodes};
+use super::replica::summarize_replica;
+use super::view::encode_value;
+use super::view_cache::get_seed_nodes;
+use super::{
+    ClusterView, Control, ControlError, ControlRequest, ControlResponse, DIRECTORY_LEADER, Outcome,
+    WorldPlan,
+};
+use crate::context::Context;
+use crate::request::{Destination, ReplyTo};
+
+const STEP_TIMEOUT: Duration = Duration::from_secs(4);
+
+impl Control {
+    pub(super) fn begin_world(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        plan: Arc<WorldPlan>,
+    ) -> Outcome {
+        validate_plan(&plan).map_err(ControlError::Invalid)?;
+        if self.agent.has_world(context) {
+            self.place_world(context, reply_to, plan);
+        } else {
+            let (seeds, request) = (
+                get_seed_nodes(context),
+                PeerRequest::ProbeReplica(GroupId::DIRECTORY),
+            );
+            self.operations.start_survey(
+                context,
+                &seeds,
+                &request,
+                STEP_TIMEOUT,
+                SurveyPurpose::CreateDirectory(reply_to, plan),
+            );
+        }
+        Ok(None)
+    }
+
+    /// Asks the lowest seed to create the directory, so that concurrent requests create only one.
+    pub(super) fn finish_seed_survey(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        plan: Arc<WorldPlan>,
+        survey: &SurveyResult,
+    ) -> Outcome {
+        if survey.iter_probes().any(|(_, probe)| probe.has_world) {
+            self.place_world(context, reply_to, plan);
+            return Ok(None);
+        }
+        let Some((seed, probe)) = survey
+            .iter_probes()
+            .next()
+            .filter(|_| survey.silent_nodes.is_empty())
+        else {
+            return Err(build_unreachable_error(survey));
+        };
+        let request = PeerRequest::CreateDirectory {
+            boot_id: probe.boot_id,
+        };
+        self.operations.start_request(
+            context,
+            Destination::Node(seed),
+            request,
+            STEP_TIMEOUT,
+            Continuation::PlaceWorld(reply_to, plan),
+        );
+        Ok(None)
+    }
+
+    pub(super) fn create_directory(&mut self, context: &mut Context, boot_id: u64) -> Outcome {
+        self.require_boot_id(context, &[boot_id])?;
+        if !self.agent.has_world(context) {
+            create_group(
+                context,
+                GroupId::DIRECTORY,
+                encode_value(&DirectoryState::default()),
+                &[context.config.node_id],
+            )?;
+        }
+        Ok(Some(ControlResponse::Done))
+    }
+
+    pub(super) fn place_world(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        plan: Arc<WorldPlan>,
+    ) {
+        self.operations.start_request(
+            context,
+            DIRECTORY_LEADER,
+            PeerRequest::PlaceWorld(plan),
+            STEP_TIMEOUT,
+            Continuation::Respond(reply_to),
+        );
+    }
+
+    /// Forwards the snapshot to the region's first leader, which probes the region's other nodes.
+    pub(super) fn begin_region(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        region: RegionId,
+        snapshot: Bytes,
+    ) -> Outcome {
+        let (view, node, group) = (
+            self.agent.get_view(),
+            context.config.node_id,
+            GroupId(region.0),
+        );
+        if view.world.is_none() || !self.agent.has_reached_directory {
+            return Err(ControlError::Unavailable(format!(
+                "node {node} has not received the placement yet"
+            )));
+        }
+        let nodes = view.get_group_nodes(group)?;
+        if view.is_running() || summarize_replica(context, group).is_some() {
+            return Ok(Some(ControlResponse::Done));
+        }
+        if nodes[0] == node {
+            validate_snapshot(view, region, &snapshot).map_err(|cause| {
+                ControlError::Invalid(format!("the snapshot for region {region} {cause}"))
+            })?;
+            let purpose = SurveyPurpose::CreateRegion(reply_to, region, snapshot);
+            self.operations.start_survey(
+                context,
+                nodes,
+                &PeerRequest::ProbeReplica(group),
+                STEP_TIMEOUT,
+                purpose,
+            );
+        } else {
+            let request = ControlRequest::CreateRegion { region, snapshot };
+            let timeout = request.get_timeout();
+            self.operations.start_request(
+                context,
+                Destination::Node(nodes[0]),
+                request,
+                timeout,
+                Continuation::Respond(reply_to),
+            );
+        }
+        Ok(None)
+    }
+
+    pub(super) fn finish_region_survey(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        snapshot: Bytes,
+        survey: &SurveyResult,
+    ) -> Outcome {
+        let (view, group) = (self.agent.get_view(), GroupId(region.0));
+        let exists = view.is_running()
+            || summarize_replica(context, group).is_some()
+            || survey
+                .iter_probes()
+                .any(|(_, probe)| probe.replica.is_some());
+        if !exists {
+            if !survey.silent_nodes.is_empty() {
+                return Err(build_unreachable_error(survey));
+            }
+            create_group(context, group, snapshot, view.get_group_nodes(group)?)?;
+        }
+        Ok(Some(ControlResponse::Done))
+    }
+
+    pub(super) fn require_boot_id(
+        &self,
+        context: &Context,
+        boot_ids: &[u64],
+    ) -> Result<(), ControlError> {
+        if boot_ids.contains(&self.agent.boot_id) {
+            return Ok(());
+        }
+        Err(ControlError::Unavailable(format!(
+            "node {} restarted during the request",
+            context.config.node_id
+        )))
+    }
+}
+
+fn create_group(
+    context: &mut Context,
+    group: GroupId,
+    snapshot: Bytes,
+    nodes: &[NodeId],
+) -> Result<(), ControlError> {
+    let result = context.replication.create_group(group, snapshot, nodes);
+    result.map_err(|error| ControlError::Conflict(error.to_string()))
+}
+
+pub(super) fn build_unreachable_error(survey: &SurveyResult) -> ControlError {
+    ControlError::Unavailable(format!(
+        "nodes {} are unreachable",
+        format_nodes(&survey.silent_nodes)
+    ))
+}
+
+fn validate_plan(plan: &WorldPlan) -> Result<(), String> {
+    plan.definition
+        .validate()
+        .map_err(|error| error.to_string())?;
+    if matches!(plan.node_count, 0 | 2) {
+        return Err(format!(
+            "node_count is {}; a world needs 1 node or at least 3",
+            plan.node_count
+        ));
+    }
+    let (leader_count, region_count) = (plan.initial_leaders.len(), plan.definition.regions.len());
+    if leader_count != 0 && leader_count != region_count {
+        return Err(format!(
+            "initial_leaders has {leader_count} elements; region_count is {region_count}"
+        ));
+    }
+    Ok(())
+}
+
+fn validate_snapshot(view: &ClusterView, region: RegionId, snapshot: &[u8]) -> Result<(), String> {
+    let state =
+        RegionState::decode_snapshot(snapshot).map_err(|error| format!("is malformed: {error}"))?;
+    let definition = state.get_definition();
+    if definition.id != region {
+        return Err(format!("holds region {}", definition.id));
+    }
+    if state.get_applied_index() != 0 {
+        return Err("belongs to another world's log; call `reset_for_restore` first".to_owned());
+    }
+    if !view.get_quantities().starts_with(&definition.quantities) {
+        return Err("has other quantities than the world definition".to_owned());
+    }
+    let mut peers: Vec<_> = definition.links.iter().map(|link| link.peer).collect();
+    peers.sort_unstable();
+    if peers[..] != view.regions[region.0 as usize].neighbors[..] {
+        return Err("has other borders than the world definition".to_owned());
+    }
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! Collects and checks cuts on the directory's leader.
+//!
+//! Invariant: a caller's cut has an epoch that was allocated after its request arrived, so the cut
+//! includes everything that was acknowledged before. Concurrent callers share the next cut.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::audit::{AuditVerdict, CutReport, audit_cut};
+use zinc_flux_replication::GroupId;
+
+use crate::context::Context;
+use crate::control::{AuditRecord, ClusterView, ControlResponse};
+use crate::request::{Destination, ReplyTo};
+use crate::{
+    Now, RegionRequest, RegionResponse, Request, RequestError, RequestId, RequestResult, Response,
+};
+
+/// A region that does not report within this time makes the audit incomplete.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Requests are sent in batches, so that markers and reports do not arrive as one burst that
+/// delays ticks.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_BATCH_COUNT: usize = 32;
+const MIN_BATCH_LENGTH: usize = 32;
+/// The number of violations and of missing regions that a stored record lists.
+const STORED_DETAIL_COUNT: usize = 16;
+
+/// The callers that share one cut.
+#[derive(Default)]
+struct Callers {
+    reply_addresses: Vec<ReplyTo>,
+    retains_state: bool,
+}
+
+struct Collection {
+    epoch: u64,
+    start_time: Now,
+    next_batch_time: Option<Duration>,
+    requested_count: usize,
+    pending_requests: FxHashMap<RequestId, RegionId>,
+    reports: Vec<Option<CutReport>>,
+}
+
+pub(super) struct AuditCoordinator {
+    queued_callers: Option<Callers>,
+    /// The callers of the cut whose epoch is being allocated or whose reports are being collected.
+    active_callers: Option<Callers>,
+    collection: Option<Collection>,
+    next_scheduled_time: Option<Duration>,
+    /// Each region's latest report to this leader, for the check that counters never decrease.
+    previous_reports: Vec<Option<CutReport>>,
+}
+
+impl AuditCoordinator {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            queued_callers: None,
+            active_callers: None,
+            collection: None,
+            next_scheduled_time: get_scheduled_time(context),
+            previous_reports: Vec::new(),
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        match (&self.active_callers, &self.queued_callers) {
+            (Some(_), _) => self.collection.as_ref()?.next_batch_time,
+            (None, Some(_)) => Some(Duration::ZERO),
+            (None, None) => self.next_scheduled_time,
+        }
+    }
+
+    pub fn enqueue_caller(&mut self, reply_to: ReplyTo, retains_state: bool) {
+        let callers = self.queued_callers.get_or_insert_default();
+        callers.reply_addresses.push(reply_to);
+        callers.retains_state |= retains_state;
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = ReplyTo> {
+        self.queued_callers
+            .into_iter()
+            .chain(self.active_callers)
+            .flat_map(|callers| callers.reply_addresses)
+    }
+
+    /// Returns true if an audit starts. The caller then allocates its epoch.
+    pub fn poll_start(&mut self, context: &Context, view: &ClusterView) -> bool {
+        if self.active_callers.is_some()
+            || self
+                .get_next_timeout()
+                .is_none_or(|time| context.now.monotonic < time)
+        {
+            return false;
+        }
+        self.next_scheduled_time = get_scheduled_time(context);
+        self.active_callers = self
+            .queued_callers
+            .take()
+            .or_else(|| view.is_running().then(Callers::default));
+        self.active_callers.is_some()
+    }
+
+    /// Makes the callers retry, because the epoch could not be proposed.
+    pub fn cancel_start(&mut self, context: &mut Context) {
+        for reply_to in self
+            .active_callers
+            .take()
+            .unwrap_or_default()
+            .reply_addresses
+        {
+            context.respond(reply_to, Err(RequestError::NotLeader));
+        }
+    }
+
+    pub fn begin_collection(&mut self, context: &mut Context, epoch: u64, region_count: usize) {
+        self.collection = Some(Collection {
+            epoch,
+            start_time: context.now,
+            next_batch_time: Some(context.now.monotonic),
+            requested_count: 0,
+            pending_requests: FxHashMap::default(),
+            reports: vec![None; region_count],
+        });
+        self.send_due_requests(context);
+    }
+
+    pub fn send_due_requests(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
+        let (Some(collection), Some(callers)) = (&mut self.collection, &self.active_callers) else {
+            return;
+        };
+        if collection.next_batch_time.is_none_or(|time| now < time) {
+            return;
+        }
+        let region_count = collection.reports.len();
+        let batch_length = region_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_LENGTH);
+        let end = region_count.min(collection.requested_count + batch_length);
+        for id in collection.requested_count as u32..end as u32 {
+            let request = RegionRequest::TakeCut {
+                epoch: collection.epoch,
+                retains_state: callers.retains_state,
+            };
+            let request_id = context.send_request(
+                Destination::Leader(GroupId(id)),
+                Request::Region(RegionId(id), request),
+                REPORT_TIMEOUT,
+            );
+            collection.pending_requests.insert(request_id, RegionId(id));
+        }
+        collection.requested_count = end;
+        collection.next_batch_time = (end < region_count).then_some(now + BATCH_INTERVAL);
+    }
+
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.collection
+            .as_ref()
+            .is_some_and(|collection| collection.pending_requests.contains_key(&id))
+    }
+
+    /// Records one region's report. After the last, answers the callers and returns the record to store.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        view: &ClusterView,
+        id: RequestId,
+        result: RequestResult,
+    ) -> Option<AuditRecord> {
+        let collection = self.collection.as_mut()?;
+        let region = collection.pending_requests.remove(&id)?;
+        if let Ok(Response::Region(RegionResponse::Cut(report))) = result
+            && report.region == region
+        {
+            collection.reports[region.0 as usize] = Some(*report);
+        }
+        let collection = self.collection.take_if(|collection| {
+            collection.pending_requests.is_empty() && collection.next_batch_time.is_none()
+        })?;
+        let mut record = self.check_cut(context.now, view, collection);
+        for reply_to in self.active_callers.take()?.reply_addresses {
+            context.send_control_response(reply_to, Ok(ControlResponse::Audit(record.clone())));
+        }
+        record.result.violations.truncate(STORED_DETAIL_COUNT);
+        record.result.missing_regions.truncate(STORED_DETAIL_COUNT);
+        Some(record)
+    }
+
+    fn check_cut(&mut self, now: Now, view: &ClusterView, collection: Collection) -> AuditRecord {
+        let Collection {
+            epoch,
+            start_time,
+            reports,
+            ..
+        } = collection;
+        let mut result = audit_cut(epoch, &reports, &self.previous_reports);
+        match result.verdict {
+            AuditVerdict::Balanced => tracing::debug!(epoch, "the audit is balanced"),
+            AuditVerdict::Incomplete => tracing::warn!(
+                epoch,
+                missing_region_count = result.missing_regions.len(),
+                "the audit is incomplete"
+            ),
+            AuditVerdict::Violation => {
+                tracing::error!(epoch, result.violation_count, first_violation = %result.violations[0], "the audit failed")
+            }
+        }
+        self.previous_reports.resize(reports.len(), None);
+        for (previous_report, report) in self.previous_reports.iter_mut().zip(reports) {
+            *previous_report = report.or(previous_report.take());
+        }
+        // No region may have added the newest quantity yet, and a recovered directory may lack it.
+        let quantities = view.get_quantities();
+        result.extend_quantities(quantities.len());
+        let quantity_names = (0..result.quantities.len()).map(|index| {
+            quantities
+                .get(index)
+                .map_or_else(|| format!("#{index}"), |quantity| quantity.name.clone())
+        });
+        AuditRecord {
+            unix_time_ms: start_time.unix.as_millis() as u64,
+            duration_ms: (now.monotonic - start_time.monotonic).as_millis() as u64,
+            quantity_names: quantity_names.collect(),
+            result,
+        }
+    }
+}
+
+fn get_scheduled_time(context: &Context) -> Option<Duration> {
+    context
+        .config
+        .audit_interval
+        .map(|interval| context.now.monotonic.saturating_add(interval))
+}

@@ -1,0 +1,257 @@
+//! The volatile state and the periodic work of the directory's leader.
+//!
+//! Invariant: a new leader rebuilds all of it from one round of node reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupId, LogId, NodeId};
+
+use super::audit::AuditCoordinator;
+use super::scheduler::Scheduler;
+use super::state::{DirectoryCommand, DirectoryState};
+use crate::RequestError;
+use crate::context::Context;
+use crate::control::observations::Observations;
+use crate::control::protocol::{NodeReport, PeerRequest, PeerResponse};
+use crate::control::view::{ViewUpdate, encode_value};
+use crate::control::{ClusterView, ControlRequest, NodeDescriptor, Outcome, send_outcome};
+use crate::request::{Destination, ReplyTo};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// Silent members are told where the directory is once in this many rounds.
+const ROUND_COUNT_PER_ANNOUNCEMENT: u64 = 5;
+/// Views are pushed in batches, which bounds the buffers for a large view.
+const PUSH_BATCH_LENGTH: usize = 16;
+const PUSH_INTERVAL: Duration = Duration::from_millis(10);
+/// Shorter than the retransmit timeout: the response to a node's next report repairs a lost push.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(150);
+
+pub(super) struct DirectoryLeader {
+    pub observations: Observations,
+    pub audits: AuditCoordinator,
+    scheduler: Scheduler,
+    /// The requests that are answered when the entry with this ID is applied.
+    waiters: BTreeMap<LogId, (ReplyTo, ControlRequest)>,
+    next_round_time: Duration,
+    round_count: u64,
+    push_queue: BTreeSet<NodeId>,
+    next_push_time: Duration,
+    is_starting_world: bool,
+}
+
+impl DirectoryLeader {
+    pub fn new(context: &mut Context) -> Self {
+        propose_command(context, &DirectoryCommand::BeginTerm);
+        let now = context.now.monotonic;
+        Self {
+            observations: Observations::default(),
+            audits: AuditCoordinator::new(context),
+            scheduler: Scheduler::new(now),
+            waiters: BTreeMap::new(),
+            next_round_time: now + ROUND_INTERVAL,
+            round_count: 0,
+            push_queue: BTreeSet::new(),
+            next_push_time: now,
+            is_starting_world: false,
+        }
+    }
+
+    /// Makes the origin of every unanswered request retry at the next leader.
+    pub fn redirect_waiters(self, context: &mut Context) {
+        let waiters = self.waiters.into_values().map(|(reply_to, _)| reply_to);
+        for reply_to in waiters.chain(self.audits.into_callers()) {
+            context.respond(reply_to, Err(RequestError::NotLeader));
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Duration {
+        let push_time = (!self.push_queue.is_empty()).then_some(self.next_push_time);
+        push_time
+            .into_iter()
+            .chain(self.audits.get_next_timeout())
+            .fold(self.next_round_time, Duration::min)
+    }
+
+    pub fn process(&mut self, context: &mut Context, view: &ClusterView) {
+        let now = context.now.monotonic;
+        self.observations.now = now;
+        if self.audits.poll_start(context, view) {
+            let command = DirectoryCommand::AllocateEpoch {
+                observed_epoch: self.observations.max_epoch,
+            };
+            if propose_command(context, &command).is_none() {
+                self.audits.cancel_start(context);
+            }
+        }
+        self.audits.send_due_requests(context);
+        if now >= self.next_round_time {
+            self.next_round_time = now + ROUND_INTERVAL;
+            self.run_round(context, view);
+        }
+        if !self.push_queue.is_empty() && now >= self.next_push_time {
+            self.next_push_time = now + PUSH_INTERVAL;
+            for _ in 0..PUSH_BATCH_LENGTH {
+                let Some(node) = self.push_queue.pop_first() else {
+                    break;
+                };
+                self.push_view(context, view, node);
+            }
+        }
+    }
+
+    fn run_round(&mut self, context: &mut Context, view: &ClusterView) {
+        let changes = self
+            .scheduler
+            .plan_changes(view, &self.observations, context.config.node_id);
+        // A plan made before an operator's move is applied would overwrite that move.
+        let is_move_pending = self
+            .waiters
+            .values()
+            .any(|(_, request)| matches!(request, ControlRequest::MoveRegion { .. }));
+        if !changes.is_empty() && !is_move_pending {
+            tracing::info!(group_count = changes.len(), "changing placement");
+            propose_command(
+                context,
+                &DirectoryCommand::SetPlacements {
+                    changes,
+                    is_pinned: false,
+                },
+            );
+        }
+        self.round_count += 1;
+        if self
+            .round_count
+            .is_multiple_of(ROUND_COUNT_PER_ANNOUNCEMENT)
+        {
+            let members = view.iter_members().map(|(node, _)| node);
+            self.push_queue
+                .extend(members.filter(|&node| self.observations.get_live_report(node).is_none()));
+        }
+    }
+
+    /// Sends `node` the pages that it lacks, or only the version if its own is unknown.
+    fn push_view(&self, context: &mut Context, view: &ClusterView, node: NodeId) {
+        let update = match self.observations.get_live_report(node) {
+            Some(report) => view.encode_update(report.view_version),
+            None => ViewUpdate {
+                base_version: view.version,
+                pages: Vec::new(),
+            },
+        };
+        context.send_control_request(
+            Destination::Node(node),
+            PeerRequest::PushView(update),
+            PUSH_TIMEOUT,
+        );
+    }
+
+    pub fn handle_report(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        node: NodeId,
+        descriptor: NodeDescriptor,
+        report: NodeReport,
+    ) -> Outcome {
+        let view = &state.view;
+        if view
+            .members
+            .get(&node)
+            .is_none_or(|member| member.descriptor != descriptor)
+        {
+            state.check_registration(node)?;
+            propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
+        }
+        let update = view.encode_update(report.view_version);
+        self.push_queue.remove(&node);
+        self.observations.record_report(node, report);
+        if view.world.is_some()
+            && !view.is_running()
+            && !self.is_starting_world
+            && view
+                .iter_groups()
+                .all(|(group, nodes)| self.observations.is_placed_on(group, nodes))
+        {
+            self.is_starting_world =
+                propose_command(context, &DirectoryCommand::StartWorld).is_some();
+        }
+        let groups = self.observations.get_led_groups(node).iter();
+        let directives = groups.filter_map(|&group| {
+            self.scheduler
+                .plan_directive(view, &self.observations, group)
+        });
+        Ok(Some(
+            PeerResponse::Directives(update, directives.collect()).into(),
+        ))
+    }
+
+    /// Proposes `command`, and answers `request` when it is applied.
+    pub fn propose_for_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        request: ControlRequest,
+        command: &DirectoryCommand,
+    ) {
+        if let Some(log_id) = propose_command(context, command) {
+            self.waiters.insert(log_id, (reply_to, request));
+        } else {
+            context.respond(reply_to, Err(RequestError::NotLeader));
+        }
+    }
+
+    /// Applies a committed command, and does what the leader must do because of it.
+    pub fn apply_command(
+        &mut self,
+        context: &mut Context,
+        state: &mut DirectoryState,
+        log_id: LogId,
+        command: DirectoryCommand,
+    ) {
+        self.observations.now = context.now.monotonic;
+        let (mut notifies_all, mut starts_audit) = (false, false);
+        match &command {
+            DirectoryCommand::SetPlacements { changes, .. } => {
+                for &(group, _) in changes {
+                    self.scheduler
+                        .handle_placement_change(context.now.monotonic, group);
+                    self.push_queue.extend(self.observations.get_leader(group));
+                }
+            }
+            DirectoryCommand::AllocateEpoch { .. } => starts_audit = true,
+            DirectoryCommand::RegisterNode(..) | DirectoryCommand::SetMemberState(..) => {}
+            _ => notifies_all = true,
+        }
+        let result = state.apply_command(log_id, command);
+        let view = &state.view;
+        let has_changed_view = view.version == log_id;
+        if starts_audit {
+            self.audits
+                .begin_collection(context, state.epoch, view.regions.len());
+        }
+        if notifies_all && has_changed_view {
+            self.push_queue
+                .extend(view.iter_members().map(|(node, _)| node));
+        }
+        if let Some((reply_to, request)) = self.waiters.remove(&log_id) {
+            if has_changed_view {
+                // The view precedes the response, so that the caller's next request sees its change.
+                self.push_queue.remove(&reply_to.node);
+                self.push_view(context, view, reply_to.node);
+            }
+            let outcome = result
+                .and_then(|()| self.build_response(state, &request))
+                .map(Some);
+            send_outcome(context, reply_to, outcome);
+        }
+    }
+}
+
+/// Returns `None` if this node has lost, or is transferring, the leadership.
+pub(super) fn propose_command(context: &mut Context, command: &DirectoryCommand) -> Option<LogId> {
+    context
+        .replication
+        .propose(GroupId::DIRECTORY, encode_value(command))
+        .ok()
+}

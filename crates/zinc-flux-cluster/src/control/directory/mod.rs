@@ -1,0 +1,117 @@
+//! This node's replica of the directory, the Raft group that stores the world definition,
+//! membership, placement, tokens and audit epochs.
+//!
+//! Invariant: `leader` is present exactly between the acquisition and the loss of the group's
+//! leadership, and only it answers requests.
+
+mod audit;
+mod leader;
+mod scheduler;
+mod service;
+mod state;
+
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupEvent, GroupId};
+
+use super::view::encode_value;
+use super::{ControlRequest, send_outcome};
+use crate::context::Context;
+use crate::request::ReplyTo;
+use crate::{RequestError, RequestId, RequestResult};
+use leader::DirectoryLeader;
+pub(super) use state::DirectoryState;
+
+#[derive(Default)]
+pub(super) struct Directory {
+    state: DirectoryState,
+    leader: Option<Box<DirectoryLeader>>,
+}
+
+impl Directory {
+    pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) {
+        match event {
+            GroupEvent::StateLoaded { data, .. } => {
+                self.state =
+                    postcard::from_bytes(&data).expect("a checksummed directory snapshot decodes");
+                // The directory needs nothing from the host.
+                context.replication.set_host_ready(GroupId::DIRECTORY, true);
+            }
+            GroupEvent::Committed { id, data, .. } => {
+                let command =
+                    postcard::from_bytes(&data).expect("a checksummed directory entry decodes");
+                match &mut self.leader {
+                    Some(leader) => leader.apply_command(context, &mut self.state, id, command),
+                    // Only the leader has a caller that needs the refusal.
+                    None => drop(self.state.apply_command(id, command)),
+                }
+            }
+            GroupEvent::LeadershipAcquired { .. } => {
+                self.leader = Some(Box::new(DirectoryLeader::new(context)))
+            }
+            GroupEvent::LeadershipLost { .. } => {
+                if let Some(leader) = self.leader.take() {
+                    leader.redirect_waiters(context);
+                }
+            }
+            GroupEvent::SnapshotRequested { request } => context
+                .replication
+                .provide_snapshot(request, encode_value(&self.state)),
+            GroupEvent::ReplicaRemoved { .. } => self.state = DirectoryState::default(),
+            _ => {}
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        request: ControlRequest,
+    ) {
+        match &mut self.leader {
+            Some(leader) => {
+                let outcome = leader.handle_request(context, &self.state, reply_to, request);
+                send_outcome(context, reply_to, outcome);
+            }
+            None => context.respond(reply_to, Err(RequestError::NotLeader)),
+        }
+    }
+
+    /// Returns whether `id` is a request for a region's cut report.
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.leader
+            .as_ref()
+            .is_some_and(|leader| leader.audits.is_awaiting(id))
+    }
+
+    pub fn handle_cut_response(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        if let Some(leader) = &mut self.leader
+            && let Some(record) =
+                leader
+                    .audits
+                    .handle_response(context, &self.state.view, id, result)
+        {
+            leader::propose_command(context, &state::DirectoryCommand::RecordAudit(record));
+        }
+    }
+
+    pub fn process(&mut self, context: &mut Context) {
+        if let Some(leader) = &mut self.leader {
+            leader.process(context, &self.state.view);
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.leader.as_ref().map(|leader| leader.get_next_timeout())
+    }
+
+    /// Returns the replica's own view, which has members before any world exists.
+    pub fn get_view(&self) -> &super::ClusterView {
+        &self.state.view
+    }
+}

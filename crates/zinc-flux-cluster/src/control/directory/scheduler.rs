@@ -1,0 +1,224 @@
+//! Decides when placement changes, and moves each group towards its placement step by step.
+//!
+//! Invariant: every step is derived from the committed placement and the latest report, so a lost
+//! directive or a new leader at either end only repeats a step.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
+use crate::control::placement::{Availability, Planner, REPLICA_COUNT, RegionLoad, Topology};
+use crate::control::protocol::Directive;
+use crate::control::{ClusterView, MemberState, ReplicaNodes};
+use crate::request::compute_backoff;
+
+/// The silence after which a node's replicas are replaced. An ordinary restart is shorter.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time after a placement change during which balancing leaves the region alone.
+const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
+/// The weight of the latest report in a region's smoothed tick load.
+const LOAD_SMOOTHING_FACTOR: f64 = 0.2;
+/// The time for which a region stays with the leader that a failover gave it.
+const FAILBACK_DELAY: Duration = Duration::from_secs(5);
+const MIN_TRANSFER_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(60);
+
+/// Spaces out the transfers of one group's leadership, because its target may keep giving it up.
+struct TransferBackoff {
+    next_time: Duration,
+    attempt_count: u32,
+}
+
+pub(super) struct Scheduler {
+    /// Since when this leader has been receiving reports without interruption.
+    observation_start_time: Duration,
+    previous_round_time: Duration,
+    tick_loads: Vec<f64>,
+    change_times: FxHashMap<GroupId, Duration>,
+    transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
+}
+
+impl Scheduler {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            observation_start_time: now,
+            previous_round_time: now,
+            tick_loads: Vec::new(),
+            change_times: FxHashMap::default(),
+            transfer_backoffs: FxHashMap::default(),
+        }
+    }
+
+    pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {
+        self.change_times.insert(group, now);
+        self.transfer_backoffs.insert(
+            group,
+            TransferBackoff {
+                next_time: now,
+                attempt_count: 0,
+            },
+        );
+    }
+
+    /// Returns the placement changes of one round.
+    pub fn plan_changes(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        directory_leader: NodeId,
+    ) -> Vec<(GroupId, ReplicaNodes)> {
+        let now = observations.now;
+        // After a pause of this process, the silence of other nodes proves nothing.
+        if now > std::mem::replace(&mut self.previous_round_time, now) + LIVENESS_TIMEOUT {
+            self.observation_start_time = now;
+        }
+        self.change_times
+            .retain(|_, time| now < *time + MOVE_COOLDOWN);
+        self.transfer_backoffs
+            .retain(|_, backoff| now < backoff.next_time + MAX_TRANSFER_BACKOFF);
+        if !view.is_running() || view.directory_nodes.len() < REPLICA_COUNT {
+            return Vec::new();
+        }
+        let region_loads = self.update_region_loads(view, observations);
+        let mut planner = Planner::new(view, &region_loads, |node| {
+            self.get_availability(view, observations, node)
+        });
+        planner.plan_repairs(directory_leader);
+        if now >= self.observation_start_time + LIVENESS_TIMEOUT {
+            let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
+                self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
+            };
+            let max_move_count = 4 + view.members.len() / 32;
+            planner.plan_moves(
+                max_move_count.saturating_sub(view.iter_groups().filter(is_moving).count()),
+            );
+        }
+        planner.into_changes()
+    }
+
+    fn update_region_loads(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+    ) -> Vec<RegionLoad> {
+        self.tick_loads.resize(view.regions.len(), 0.0);
+        let regions = (0..)
+            .map(GroupId)
+            .zip(&view.regions)
+            .zip(&mut self.tick_loads);
+        let loads = regions.map(|((group, region), tick_load)| {
+            *tick_load += (observations.get_tick_load(group) - *tick_load) * LOAD_SMOOTHING_FACTOR;
+            let is_movable = !region.is_pinned
+                && !self.change_times.contains_key(&group)
+                && observations.is_settled_on(group, &region.nodes)
+                && region
+                    .nodes
+                    .iter()
+                    .all(|&node| observations.is_healthy(group, node));
+            RegionLoad {
+                leader: observations.get_leader(group),
+                tick_load: *tick_load,
+                is_movable,
+            }
+        });
+        loads.collect()
+    }
+
+    fn get_availability(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        node: NodeId,
+    ) -> Availability {
+        let silence_start_time = observations
+            .get_report_time(node)
+            .unwrap_or_default()
+            .max(self.observation_start_time);
+        if view.members[&node].state != MemberState::Active
+            || observations.now >= silence_start_time + REPLACEMENT_TIMEOUT
+        {
+            Availability::Evacuating
+        } else if accepts_leadership(observations, node) {
+            Availability::Eligible
+        } else {
+            Availability::Suspect
+        }
+    }
+
+    /// Returns the next step for `group`, whose leader has just reported.
+    pub fn plan_directive(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        group: GroupId,
+    ) -> Option<Directive> {
+        let leader = observations.get_leader(group)?;
+        let voter_nodes = &observations.get_group_report(group)?.voter_nodes;
+        let target_nodes = view
+            .find_group_nodes(group)
+            .filter(|nodes| !nodes.is_empty())?;
+        let can_lead = |node: &NodeId| {
+            voter_nodes.contains(node)
+                && observations.is_healthy(group, *node)
+                && accepts_leadership(observations, *node)
+        };
+        if !target_nodes.contains(&leader) {
+            // A leader never removes itself: it transfers the leadership, with a field checkpoint.
+            if let Some(&successor) = target_nodes.iter().find(|node| can_lead(node)) {
+                return Some(Directive::TransferLeadership(group, successor));
+            }
+            let nodes = Topology::new(&view.members).extend_set([leader][..].into(), target_nodes);
+            return plan_membership_change(observations, group, nodes);
+        }
+        if !observations.is_placed_on(group, target_nodes) {
+            return plan_membership_change(observations, group, target_nodes.clone());
+        }
+        let preferred_leader = target_nodes[0];
+        if group == GroupId::DIRECTORY || preferred_leader == leader || !can_lead(&preferred_leader)
+        {
+            return None;
+        }
+        let now = observations.now;
+        let backoff = self
+            .transfer_backoffs
+            .entry(group)
+            .or_insert(TransferBackoff {
+                next_time: now + FAILBACK_DELAY,
+                attempt_count: 3,
+            });
+        if now < backoff.next_time {
+            return None;
+        }
+        backoff.attempt_count += 1;
+        backoff.next_time = now
+            + compute_backoff(
+                MIN_TRANSFER_BACKOFF,
+                MAX_TRANSFER_BACKOFF,
+                backoff.attempt_count,
+            );
+        Some(Directive::TransferLeadership(group, preferred_leader))
+    }
+}
+
+/// Returns the change to `nodes`, without those that are down and have no replica yet, because one
+/// unreachable learner delays the promotion of the others. A group never shrinks.
+fn plan_membership_change(
+    observations: &Observations,
+    group: GroupId,
+    mut nodes: ReplicaNodes,
+) -> Option<Directive> {
+    let voter_nodes = &observations.get_group_report(group)?.voter_nodes;
+    nodes
+        .retain(|node| voter_nodes.contains(node) || observations.get_live_report(*node).is_some());
+    let is_useful = nodes.len() >= voter_nodes.len().min(REPLICA_COUNT)
+        && !observations.is_placed_on(group, &nodes);
+    is_useful.then_some(Directive::SetNodes(group, nodes))
+}
+
+fn accepts_leadership(observations: &Observations, node: NodeId) -> bool {
+    observations
+        .get_live_report(node)
+        .is_some_and(|report| report.accepts_leadership)
+}

@@ -1,0 +1,258 @@
+//! Translates operators' requests into directory commands, and the resulting state into responses.
+
+use std::sync::Arc;
+
+use zinc_flux_ledger::{QuantityId, RegionId};
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::leader::{DirectoryLeader, propose_command};
+use super::state::{DirectoryCommand, DirectoryState};
+use crate::context::Context;
+use crate::control::placement::{REPLICA_COUNT, Topology, form_replica_sets};
+use crate::control::protocol::{PeerRequest, format_nodes};
+use crate::control::{
+    ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
+    MemberState, Outcome, ReplicaNodes, WorldPlan,
+};
+use crate::request::ReplyTo;
+
+impl DirectoryLeader {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        reply_to: ReplyTo,
+        request: ControlRequest,
+    ) -> Outcome {
+        self.observations.now = context.now.monotonic;
+        let view = &state.view;
+        let command = match request {
+            ControlRequest::Peer(PeerRequest::SubmitReport(descriptor, report)) => {
+                return self.handle_report(context, state, reply_to.node, *descriptor, report);
+            }
+            ControlRequest::Peer(PeerRequest::PlaceWorld(ref plan))
+                if !state.check_plan(plan)? =>
+            {
+                self.plan_world(context, view, plan)?
+            }
+            ControlRequest::Audit { retains_state } => {
+                view.require_running()?;
+                self.audits.enqueue_caller(reply_to, retains_state);
+                return Ok(None);
+            }
+            ControlRequest::GetWorldDefinition => DirectoryCommand::ConfirmLeadership,
+            ControlRequest::SetMemberState { node, state } => {
+                self.plan_member_state(view, node, state)?
+            }
+            ControlRequest::MoveRegion { region, ref nodes } => {
+                self.plan_move(view, GroupId(region.0), nodes)?
+            }
+            ControlRequest::AddQuantity {
+                ref definition,
+                escrow_bound,
+            } => DirectoryCommand::AddQuantity(definition.clone(), escrow_bound),
+            ControlRequest::CreateToken(ref token) => DirectoryCommand::CreateToken(token.clone()),
+            ControlRequest::RevokeToken(ref name) => DirectoryCommand::RevokeToken(name.clone()),
+            _ => return self.build_response(state, &request).map(Some),
+        };
+        self.propose_for_request(context, reply_to, request, &command);
+        Ok(None)
+    }
+
+    /// Returns the response to a read, or to a request whose command has been applied.
+    pub fn build_response(
+        &self,
+        state: &DirectoryState,
+        request: &ControlRequest,
+    ) -> Result<ControlResponse, ControlError> {
+        let (view, observations) = (&state.view, &self.observations);
+        let region_groups = view
+            .iter_groups()
+            .filter(|&(group, _)| group != GroupId::DIRECTORY);
+        Ok(match request {
+            ControlRequest::GetCreationProgress
+            | ControlRequest::Peer(PeerRequest::PlaceWorld(_)) => {
+                let is_running = view.is_running();
+                let missing_groups = region_groups.filter(|&(group, nodes)| {
+                    !is_running && !observations.is_placed_on(group, nodes)
+                });
+                let missing_regions = missing_groups.map(|(group, _)| RegionId(group.0)).collect();
+                ControlResponse::Creation(CreationProgress {
+                    is_running,
+                    missing_regions,
+                })
+            }
+            ControlRequest::Peer(PeerRequest::GetStatus) => {
+                let last_audit = state.audits.back().cloned();
+                ControlResponse::Status(Arc::new(ClusterStatus {
+                    last_audit,
+                    ..observations.build_status(view)
+                }))
+            }
+            ControlRequest::GetWorldDefinition => {
+                ControlResponse::WorldDefinition(Arc::new(state.build_definition()?))
+            }
+            ControlRequest::ListAudits { max_count } => {
+                let first_index = state.audits.len().saturating_sub(*max_count as usize);
+                ControlResponse::Audits(state.audits.range(first_index..).cloned().collect())
+            }
+            ControlRequest::SetMemberState { node, .. } => ControlResponse::Member {
+                state: view.get_member(*node)?.state,
+                replica_count: self.count_replicas(view, *node),
+            },
+            ControlRequest::MoveRegion { region, .. } => {
+                let nodes = view.get_group_nodes(GroupId(region.0))?;
+                ControlResponse::Move {
+                    nodes: nodes.to_vec(),
+                    is_complete: observations.is_settled_on(GroupId(region.0), nodes),
+                }
+            }
+            ControlRequest::AddQuantity { definition, .. } => {
+                let id = view
+                    .get_quantities()
+                    .iter()
+                    .take_while(|quantity| quantity.name != definition.name)
+                    .count() as u16;
+                let pending_groups = region_groups.filter(|&(group, _)| {
+                    observations
+                        .get_region_status(group)
+                        .is_none_or(|status| status.quantity_count <= id)
+                });
+                ControlResponse::Quantity {
+                    id: QuantityId(id),
+                    pending_region_count: pending_groups.count() as u32,
+                }
+            }
+            _ => ControlResponse::Done,
+        })
+    }
+
+    /// Counts the groups that may have a replica on `node`. A group without a report may.
+    fn count_replicas(&self, view: &ClusterView, node: NodeId) -> u32 {
+        let groups = view.iter_groups().filter(|&(group, target_nodes)| {
+            target_nodes.contains(&node)
+                || self
+                    .observations
+                    .get_group_report(group)
+                    .is_none_or(|report| report.voter_nodes.contains(&node))
+        });
+        groups.count() as u32
+    }
+
+    fn plan_member_state(
+        &self,
+        view: &ClusterView,
+        node: NodeId,
+        requested_state: MemberState,
+    ) -> Result<DirectoryCommand, ControlError> {
+        view.require_running()?;
+        let state = match (view.get_member(node)?.state, requested_state) {
+            (MemberState::Removed, MemberState::Draining | MemberState::Removed) => {
+                MemberState::Removed
+            }
+            (_, MemberState::Removed) if self.count_replicas(view, node) > 0 => {
+                MemberState::Draining
+            }
+            _ => requested_state,
+        };
+        Ok(DirectoryCommand::SetMemberState(node, state))
+    }
+
+    fn plan_move(
+        &self,
+        view: &ClusterView,
+        group: GroupId,
+        requested_nodes: &[NodeId],
+    ) -> Result<DirectoryCommand, ControlError> {
+        view.require_running()?;
+        let current_nodes = view.get_group_nodes(group)?;
+        for &node in requested_nodes {
+            if view.get_member(node)?.state != MemberState::Active {
+                return Err(ControlError::Conflict(format!(
+                    "node {node} is draining or removed"
+                )));
+            }
+            if self.observations.get_live_report(node).is_none() {
+                return Err(ControlError::Unavailable(format!(
+                    "node {node} is unreachable"
+                )));
+            }
+        }
+        let nodes = Topology::new(&view.members).extend_set(
+            ReplicaNodes::new(),
+            requested_nodes.iter().chain(current_nodes),
+        );
+        if !nodes.starts_with(requested_nodes) || nodes.len() < current_nodes.len() {
+            return Err(ControlError::Invalid(format!(
+                "nodes is {}; a region has {REPLICA_COUNT} replicas on distinct machines",
+                format_nodes(requested_nodes)
+            )));
+        }
+        Ok(DirectoryCommand::SetPlacements {
+            changes: vec![(group, nodes)],
+            is_pinned: !requested_nodes.is_empty(),
+        })
+    }
+
+    /// Places the regions, once the nodes have joined and the directory has all its replicas.
+    fn plan_world(
+        &self,
+        context: &mut Context,
+        view: &ClusterView,
+        plan: &Arc<WorldPlan>,
+    ) -> Result<DirectoryCommand, ControlError> {
+        let nodes: Vec<NodeId> = view.members.keys().copied().collect();
+        let (joined_count, node_count) = (nodes.len(), plan.node_count as usize);
+        if joined_count < node_count || !nodes.contains(&context.config.node_id) {
+            return Err(ControlError::Unavailable(format!(
+                "{joined_count} of {node_count} nodes have joined"
+            )));
+        }
+        let topology = Topology::new(&view.members);
+        let machine_count = topology.count_machines(nodes.iter().copied());
+        let has_other_seeds = context
+            .config
+            .seed_peers
+            .keys()
+            .any(|&seed| seed != context.config.node_id);
+        if (joined_count > 1 || has_other_seeds) && machine_count < REPLICA_COUNT {
+            return Err(ControlError::Invalid(format!(
+                "the {joined_count} joined nodes span {machine_count} machines; a world of several nodes needs {REPLICA_COUNT} distinct `machine` settings"
+            )));
+        }
+        let sets = form_replica_sets(&topology, &nodes);
+        let region_count = plan.definition.regions.len();
+        let placements = (0..region_count).map(|index| {
+            let leader = plan
+                .initial_leaders
+                .get(index)
+                .unwrap_or(&nodes[index * joined_count / region_count]);
+            sets.get(leader).cloned().ok_or_else(|| {
+                ControlError::Invalid(format!(
+                    "initial_leaders[{index}] is node {leader}, which has not joined"
+                ))
+            })
+        });
+        let placements = placements.collect::<Result<_, _>>()?;
+        if view.directory_nodes.is_empty() {
+            let changes = vec![(GroupId::DIRECTORY, sets[&context.config.node_id].clone())];
+            propose_command(
+                context,
+                &DirectoryCommand::SetPlacements {
+                    changes,
+                    is_pinned: false,
+                },
+            );
+        }
+        if joined_count > 1
+            && !self
+                .observations
+                .is_placed_on(GroupId::DIRECTORY, &view.directory_nodes)
+        {
+            return Err(ControlError::Unavailable(
+                "the directory is creating its replicas".to_owned(),
+            ));
+        }
+        Ok(DirectoryCommand::CreateWorld(Arc::clone(plan), placements))
+    }
+}

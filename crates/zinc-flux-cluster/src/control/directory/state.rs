@@ -1,0 +1,321 @@
+//! The directory's replicated state machine.
+//!
+//! Invariant: a command is validated when it is applied, against the same state on every replica,
+//! and a refused command changes nothing.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::limits::MAX_NAME_BYTES;
+use zinc_flux_ledger::world::WorldDefinition;
+use zinc_flux_ledger::{QuantityDefinition, RegionId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_storage::FORMAT_VERSION;
+
+use crate::control::placement::{REPLICA_COUNT, Topology};
+use crate::control::view::PageKey;
+use crate::control::{
+    AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor, RegionPlacement,
+    ReplicaNodes, TokenRecord, WorldPlan, WorldSummary,
+};
+
+const MAX_TOKEN_COUNT: usize = 1024;
+/// The number of latest audits that are all retained.
+const RECENT_AUDIT_COUNT: usize = 64;
+/// The number of older audits, at most one per hour, that are retained.
+const HOURLY_AUDIT_COUNT: usize = 72;
+const MILLISECONDS_PER_HOUR: u64 = 3_600_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::control) struct DirectoryState {
+    pub(super) view: ClusterView,
+    /// What the world was created from.
+    pub(super) plan: Option<Arc<WorldPlan>>,
+    /// The latest allocated audit epoch.
+    pub(super) epoch: u64,
+    /// Retained audits, oldest first.
+    pub(super) audits: VecDeque<AuditRecord>,
+}
+
+/// One entry of the directory's log.
+#[derive(Serialize, Deserialize)]
+pub(super) enum DirectoryCommand {
+    /// Changes nothing. Its commit proves that the leader's state is current.
+    ConfirmLeadership,
+    /// Raises the view's version above that of any view from an earlier term.
+    BeginTerm,
+    RegisterNode(NodeId, NodeDescriptor),
+    SetMemberState(NodeId, MemberState),
+    CreateWorld(Arc<WorldPlan>, Vec<ReplicaNodes>),
+    StartWorld,
+    SetPlacements {
+        changes: Vec<(GroupId, ReplicaNodes)>,
+        is_pinned: bool,
+    },
+    AddQuantity(QuantityDefinition, u64),
+    CreateToken(TokenRecord),
+    RevokeToken(String),
+    /// Allocates an epoch above both the latest one and `observed_epoch`, which is higher after a
+    /// restore or a forced recovery.
+    AllocateEpoch {
+        observed_epoch: u64,
+    },
+    RecordAudit(AuditRecord),
+}
+
+impl DirectoryState {
+    /// Applies the log entry `version`.
+    pub(super) fn apply_command(
+        &mut self,
+        version: LogId,
+        command: DirectoryCommand,
+    ) -> Result<(), ControlError> {
+        match command {
+            DirectoryCommand::ConfirmLeadership => {}
+            DirectoryCommand::BeginTerm => self.view.mark_changed(PageKey::Header, version),
+            DirectoryCommand::RegisterNode(node, descriptor) => {
+                self.check_registration(node)?;
+                let state = self
+                    .view
+                    .members
+                    .get(&node)
+                    .map_or(MemberState::Active, |member| member.state);
+                self.set_member(version, node, Member { descriptor, state });
+            }
+            DirectoryCommand::SetMemberState(node, state) => {
+                self.set_member_state(version, node, state)?
+            }
+            DirectoryCommand::CreateWorld(plan, placements) => {
+                self.create_world(version, plan, placements)?
+            }
+            DirectoryCommand::StartWorld => {
+                self.update_world(version, |world| world.is_running = true)
+            }
+            DirectoryCommand::SetPlacements { changes, is_pinned } => {
+                self.set_placements(version, changes, is_pinned)
+            }
+            DirectoryCommand::AddQuantity(quantity, escrow_bound) => {
+                self.add_quantity(version, quantity, escrow_bound)?
+            }
+            DirectoryCommand::CreateToken(token) => self.create_token(version, token)?,
+            DirectoryCommand::RevokeToken(name) => {
+                self.view.tokens.retain(|token| token.name != name);
+                self.view.mark_changed(PageKey::Tokens, version);
+            }
+            DirectoryCommand::AllocateEpoch { observed_epoch } => {
+                self.epoch = self.epoch.max(observed_epoch) + 1
+            }
+            DirectoryCommand::RecordAudit(record) => self.record_audit(record),
+        }
+        Ok(())
+    }
+
+    /// Returns the world definition with every quantity added so far.
+    pub(super) fn build_definition(&self) -> Result<WorldDefinition, ControlError> {
+        let (Some(plan), Some(world)) = (&self.plan, &self.view.world) else {
+            return Err(ControlError::Unavailable(
+                "no world exists; `zinc-flux init` creates it".into(),
+            ));
+        };
+        Ok(WorldDefinition {
+            quantities: world.quantities.clone(),
+            escrow_bounds: world.escrow_bounds.clone(),
+            ..plan.definition.clone()
+        })
+    }
+
+    pub(super) fn check_registration(&self, node: NodeId) -> Result<(), ControlError> {
+        if self.view.directory_nodes.len() == 1
+            && self.plan.is_some()
+            && !self.view.members.contains_key(&node)
+        {
+            return Err(ControlError::Conflict(format!(
+                "node {node} cannot join a one-node world; restore a backup on three or more nodes"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the world of `plan` exists, and fails if another one does.
+    pub(super) fn check_plan(&self, plan: &WorldPlan) -> Result<bool, ControlError> {
+        let Some(existing) = &self.plan else {
+            return Ok(false);
+        };
+        if existing.definition == plan.definition && existing.input_checksum == plan.input_checksum
+        {
+            return Ok(true);
+        }
+        Err(ControlError::Conflict(format!(
+            "the cluster already holds world {:?}, created from another input",
+            existing.definition.name
+        )))
+    }
+
+    fn set_member(&mut self, version: LogId, node: NodeId, member: Member) {
+        if self.view.members.get(&node) != Some(&member) {
+            self.view.members.insert(node, member);
+            self.view.mark_changed(PageKey::for_member(node), version);
+        }
+    }
+
+    fn set_member_state(
+        &mut self,
+        version: LogId,
+        node: NodeId,
+        state: MemberState,
+    ) -> Result<(), ControlError> {
+        let member = self.view.get_member(node)?.clone();
+        if state != MemberState::Active && member.state == MemberState::Active {
+            let others = self
+                .view
+                .iter_members()
+                .filter(|&(other, member)| other != node && member.state == MemberState::Active);
+            let machine_count =
+                Topology::new(&self.view.members).count_machines(others.map(|(other, _)| other));
+            if machine_count < REPLICA_COUNT {
+                return Err(ControlError::Conflict(format!(
+                    "without node {node}, the active nodes span {machine_count} machines; replicas need {REPLICA_COUNT}, so add a node first"
+                )));
+            }
+        }
+        self.set_member(version, node, Member { state, ..member });
+        Ok(())
+    }
+
+    fn create_world(
+        &mut self,
+        version: LogId,
+        plan: Arc<WorldPlan>,
+        placements: Vec<ReplicaNodes>,
+    ) -> Result<(), ControlError> {
+        if self.check_plan(&plan)? {
+            return Ok(());
+        }
+        let definition = &plan.definition;
+        self.view.world = Some(WorldSummary {
+            name: definition.name.clone(),
+            is_running: false,
+            format_version: FORMAT_VERSION,
+            quantities: definition.quantities.clone(),
+            escrow_bounds: definition.get_escrow_bounds(),
+            grid: definition.grid,
+            host_parameters: definition.host_parameters.clone(),
+        });
+        self.view.mark_changed(PageKey::World, version);
+        self.view.mark_changed(PageKey::Tokens, version);
+        for (id, (nodes, neighbors)) in
+            (0..).zip(placements.into_iter().zip(definition.get_neighbor_lists()))
+        {
+            self.view.regions.push(RegionPlacement {
+                nodes,
+                is_pinned: false,
+                neighbors: neighbors[..].into(),
+            });
+            self.view
+                .mark_changed(PageKey::for_region(RegionId(id)), version);
+        }
+        self.plan = Some(plan);
+        Ok(())
+    }
+
+    fn update_world(&mut self, version: LogId, update: impl FnOnce(&mut WorldSummary)) {
+        if let Some(world) = &mut self.view.world {
+            update(world);
+            self.view.mark_changed(PageKey::World, version);
+        }
+    }
+
+    fn set_placements(
+        &mut self,
+        version: LogId,
+        changes: Vec<(GroupId, ReplicaNodes)>,
+        is_pinned: bool,
+    ) {
+        for (group, nodes) in changes {
+            if group == GroupId::DIRECTORY {
+                self.view.directory_nodes = nodes;
+                self.view.mark_changed(PageKey::Header, version);
+            } else if let Some(region) = self.view.regions.get_mut(group.0 as usize)
+                && (&region.nodes, region.is_pinned) != (&nodes, is_pinned)
+            {
+                (region.nodes, region.is_pinned) = (nodes, is_pinned);
+                self.view
+                    .mark_changed(PageKey::for_region(RegionId(group.0)), version);
+            }
+        }
+    }
+
+    fn add_quantity(
+        &mut self,
+        version: LogId,
+        quantity: QuantityDefinition,
+        escrow_bound: u64,
+    ) -> Result<(), ControlError> {
+        let mut definition = self.build_definition()?;
+        if let Some(id) = definition.find_quantity(&quantity.name) {
+            let index = usize::from(id.0);
+            if definition.quantities[index] == quantity
+                && definition.escrow_bounds[index] == escrow_bound
+            {
+                return Ok(());
+            }
+            return Err(ControlError::Conflict(format!(
+                "quantity {:?} exists with another definition",
+                quantity.name
+            )));
+        }
+        definition.quantities.push(quantity);
+        definition.escrow_bounds.push(escrow_bound);
+        definition
+            .validate()
+            .map_err(|error| ControlError::Invalid(error.to_string()))?;
+        self.update_world(version, |world| {
+            (world.quantities, world.escrow_bounds) =
+                (definition.quantities, definition.escrow_bounds);
+        });
+        Ok(())
+    }
+
+    fn create_token(&mut self, version: LogId, token: TokenRecord) -> Result<(), ControlError> {
+        let (tokens, name) = (&mut self.view.tokens, &token.name);
+        if tokens.contains(&token) {
+            return Ok(());
+        }
+        if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(char::is_control) {
+            return Err(ControlError::Invalid(format!(
+                "token name {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no control characters"
+            )));
+        }
+        if tokens.iter().any(|existing| existing.name == *name) {
+            return Err(ControlError::Conflict(format!("token {name:?} exists")));
+        }
+        if tokens.len() >= MAX_TOKEN_COUNT {
+            return Err(ControlError::Conflict(format!(
+                "the limit of {MAX_TOKEN_COUNT} tokens is reached"
+            )));
+        }
+        tokens.push(token);
+        self.view.mark_changed(PageKey::Tokens, version);
+        Ok(())
+    }
+
+    fn record_audit(&mut self, record: AuditRecord) {
+        let audits = &mut self.audits;
+        audits.push_back(record);
+        // Of two older records from one hour, the first stays unless only the second has a violation.
+        if let Some(index) = audits.len().checked_sub(RECENT_AUDIT_COUNT + 2) {
+            let (first, second) = (&audits[index], &audits[index + 1]);
+            if first.unix_time_ms / MILLISECONDS_PER_HOUR
+                == second.unix_time_ms / MILLISECONDS_PER_HOUR
+            {
+                let keeps_first =
+                    first.result.violation_count > 0 || second.result.violation_count == 0;
+                audits.remove(index + usize::from(keeps_first));
+            }
+        }
+        if audits.len() > RECENT_AUDIT_COUNT + HOURLY_AUDIT_COUNT {
+            audits.pop_front();
+        }
+    }
+}

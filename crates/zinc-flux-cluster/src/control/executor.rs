@@ -1,0 +1,100 @@
+//! Executes the directory's directives on the groups that this node leads.
+//!
+//! Invariant: few membership changes start at a time, because each one sends a snapshot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::GroupId;
+
+use super::ReplicaNodes;
+use super::placement::is_same_node_set;
+use super::protocol::Directive;
+use super::replica::{log_refusal, summarize_replica};
+use crate::context::Context;
+use crate::region::RegionHost;
+
+const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A change that takes longer continues, but no longer delays the queued ones.
+const CHANGE_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct DirectiveExecutor {
+    queued_changes: VecDeque<(GroupId, ReplicaNodes)>,
+    active_changes: Vec<ActiveChange>,
+    next_poll_time: Option<Duration>,
+    has_completed_change: bool,
+}
+
+struct ActiveChange {
+    group: GroupId,
+    nodes: ReplicaNodes,
+    deadline: Duration,
+}
+
+impl DirectiveExecutor {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.next_poll_time
+    }
+
+    /// Starts the leadership transfers and replaces the queue of membership changes.
+    pub fn replace_directives(
+        &mut self,
+        context: &mut Context,
+        regions: &mut RegionHost,
+        directives: Vec<Directive>,
+    ) {
+        self.queued_changes.clear();
+        for directive in directives {
+            match directive {
+                Directive::SetNodes(group, nodes) => self.queued_changes.push_back((group, nodes)),
+                Directive::TransferLeadership(GroupId::DIRECTORY, node) => {
+                    log_refusal(
+                        context
+                            .replication
+                            .transfer_leadership(GroupId::DIRECTORY, Some(node)),
+                    );
+                }
+                Directive::TransferLeadership(group, node) => {
+                    regions.begin_handover(context, RegionId(group.0), Some(node))
+                }
+            }
+        }
+        if !self.queued_changes.is_empty() {
+            // In a fixed order, changes that cannot finish would starve the others.
+            context
+                .random
+                .shuffle(self.queued_changes.make_contiguous());
+            self.next_poll_time = Some(context.now.monotonic);
+        }
+    }
+
+    /// Starts queued changes. Returns true when the queue has emptied after a successful change.
+    pub fn poll_completion(&mut self, context: &mut Context) -> bool {
+        let now = context.now.monotonic;
+        if self.next_poll_time.is_none_or(|time| now < time) {
+            return false;
+        }
+        self.active_changes.retain(|change| {
+            let is_complete = summarize_replica(context, change.group).is_some_and(|replica| {
+                !replica.is_reconfiguring && is_same_node_set(&replica.voter_nodes, &change.nodes)
+            });
+            self.has_completed_change |= is_complete;
+            !is_complete && now < change.deadline
+        });
+        while self.active_changes.len() < MAX_ACTIVE_CHANGE_COUNT
+            && let Some((group, nodes)) = self.queued_changes.pop_front()
+        {
+            log_refusal(context.replication.set_target_nodes(group, &nodes));
+            self.active_changes.push(ActiveChange {
+                group,
+                nodes,
+                deadline: now + CHANGE_TIMEOUT,
+            });
+        }
+        self.next_poll_time = (!self.active_changes.is_empty()).then_some(now + POLL_INTERVAL);
+        self.active_changes.is_empty() && std::mem::take(&mut self.has_completed_change)
+    }
+}

@@ -1,0 +1,115 @@
+//! Status and restart checks.
+//!
+//! Invariant: each works without the directory, by asking the members of the cached view, because
+//! operators need them most when a quorum is lost.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinc_flux_replication::NodeId;
+
+use super::observations::Observations;
+use super::operation::{Continuation, SurveyPurpose, SurveyResult};
+use super::protocol::{ControlResult, PeerRequest, PeerResponse};
+use super::{Control, ControlResponse, DIRECTORY_LEADER, Outcome};
+use crate::context::Context;
+use crate::request::{Destination, ReplyTo};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Control {
+    /// Asks the directory for the status. Concurrent callers share one request.
+    pub(super) fn begin_status(&mut self, context: &mut Context, reply_to: ReplyTo) -> Outcome {
+        self.status_waiters.push(reply_to);
+        if self.status_waiters.len() == 1 {
+            self.operations.start_request(
+                context,
+                DIRECTORY_LEADER,
+                PeerRequest::GetStatus,
+                STATUS_TIMEOUT,
+                Continuation::FinishStatus,
+            );
+        }
+        Ok(None)
+    }
+
+    pub(super) fn finish_status(&mut self, context: &mut Context, result: ControlResult) {
+        if result.is_err() {
+            let nodes = self.list_surveyed_nodes(context);
+            self.operations.start_survey(
+                context,
+                &nodes,
+                &PeerRequest::GetReport,
+                STATUS_TIMEOUT,
+                SurveyPurpose::BuildStatus,
+            );
+            return;
+        }
+        for reply_to in std::mem::take(&mut self.status_waiters) {
+            context.send_control_response(reply_to, result.clone());
+        }
+    }
+
+    pub(super) fn finish_status_survey(&mut self, context: &mut Context, survey: SurveyResult) {
+        let status = collect_observations(survey).build_status(self.agent.get_view());
+        self.finish_status(context, Ok(ControlResponse::Status(Arc::new(status))));
+    }
+
+    /// Asks the node's partners directly, because the directory's reports may be a second old.
+    pub(super) fn begin_restart_check(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        node: NodeId,
+    ) -> Outcome {
+        let view = self.agent.get_view();
+        view.require_running()?;
+        let nodes = if view.get_member(node)?.state == super::MemberState::Active {
+            let sets = view
+                .iter_groups()
+                .map(|(_, nodes)| nodes)
+                .filter(|nodes| nodes.contains(&node));
+            Vec::from_iter(
+                sets.flatten()
+                    .copied()
+                    .chain([node])
+                    .collect::<BTreeSet<_>>(),
+            )
+        } else {
+            // The placement no longer names the partners of a draining node.
+            self.list_surveyed_nodes(context)
+        };
+        self.operations.start_survey(
+            context,
+            &nodes,
+            &PeerRequest::GetReport,
+            STATUS_TIMEOUT,
+            SurveyPurpose::CheckRestart(reply_to, node),
+        );
+        Ok(None)
+    }
+
+    pub(super) fn finish_restart_check(&self, node: NodeId, survey: SurveyResult) -> Outcome {
+        let obstacles = collect_observations(survey).check_restart(self.agent.get_view(), node);
+        Ok(Some(ControlResponse::Obstacles(obstacles)))
+    }
+
+    pub(super) fn list_surveyed_nodes(&self, context: &Context) -> Vec<NodeId> {
+        let mut nodes = self.get_node_ids();
+        if !nodes.contains(&context.config.node_id) {
+            nodes.push(context.config.node_id);
+        }
+        nodes
+    }
+}
+
+fn collect_observations(survey: SurveyResult) -> Observations {
+    let mut observations = Observations::default();
+    for (node, response) in survey.responses {
+        if let PeerResponse::Report(report) = response {
+            observations.record_report(node, report);
+        }
+    }
+    observations
+}

@@ -1,0 +1,253 @@
+//! The control plane: the directory, world creation, audits, placement and status.
+//!
+//! Invariant: it is off the data path. Ticks, links, commands and failover continue without the
+//! directory, which receives one summary per node and second and no per-tick traffic.
+
+mod agent;
+mod creation;
+mod directory;
+mod executor;
+mod inspection;
+mod observations;
+mod operation;
+mod placement;
+mod protocol;
+mod recovery;
+mod replica;
+mod request;
+mod status;
+mod view;
+mod view_cache;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zinc_flux_replication::{GroupEvent, GroupId, NodeId};
+
+use crate::context::Context;
+use crate::region::RegionHost;
+use crate::request::{Destination, ReplyTo};
+use crate::{NodeCore, RequestError, RequestId, RequestResult, Response};
+use agent::Agent;
+use directory::Directory;
+use operation::{Continuation, Operations, SurveyPurpose, SurveyResult};
+use protocol::{PeerRequest, PeerResponse};
+pub use request::{
+    AuditRecord, ControlError, ControlRequest, ControlResponse, CreationProgress, RecoveryReport,
+    WorldPlan,
+};
+pub use status::{ClusterStatus, GroupOverview, NodeOverview, RegionOverview};
+pub use view::{
+    ClusterView, Member, MemberState, NodeDescriptor, RegionPlacement, ReplicaNodes, TokenRecord,
+    WorldSummary,
+};
+
+const DIRECTORY_LEADER: Destination = Destination::Leader(GroupId::DIRECTORY);
+
+/// The result of a handler. `Ok(None)` means that the handler has arranged a later response.
+type Outcome = Result<Option<ControlResponse>, ControlError>;
+
+fn send_outcome(context: &mut Context, reply_to: ReplyTo, outcome: Outcome) {
+    if let Some(result) = outcome.transpose() {
+        context.send_control_response(reply_to, result.map_err(RequestError::Control));
+    }
+}
+
+/// One node's part of the control plane.
+pub(crate) struct Control {
+    agent: Agent,
+    directory: Directory,
+    operations: Operations,
+    status_waiters: Vec<ReplyTo>,
+}
+
+impl Control {
+    pub(crate) fn new(context: &mut Context, node_values: &BTreeMap<u32, Bytes>) -> Self {
+        Self {
+            agent: Agent::new(context, node_values),
+            directory: Directory::default(),
+            operations: Operations::default(),
+            status_waiters: Vec::new(),
+        }
+    }
+
+    /// Runs the timers that are due.
+    pub(crate) fn process(&mut self, context: &mut Context, regions: &mut RegionHost) {
+        self.agent.process(context, regions);
+        self.directory.process(context);
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        self.agent
+            .get_next_timeout()
+            .into_iter()
+            .chain(self.directory.get_next_timeout())
+            .min()
+    }
+
+    pub(crate) fn get_peer_address(&self, node: NodeId) -> Option<&str> {
+        let member = (self.agent.get_view().members.get(&node))
+            .or_else(|| self.directory.get_view().members.get(&node))?;
+        Some(&member.descriptor.peer_address)
+    }
+
+    /// Returns the members that have not been removed.
+    pub(crate) fn get_node_ids(&self) -> Vec<NodeId> {
+        self.agent
+            .get_view()
+            .iter_members()
+            .map(|(node, _)| node)
+            .collect()
+    }
+
+    pub(crate) fn begin_shutdown(&mut self, context: &mut Context) {
+        self.agent.begin_shutdown(context);
+        context
+            .replication
+            .set_host_ready(GroupId::DIRECTORY, false);
+    }
+
+    /// Reports to the directory that this node has gained or lost the leadership of a region.
+    pub(crate) fn handle_leadership_change(&mut self, context: &Context) {
+        self.agent.schedule_report(context);
+    }
+
+    pub(crate) fn handle_directory_event(&mut self, context: &mut Context, event: GroupEvent) {
+        self.directory.handle_event(context, event);
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        regions: &mut RegionHost,
+        reply_to: ReplyTo,
+        request: ControlRequest,
+    ) {
+        let outcome = match request {
+            ControlRequest::BeginWorld(plan) => self.begin_world(context, reply_to, plan),
+            ControlRequest::CreateRegion { region, snapshot } => {
+                self.begin_region(context, reply_to, region, snapshot)
+            }
+            ControlRequest::GetView => Ok(Some(ControlResponse::View(Arc::clone(
+                self.agent.get_view(),
+            )))),
+            ControlRequest::GetStatus => self.begin_status(context, reply_to),
+            ControlRequest::CheckReadiness => Ok(Some(ControlResponse::Obstacles(
+                self.agent.check_readiness(context),
+            ))),
+            ControlRequest::CheckRestart(node) => self.begin_restart_check(context, reply_to, node),
+            ControlRequest::RecoverGroup { group, is_dry_run } => {
+                self.begin_recovery(context, reply_to, group, is_dry_run)
+            }
+            ControlRequest::Peer(PeerRequest::PushView(update)) => {
+                self.agent
+                    .handle_pushed_view(context, reply_to.node, &update);
+                Ok(Some(ControlResponse::Done))
+            }
+            ControlRequest::Peer(PeerRequest::FetchView(version)) => Ok(Some(
+                PeerResponse::View(self.agent.get_view().encode_update(version)).into(),
+            )),
+            ControlRequest::Peer(PeerRequest::GetReport) => Ok(Some(
+                PeerResponse::Report(self.agent.build_report(context, regions)).into(),
+            )),
+            ControlRequest::Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
+                PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
+            )),
+            ControlRequest::Peer(PeerRequest::CreateDirectory { boot_id }) => {
+                self.create_directory(context, boot_id)
+            }
+            ControlRequest::Peer(PeerRequest::WaiveRejoin {
+                group,
+                boot_ids,
+                lost_nodes,
+            }) => self.waive_rejoin(context, group, &boot_ids, &lost_nodes),
+            ControlRequest::Peer(PeerRequest::RestartGroup {
+                group,
+                boot_id,
+                last_log_id,
+                nodes,
+            }) => self.restart_group(context, group, boot_id, last_log_id, &nodes),
+            request => return self.directory.handle_request(context, reply_to, request),
+        };
+        send_outcome(context, reply_to, outcome);
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &mut Context,
+        regions: &mut RegionHost,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        if self.directory.is_awaiting(id) {
+            return self.directory.handle_cut_response(context, id, result);
+        }
+        let result = result.and_then(|response| match response {
+            Response::Control(response) => Ok(response),
+            _ => Err(RequestError::Invalid(
+                "expected a control response".to_owned(),
+            )),
+        });
+        match self.operations.take_continuation(id) {
+            None => self.agent.handle_response(context, regions, id, result),
+            Some(Continuation::PlaceWorld(reply_to, plan)) if result.is_ok() => {
+                self.place_world(context, reply_to, plan)
+            }
+            Some(Continuation::Respond(reply_to) | Continuation::PlaceWorld(reply_to, _)) => {
+                context.send_control_response(reply_to, result)
+            }
+            Some(Continuation::FinishStatus) => self.finish_status(context, result),
+            Some(Continuation::RecordSurveyResponse { survey_id, node }) => {
+                if let Some((purpose, survey)) = self
+                    .operations
+                    .record_survey_response(survey_id, node, result)
+                {
+                    self.finish_survey(context, purpose, survey);
+                }
+            }
+        }
+    }
+
+    fn finish_survey(
+        &mut self,
+        context: &mut Context,
+        purpose: SurveyPurpose,
+        survey: SurveyResult,
+    ) {
+        let (reply_to, outcome) = match purpose {
+            SurveyPurpose::BuildStatus => return self.finish_status_survey(context, survey),
+            SurveyPurpose::CreateDirectory(reply_to, plan) => (
+                reply_to,
+                self.finish_seed_survey(context, reply_to, plan, &survey),
+            ),
+            SurveyPurpose::CreateRegion(reply_to, region, snapshot) => (
+                reply_to,
+                self.finish_region_survey(context, region, snapshot, &survey),
+            ),
+            SurveyPurpose::CheckRestart(reply_to, node) => {
+                (reply_to, self.finish_restart_check(node, survey))
+            }
+            SurveyPurpose::ConfirmRecovery(reply_to, report) => {
+                (reply_to, recovery::confirm_recovery(report, &survey))
+            }
+            SurveyPurpose::RecoverGroup {
+                reply_to,
+                group,
+                is_dry_run,
+            } => (
+                reply_to,
+                self.finish_recovery_survey(context, reply_to, group, is_dry_run, &survey),
+            ),
+        };
+        send_outcome(context, reply_to, outcome);
+    }
+}
+
+impl NodeCore {
+    /// Returns this node's cached copy of the directory. A changed view is a new allocation.
+    pub fn get_cluster_view(&self) -> &Arc<ClusterView> {
+        self.control.agent.get_view()
+    }
+}

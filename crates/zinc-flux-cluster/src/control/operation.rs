@@ -1,0 +1,145 @@
+//! Requests that a node serves by asking other nodes first.
+//!
+//! Invariant: every started operation resumes exactly once, because each of its requests ends with
+//! a response or a timeout.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::protocol::{ControlResult, PeerRequest, PeerResponse, ReplicaProbe};
+use super::{ControlRequest, ControlResponse, RecoveryReport, WorldPlan};
+use crate::RequestId;
+use crate::context::Context;
+use crate::request::{Destination, ReplyTo};
+
+/// What to do with the result of one request.
+pub(super) enum Continuation {
+    Respond(ReplyTo),
+    PlaceWorld(ReplyTo, Arc<WorldPlan>),
+    FinishStatus,
+    RecordSurveyResponse { survey_id: u64, node: NodeId },
+}
+
+/// What to do with the responses of several nodes.
+pub(super) enum SurveyPurpose {
+    CreateDirectory(ReplyTo, Arc<WorldPlan>),
+    CreateRegion(ReplyTo, RegionId, Bytes),
+    BuildStatus,
+    CheckRestart(ReplyTo, NodeId),
+    RecoverGroup {
+        reply_to: ReplyTo,
+        group: GroupId,
+        is_dry_run: bool,
+    },
+    ConfirmRecovery(ReplyTo, RecoveryReport),
+}
+
+/// The outcome of one request to several nodes.
+#[derive(Default)]
+pub(super) struct SurveyResult {
+    pub responses: BTreeMap<NodeId, PeerResponse>,
+    pub silent_nodes: Vec<NodeId>,
+}
+
+impl SurveyResult {
+    pub fn iter_probes(&self) -> impl Iterator<Item = (NodeId, &ReplicaProbe)> {
+        self.responses
+            .iter()
+            .filter_map(|(&node, response)| match response {
+                PeerResponse::Probe(probe) => Some((node, probe)),
+                _ => None,
+            })
+    }
+}
+
+struct Survey {
+    purpose: SurveyPurpose,
+    remaining_count: usize,
+    result: SurveyResult,
+}
+
+/// The operations that await responses.
+#[derive(Default)]
+pub(super) struct Operations {
+    continuations: FxHashMap<RequestId, Continuation>,
+    surveys: FxHashMap<u64, Survey>,
+    next_survey_id: u64,
+}
+
+impl Operations {
+    pub fn start_request(
+        &mut self,
+        context: &mut Context,
+        destination: Destination,
+        request: impl Into<ControlRequest>,
+        timeout: Duration,
+        continuation: Continuation,
+    ) {
+        let id = context.send_control_request(destination, request, timeout);
+        self.continuations.insert(id, continuation);
+    }
+
+    /// Sends `request` to each of `nodes`, which must not be empty.
+    pub fn start_survey(
+        &mut self,
+        context: &mut Context,
+        nodes: &[NodeId],
+        request: &PeerRequest,
+        timeout: Duration,
+        purpose: SurveyPurpose,
+    ) {
+        assert!(!nodes.is_empty(), "a survey of no nodes would never finish");
+        let survey_id = self.next_survey_id;
+        self.next_survey_id += 1;
+        self.surveys.insert(
+            survey_id,
+            Survey {
+                purpose,
+                remaining_count: nodes.len(),
+                result: SurveyResult::default(),
+            },
+        );
+        for &node in nodes {
+            let continuation = Continuation::RecordSurveyResponse { survey_id, node };
+            self.start_request(
+                context,
+                Destination::Node(node),
+                request.clone(),
+                timeout,
+                continuation,
+            );
+        }
+    }
+
+    pub fn take_continuation(&mut self, id: RequestId) -> Option<Continuation> {
+        self.continuations.remove(&id)
+    }
+
+    /// Records one node's result, and returns the survey if it was the last.
+    pub fn record_survey_response(
+        &mut self,
+        survey_id: u64,
+        node: NodeId,
+        result: ControlResult,
+    ) -> Option<(SurveyPurpose, SurveyResult)> {
+        let survey = self.surveys.get_mut(&survey_id)?;
+        if let Ok(ControlResponse::Peer(response)) = result {
+            survey.result.responses.insert(node, response);
+        } else {
+            survey.result.silent_nodes.push(node);
+        }
+        survey.remaining_count -= 1;
+        if survey.remaining_count > 0 {
+            return None;
+        }
+        self.surveys
+            .remove(&survey_id)
+            .map(|survey| (survey.purpose, survey.result))
+    }
+}

@@ -1,0 +1,155 @@
+//! Moves leaders from busy nodes to idle ones.
+//!
+//! Invariant: a move starts only above a threshold and transfers at most half of the difference
+//! between two nodes, so the reverse move is never an improvement and placement cannot oscillate.
+
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::planner::NodeLoad;
+use super::{Planner, REPLICA_COUNT, rotate_to_leader};
+use crate::control::ReplicaNodes;
+
+/// The smallest difference in tick load, in cores, that justifies a move. Below it, spreading fast
+/// regions costs more in wake-ups and syncs than it relieves.
+const MIN_TICK_LOAD_GAP: f64 = 0.25;
+/// The smallest difference that justifies a move, as a fraction of the busier node's load.
+const MIN_RELATIVE_GAP: f64 = 0.25;
+
+/// A load that balancing equalizes.
+#[derive(Clone, Copy)]
+enum Metric {
+    /// Measured time in ticks, which follows the players.
+    TickLoad,
+    /// The number of led regions, which gives added nodes their share of a light world.
+    LeaderCount,
+}
+
+impl Metric {
+    fn measure_node(self, load: &NodeLoad) -> f64 {
+        match self {
+            Self::TickLoad => load.tick_load,
+            Self::LeaderCount => load.leader_count as f64,
+        }
+    }
+
+    fn is_gap_significant(self, source_load: f64, target_load: f64) -> bool {
+        let min_gap = match self {
+            Self::TickLoad => MIN_TICK_LOAD_GAP,
+            Self::LeaderCount => 2.0,
+        };
+        source_load - target_load >= min_gap.max(source_load * MIN_RELATIVE_GAP)
+    }
+}
+
+impl Planner<'_> {
+    /// Plans at most `max_move_count` moves.
+    pub fn plan_moves(&mut self, max_move_count: usize) {
+        for _ in 0..max_move_count {
+            let best_move = self
+                .find_move(Metric::TickLoad)
+                .or_else(|| self.find_move(Metric::LeaderCount));
+            let Some((region_index, target)) = best_move else {
+                return;
+            };
+            let nodes = self.choose_replica_set(region_index, target);
+            if nodes.len() < REPLICA_COUNT {
+                return;
+            }
+            self.set_nodes(
+                GroupId(region_index as u32),
+                rotate_to_leader(&nodes, target),
+            );
+        }
+    }
+
+    /// Returns a region of the busiest node that has a useful move, and the region's new leader.
+    fn find_move(&self, metric: Metric) -> Option<(usize, NodeId)> {
+        let (idlest_node, min_load) = self.find_idlest_node(metric)?;
+        let (_, min_tick_load) = self.find_idlest_node(Metric::TickLoad)?;
+        let mut best_move = None;
+        for (region_index, region) in self.region_loads.iter().enumerate() {
+            if !region.is_movable || self.changes.contains_key(&GroupId(region_index as u32)) {
+                continue;
+            }
+            let nodes = self.get_region_nodes(region_index);
+            let source = &self.nodes[&nodes[0]];
+            let source_load = metric.measure_node(source);
+            if !metric.is_gap_significant(source_load, min_load) {
+                continue;
+            }
+            let neighbors = self.view.regions[region_index].neighbors.iter();
+            let neighbor_leaders =
+                neighbors.map(|neighbor| self.get_region_nodes(neighbor.0 as usize)[0]);
+            let count_neighbors = |node| {
+                neighbor_leaders
+                    .clone()
+                    .filter(|&leader| leader == node)
+                    .count() as isize
+            };
+            for node in neighbor_leaders
+                .clone()
+                .chain(nodes[1..].iter().copied())
+                .chain([idlest_node])
+            {
+                let target = &self.nodes[&node];
+                let half_gap = (source.tick_load - target.tick_load) / 2.0;
+                let is_useful = match metric {
+                    Metric::TickLoad => {
+                        let mean_region_load = source.tick_load / source.leader_count as f64;
+                        (mean_region_load / 2.0..=half_gap).contains(&region.tick_load)
+                    }
+                    // The move must not make its target a source for the other metric.
+                    Metric::LeaderCount => {
+                        region.tick_load <= half_gap
+                            || target.tick_load + region.tick_load
+                                <= min_tick_load + MIN_TICK_LOAD_GAP / 2.0
+                    }
+                };
+                let score = (
+                    source_load,
+                    count_neighbors(node) - count_neighbors(nodes[0]),
+                    nodes.contains(&node),
+                );
+                if is_useful
+                    && self.is_eligible(node)
+                    && metric.is_gap_significant(source_load, metric.measure_node(target))
+                    && best_move.is_none_or(|(best_score, _)| score > best_score)
+                {
+                    best_move = Some((score, (region_index, node)));
+                }
+            }
+        }
+        best_move.map(|(_, region_move)| region_move)
+    }
+
+    fn find_idlest_node(&self, metric: Metric) -> Option<(NodeId, f64)> {
+        let loads = self
+            .iter_eligible_nodes()
+            .map(|(node, load)| (node, metric.measure_node(load)));
+        loads.min_by(|(_, first), (_, second)| first.total_cmp(second))
+    }
+
+    /// Returns a replica set with `leader`: the region's own, else one that `leader` already
+    /// belongs to, else a new one that retains as many of the region's replicas as possible.
+    fn choose_replica_set(&mut self, region_index: usize, leader: NodeId) -> ReplicaNodes {
+        let indexes = std::iter::once(region_index).chain(0..self.region_loads.len());
+        let existing_set = indexes
+            .map(|index| self.get_region_nodes(index))
+            .find(|nodes| {
+                nodes.contains(&leader) && nodes.iter().all(|&node| self.is_eligible(node))
+            });
+        if let Some(nodes) = existing_set {
+            return nodes.clone();
+        }
+        let mut nodes = ReplicaNodes::from_slice(&[leader]);
+        for &node in self.get_region_nodes(region_index) {
+            if nodes.len() < REPLICA_COUNT
+                && self.is_eligible(node)
+                && !self.topology.shares_rack(node, &nodes)
+            {
+                nodes.push(node);
+            }
+        }
+        self.complete_set(nodes)
+    }
+}

@@ -1,0 +1,189 @@
+//! A working copy of the placement, and the replacement of dead or draining replicas.
+
+use std::collections::BTreeMap;
+
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::{REPLICA_COUNT, Topology, is_same_node_set, rotate_to_leader};
+use crate::control::{ClusterView, ReplicaNodes};
+
+/// What placement may do with a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::control) enum Availability {
+    /// The node may receive replicas.
+    Eligible,
+    /// The node keeps its replicas and receives none, because it is silent or catching up.
+    Suspect,
+    /// The node's replicas must move, because it is dead or draining.
+    Evacuating,
+}
+
+/// What the planner knows about a running region.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::control) struct RegionLoad {
+    /// The current leader.
+    pub leader: Option<NodeId>,
+    /// The measured time in ticks, as a fraction of one core.
+    pub tick_load: f64,
+    /// Whether balancing may move the region now.
+    pub is_movable: bool,
+}
+
+pub(super) struct NodeLoad {
+    pub availability: Availability,
+    pub tick_load: f64,
+    pub leader_count: usize,
+    pub replica_count: usize,
+}
+
+/// Accumulates one round of placement changes.
+pub(in crate::control) struct Planner<'a> {
+    pub(super) view: &'a ClusterView,
+    pub(super) topology: Topology,
+    pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
+    pub(super) region_loads: &'a [RegionLoad],
+    pub(super) changes: BTreeMap<GroupId, ReplicaNodes>,
+    /// The completion of each sorted partial set, so that its regions stay in one replica set.
+    completed_sets: BTreeMap<ReplicaNodes, ReplicaNodes>,
+}
+
+impl<'a> Planner<'a> {
+    /// Starts from the placement in `view`. `region_loads` is indexed by region ID.
+    pub fn new(
+        view: &'a ClusterView,
+        region_loads: &'a [RegionLoad],
+        get_availability: impl Fn(NodeId) -> Availability,
+    ) -> Self {
+        let nodes = view.members.keys().map(|&node| {
+            let availability = get_availability(node);
+            (
+                node,
+                NodeLoad {
+                    availability,
+                    tick_load: 0.0,
+                    leader_count: 0,
+                    replica_count: 0,
+                },
+            )
+        });
+        let mut planner = Self {
+            view,
+            topology: Topology::new(&view.members),
+            nodes: nodes.collect(),
+            region_loads,
+            changes: BTreeMap::new(),
+            completed_sets: BTreeMap::new(),
+        };
+        for (region, load) in view.regions.iter().zip(region_loads) {
+            planner.adjust_loads(&region.nodes, load.tick_load, 1);
+        }
+        planner
+    }
+
+    pub fn into_changes(self) -> Vec<(GroupId, ReplicaNodes)> {
+        self.changes.into_iter().collect()
+    }
+
+    /// Replaces the replicas on evacuating nodes, the directory's first.
+    ///
+    /// A group without a leader cannot change its membership. It keeps its placement, which
+    /// routing and `region recover` need in order to find its replicas.
+    pub fn plan_repairs(&mut self, directory_leader: NodeId) {
+        let region_leaders = self.region_loads.iter().map(|load| load.leader);
+        let leaders = std::iter::once(Some(directory_leader)).chain(region_leaders);
+        for ((group, nodes), leader) in self.view.iter_groups().zip(leaders) {
+            if let Some(repaired_nodes) = leader.and_then(|leader| self.repair_set(nodes, leader)) {
+                self.set_nodes(group, repaired_nodes);
+            }
+        }
+    }
+
+    fn repair_set(&mut self, nodes: &[NodeId], leader: NodeId) -> Option<ReplicaNodes> {
+        let retained_nodes = self.topology.extend_set(
+            ReplicaNodes::new(),
+            nodes
+                .iter()
+                .filter(|node| self.nodes[node].availability != Availability::Evacuating),
+        );
+        if retained_nodes.len() == nodes.len() {
+            return None;
+        }
+        // Without a substitute, an evacuating node stays in the set, because it may return.
+        let completed_nodes = self.complete_set(retained_nodes);
+        let new_nodes = self.topology.extend_set(completed_nodes, nodes);
+        if new_nodes.len() < nodes.len() || is_same_node_set(&new_nodes, nodes) {
+            return None;
+        }
+        let new_leader = new_nodes.iter().min_by_key(|&&node| {
+            let load = &self.nodes[&node];
+            (
+                !self.is_eligible(node),
+                node != nodes[0],
+                node != leader,
+                load.leader_count,
+            )
+        })?;
+        Some(rotate_to_leader(&new_nodes, *new_leader))
+    }
+
+    /// Adds the least used eligible nodes. The result is short if the machines run out.
+    pub(super) fn complete_set(&mut self, mut partial_set: ReplicaNodes) -> ReplicaNodes {
+        partial_set.sort_unstable();
+        if let Some(nodes) = self.completed_sets.get(&partial_set) {
+            return nodes.clone();
+        }
+        let mut nodes = partial_set.clone();
+        while nodes.len() < REPLICA_COUNT {
+            let candidates = self
+                .iter_eligible_nodes()
+                .filter(|&(node, _)| !self.topology.shares_machine(node, &nodes));
+            match candidates.min_by_key(|&(node, load)| {
+                (self.topology.shares_rack(node, &nodes), load.replica_count)
+            }) {
+                Some((node, _)) => nodes.push(node),
+                None => break,
+            }
+        }
+        self.completed_sets.insert(partial_set, nodes.clone());
+        nodes
+    }
+
+    pub(super) fn is_eligible(&self, node: NodeId) -> bool {
+        self.nodes[&node].availability == Availability::Eligible
+    }
+
+    pub(super) fn iter_eligible_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeLoad)> {
+        let nodes = self.nodes.iter().map(|(&node, load)| (node, load));
+        nodes.filter(|(_, load)| load.availability == Availability::Eligible)
+    }
+
+    pub(super) fn get_region_nodes(&self, region_index: usize) -> &ReplicaNodes {
+        self.changes
+            .get(&GroupId(region_index as u32))
+            .unwrap_or(&self.view.regions[region_index].nodes)
+    }
+
+    pub(super) fn set_nodes(&mut self, group: GroupId, nodes: ReplicaNodes) {
+        if let Some(load) = self.region_loads.get(group.0 as usize) {
+            let previous_nodes = self.get_region_nodes(group.0 as usize).clone();
+            self.adjust_loads(&previous_nodes, load.tick_load, -1);
+            self.adjust_loads(&nodes, load.tick_load, 1);
+        }
+        self.changes.insert(group, nodes);
+    }
+
+    /// Adds (`sign` 1) or subtracts (`sign` -1) one region's load.
+    fn adjust_loads(&mut self, nodes: &[NodeId], tick_load: f64, sign: i8) {
+        for (index, node) in nodes.iter().enumerate() {
+            let load = self
+                .nodes
+                .get_mut(node)
+                .expect("placements name only members");
+            load.replica_count = load.replica_count.saturating_add_signed(sign.into());
+            if index == 0 {
+                load.leader_count = load.leader_count.saturating_add_signed(sign.into());
+                load.tick_load += tick_load * f64::from(sign);
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The failure domains of the members.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use zinc_flux_replication::NodeId;
+
+use super::REPLICA_COUNT;
+use crate::control::{Member, ReplicaNodes};
+
+/// The indexes of a node's machine and rack. A machine without a rack is a rack of its own.
+#[derive(Clone, Copy)]
+pub(super) struct FailureDomain {
+    pub machine_index: usize,
+    pub rack_index: usize,
+}
+
+/// Maps each member to its failure domains. Its methods panic for a node that is not a member.
+pub(in crate::control) struct Topology {
+    domains: FxHashMap<NodeId, FailureDomain>,
+}
+
+impl Topology {
+    pub fn new(members: &BTreeMap<NodeId, Member>) -> Self {
+        let (mut machine_indexes, mut rack_indexes) = (FxHashMap::default(), FxHashMap::default());
+        let domains = members.iter().enumerate().map(|(index, (&node, member))| {
+            let machine_index = *machine_indexes
+                .entry(&member.descriptor.machine)
+                .or_insert(index);
+            let rack = member.descriptor.rack.as_ref();
+            let rack_index = rack.map_or(machine_index, |rack| {
+                *rack_indexes.entry(rack).or_insert(index)
+            });
+            (
+                node,
+                FailureDomain {
+                    machine_index,
+                    rack_index,
+                },
+            )
+        });
+        Self {
+            domains: domains.collect(),
+        }
+    }
+
+    pub(super) fn get_domain(&self, node: NodeId) -> FailureDomain {
+        self.domains[&node]
+    }
+
+    /// Returns a number above every machine index and rack index.
+    pub(super) fn get_index_limit(&self) -> usize {
+        self.domains.len()
+    }
+
+    pub fn shares_machine(&self, node: NodeId, other_nodes: &[NodeId]) -> bool {
+        let machine_index = self.get_domain(node).machine_index;
+        other_nodes
+            .iter()
+            .any(|&other| self.get_domain(other).machine_index == machine_index)
+    }
+
+    pub fn shares_rack(&self, node: NodeId, other_nodes: &[NodeId]) -> bool {
+        let rack_index = self.get_domain(node).rack_index;
+        other_nodes
+            .iter()
+            .any(|&other| self.get_domain(other).rack_index == rack_index)
+    }
+
+    /// Appends the `candidates` that are on unused machines, up to the replica count.
+    pub fn extend_set<'n>(
+        &self,
+        mut nodes: ReplicaNodes,
+        candidates: impl IntoIterator<Item = &'n NodeId>,
+    ) -> ReplicaNodes {
+        for &node in candidates {
+            if nodes.len() < REPLICA_COUNT && !self.shares_machine(node, &nodes) {
+                nodes.push(node);
+            }
+        }
+        nodes
+    }
+
+    pub fn count_machines(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+        let machine_indexes = nodes
+            .into_iter()
+            .map(|node| self.get_domain(node).machine_index);
+        machine_indexes.collect::<FxHashSet<_>>().len()
+    }
+}

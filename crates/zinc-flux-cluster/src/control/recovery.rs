@@ -1,0 +1,261 @@
+//! Releases a group that has lost more replicas than the fault model allows, without the directory.
+//!
+//! Invariant: a recovery keeps the longest reachable log, and is refused while a quorum can vote.
+//! If the reachable replicas are a quorum that only waits to rejoin, no entry is discarded.
+
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
+
+use super::creation::build_unreachable_error;
+use super::operation::{SurveyPurpose, SurveyResult};
+use super::placement::Topology;
+use super::protocol::{PeerRequest, PeerResponse, describe_group, format_nodes};
+use super::replica::summarize_replica;
+use super::{
+    ClusterView, Control, ControlError, ControlResponse, MemberState, Outcome, RecoveryReport,
+    ReplicaNodes,
+};
+use crate::context::Context;
+use crate::request::ReplyTo;
+
+/// Generous, because a recovery discards the entries of every node that misses it.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct RecoveryPlan {
+    report: RecoveryReport,
+    request: PeerRequest,
+    recipients: Vec<NodeId>,
+}
+
+impl Control {
+    pub(super) fn begin_recovery(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        group: GroupId,
+        is_dry_run: bool,
+    ) -> Outcome {
+        let view = self.agent.get_view();
+        view.get_member(context.config.node_id)?;
+        view.get_group_nodes(group)?;
+        let (nodes, purpose) = (
+            self.list_surveyed_nodes(context),
+            SurveyPurpose::RecoverGroup {
+                reply_to,
+                group,
+                is_dry_run,
+            },
+        );
+        self.operations.start_survey(
+            context,
+            &nodes,
+            &PeerRequest::ProbeReplica(group),
+            SURVEY_TIMEOUT,
+            purpose,
+        );
+        Ok(None)
+    }
+
+    pub(super) fn finish_recovery_survey(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        group: GroupId,
+        is_dry_run: bool,
+        survey: &SurveyResult,
+    ) -> Outcome {
+        let plan = plan_recovery(self.agent.get_view(), group, survey)?;
+        if is_dry_run {
+            return Ok(Some(ControlResponse::Recovery(plan.report)));
+        }
+        let purpose = SurveyPurpose::ConfirmRecovery(reply_to, plan.report);
+        self.operations.start_survey(
+            context,
+            &plan.recipients,
+            &plan.request,
+            SURVEY_TIMEOUT,
+            purpose,
+        );
+        Ok(None)
+    }
+
+    pub(super) fn waive_rejoin(
+        &self,
+        context: &mut Context,
+        group: GroupId,
+        boot_ids: &[u64],
+        lost_nodes: &[NodeId],
+    ) -> Outcome {
+        self.require_boot_id(context, boot_ids)?;
+        tracing::warn!(%group, ?lost_nodes, "an operator lets this replica rejoin without lost nodes");
+        let result = context.replication.recover_group(group, lost_nodes);
+        self.build_recovery_outcome(context, group, result)
+    }
+
+    pub(super) fn restart_group(
+        &self,
+        context: &mut Context,
+        group: GroupId,
+        boot_id: u64,
+        last_log_id: LogId,
+        nodes: &[NodeId],
+    ) -> Outcome {
+        self.require_boot_id(context, &[boot_id])?;
+        if summarize_replica(context, group)
+            .is_none_or(|replica| replica.last_log_id != last_log_id)
+        {
+            // The log has advanced: this is a duplicate, or the group has found a quorum by itself.
+            return self.build_recovery_outcome(context, group, Ok(()));
+        }
+        tracing::warn!(%group, "an operator restarts the group from this replica alone");
+        let result = context.replication.force_group(group, nodes);
+        self.build_recovery_outcome(context, group, result)
+    }
+
+    fn build_recovery_outcome(
+        &self,
+        context: &Context,
+        group: GroupId,
+        result: Result<(), GroupError>,
+    ) -> Outcome {
+        result.map_err(|error| ControlError::Conflict(error.to_string()))?;
+        Ok(Some(
+            PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
+        ))
+    }
+}
+
+pub(super) fn confirm_recovery(report: RecoveryReport, survey: &SurveyResult) -> Outcome {
+    if !survey.silent_nodes.is_empty() {
+        return Err(build_unreachable_error(survey));
+    }
+    Ok(Some(ControlResponse::Recovery(RecoveryReport {
+        is_applied: true,
+        ..report
+    })))
+}
+
+fn plan_recovery(
+    view: &ClusterView,
+    group: GroupId,
+    survey: &SurveyResult,
+) -> Result<RecoveryPlan, ControlError> {
+    let name = describe_group(group);
+    let replicas: Vec<_> = survey
+        .iter_probes()
+        .filter_map(|(node, probe)| Some((node, probe.boot_id, probe.replica.as_ref()?)))
+        .collect();
+    let Some(&(survivor, boot_id, newest)) = replicas
+        .iter()
+        .max_by_key(|(_, _, replica)| replica.last_log_id)
+    else {
+        return Err(ControlError::Conflict(format!(
+            "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
+        )));
+    };
+    let is_quorum = |count: usize| count * 2 > newest.voter_nodes.len();
+    let voters = replicas
+        .iter()
+        .filter(|(node, ..)| newest.voter_nodes.contains(node));
+    if is_quorum(
+        voters
+            .clone()
+            .filter(|(_, _, replica)| replica.can_vote)
+            .count(),
+    ) {
+        return Err(ControlError::Conflict(format!(
+            "{name} has a quorum and needs no recovery"
+        )));
+    }
+    let (voter_nodes, boot_ids): (Vec<_>, Vec<_>) =
+        voters.map(|&(node, boot_id, _)| (node, boot_id)).unzip();
+    let mut lost_nodes = newest.voter_nodes.to_vec();
+    lost_nodes.retain(|node| !voter_nodes.contains(node));
+    let mut report = RecoveryReport {
+        survivor,
+        replicas: replicas
+            .iter()
+            .map(|(node, _, replica)| (*node, replica.last_log_id))
+            .collect(),
+        unreachable_nodes: lost_nodes.clone(),
+        risks: Vec::new(),
+        is_applied: false,
+    };
+    if is_quorum(voter_nodes.len()) {
+        report.risks.push(format!(
+            "Nodes {} are a quorum, so no committed entry is lost, unless one of their disks is old or corrupt.",
+            format_nodes(&voter_nodes)
+        ));
+        return Ok(RecoveryPlan {
+            report,
+            request: PeerRequest::WaiveRejoin {
+                group,
+                boot_ids,
+                lost_nodes,
+            },
+            recipients: voter_nodes,
+        });
+    }
+    let (last_log_id, nodes) = (
+        newest.last_log_id,
+        choose_new_nodes(view, group, survivor, survey),
+    );
+    report.risks = list_risks(view, group, last_log_id, &lost_nodes);
+    Ok(RecoveryPlan {
+        report,
+        request: PeerRequest::RestartGroup {
+            group,
+            boot_id,
+            last_log_id,
+            nodes,
+        },
+        recipients: vec![survivor],
+    })
+}
+
+/// Returns `survivor` and reachable partners, preferably those of the intended placement.
+fn choose_new_nodes(
+    view: &ClusterView,
+    group: GroupId,
+    survivor: NodeId,
+    survey: &SurveyResult,
+) -> ReplicaNodes {
+    let candidates = view
+        .find_group_nodes(group)
+        .into_iter()
+        .flatten()
+        .chain(view.members.keys());
+    let is_usable = |node: &&NodeId| {
+        survey.responses.contains_key(node) && view.members[node].state == MemberState::Active
+    };
+    Topology::new(&view.members).extend_set([survivor][..].into(), candidates.filter(is_usable))
+}
+
+fn list_risks(
+    view: &ClusterView,
+    group: GroupId,
+    last_log_id: LogId,
+    lost_nodes: &[NodeId],
+) -> Vec<String> {
+    let nodes = format_nodes(lost_nodes);
+    let region = view.regions.get(group.0 as usize);
+    let contents = if region.is_some() {
+        "acknowledged commands and transfers"
+    } else {
+        "changes to tokens, quantities and membership"
+    };
+    let mut risks = vec![
+        format!(
+            "Entries after index {} that only nodes {nodes} hold are discarded; they may contain {contents}.",
+            last_log_id.index
+        ),
+        format!(
+            "If nodes {nodes} are partitioned and not lost, they may still run the group. Empty their data directories before they return."
+        ),
+    ];
+    risks.extend(region.into_iter().flat_map(|region| &region.neighbors).map(|neighbor| {
+        format!("The border with region {neighbor} halts if that region has used a discarded entry; `zinc-flux link reconcile` resumes it.")
+    }));
+    risks
+}

@@ -1,0 +1,231 @@
+//! Requests that concern the whole cluster. Every one is idempotent, so callers may retry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::audit::AuditResult;
+use zinc_flux_ledger::world::WorldDefinition;
+use zinc_flux_ledger::{QuantityDefinition, QuantityId, RegionId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
+
+use super::protocol::{PeerRequest, PeerResponse};
+use super::{ClusterStatus, ClusterView, MemberState, TokenRecord};
+use crate::request::Destination;
+
+/// A request about the cluster. Each variant names its [`ControlResponse`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Begins or resumes the creation of the world. Returns `Creation`.
+    BeginWorld(Arc<WorldPlan>),
+    /// Creates one region of a world that is being created, unless it exists. Returns `Done`.
+    CreateRegion {
+        /// The region to create.
+        region: RegionId,
+        /// Its initial state, from `RegionState::encode_snapshot`.
+        snapshot: Bytes,
+    },
+    /// Returns `Creation`. The world starts by itself when no region is missing.
+    GetCreationProgress,
+    /// Returns `WorldDefinition`, with every quantity added so far.
+    GetWorldDefinition,
+    /// Returns `View`: the receiving node's cached copy of the directory.
+    GetView,
+    /// Returns `Status`. Without the directory, the receiving node asks every member.
+    GetStatus,
+    /// Takes and checks a cut that begins after the request arrives. Returns `Audit`.
+    Audit {
+        /// Whether regions retain their state at the cut for `RegionRequest::ReadCutSnapshot`.
+        retains_state: bool,
+    },
+    /// Returns `Audits`, oldest first: the 64 latest and one per hour for the 72 hours before.
+    ListAudits {
+        /// The number of latest records to return at most.
+        max_count: u32,
+    },
+    /// Returns `Obstacles`: why the receiving node is not ready.
+    CheckReadiness,
+    /// Returns `Obstacles`: why restarting the node would stop a group.
+    CheckRestart(NodeId),
+    /// Drains, removes or reactivates a node. Returns `Member`.
+    ///
+    /// A removal drains the node first; repeat the request until the returned state is `Removed`.
+    SetMemberState {
+        /// The node to change.
+        node: NodeId,
+        /// The requested state.
+        state: MemberState,
+    },
+    /// Sets and pins a region's placement. Returns `Move`; repeat it until the move is complete.
+    MoveRegion {
+        /// The region to move.
+        region: RegionId,
+        /// The leader, optionally followed by followers. An empty list only removes the pin.
+        nodes: Vec<NodeId>,
+    },
+    /// Restarts a group that has lost its quorum from its most current replica. Returns `Recovery`.
+    RecoverGroup {
+        /// A region's group or the directory.
+        group: GroupId,
+        /// Whether to return the report without changing anything.
+        is_dry_run: bool,
+    },
+    /// Appends a quantity to the registry. Returns `Quantity`.
+    AddQuantity {
+        /// The new quantity.
+        definition: QuantityDefinition,
+        /// Its initial escrow bound on every link.
+        escrow_bound: u64,
+    },
+    /// Stores a token's hash. Returns `Done`; reachable nodes accept it within a second.
+    CreateToken(TokenRecord),
+    /// Deletes the token with this name, if there is one. Returns `Done`.
+    RevokeToken(String),
+    /// A message between nodes.
+    #[doc(hidden)]
+    Peer(PeerRequest),
+}
+
+impl ControlRequest {
+    /// Returns the node that handles the request.
+    pub(crate) fn get_destination(&self) -> Destination {
+        match self {
+            Self::GetCreationProgress
+            | Self::GetWorldDefinition
+            | Self::Audit { .. }
+            | Self::ListAudits { .. }
+            | Self::SetMemberState { .. }
+            | Self::MoveRegion { .. }
+            | Self::AddQuantity { .. }
+            | Self::CreateToken(_)
+            | Self::RevokeToken(_) => Destination::Leader(GroupId::DIRECTORY),
+            _ => Destination::Local,
+        }
+    }
+
+    /// Returns how long a caller should wait for the response.
+    pub fn get_timeout(&self) -> Duration {
+        match self {
+            Self::Audit { .. }
+            | Self::BeginWorld(_)
+            | Self::CreateRegion { .. }
+            | Self::RecoverGroup { .. } => Duration::from_secs(15),
+            _ => Duration::from_secs(5),
+        }
+    }
+}
+
+/// The result of a [`ControlRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlResponse {
+    /// The request took effect.
+    Done,
+    /// The state of the world's creation.
+    Creation(CreationProgress),
+    /// The world definition.
+    WorldDefinition(Arc<WorldDefinition>),
+    /// A node's cached copy of the directory.
+    View(Arc<ClusterView>),
+    /// The state of every node and region.
+    Status(Arc<ClusterStatus>),
+    /// The result of one audit.
+    Audit(AuditRecord),
+    /// Earlier audits. Each lists at most 16 violations and 16 missing regions.
+    Audits(Vec<AuditRecord>),
+    /// The reasons why a check fails; none if it passes.
+    Obstacles(Vec<String>),
+    /// The state of a drain or removal.
+    Member {
+        /// The node's current state.
+        state: MemberState,
+        /// The number of groups that still have, or are meant to have, a replica on the node.
+        replica_count: u32,
+    },
+    /// The state of a move.
+    Move {
+        /// The intended replicas, leader first.
+        nodes: Vec<NodeId>,
+        /// Whether the region runs on exactly these nodes.
+        is_complete: bool,
+    },
+    /// What a recovery keeps and risks.
+    Recovery(RecoveryReport),
+    /// A registered quantity.
+    Quantity {
+        /// The quantity's ID.
+        id: QuantityId,
+        /// The regions that have not reported it yet. They add it when they are reachable.
+        pending_region_count: u32,
+    },
+    /// A message between nodes.
+    #[doc(hidden)]
+    Peer(PeerResponse),
+}
+
+/// Why a [`ControlRequest`] had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ControlError {
+    /// A parameter is invalid.
+    #[error("{0}")]
+    Invalid(String),
+    /// A named node or region does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// The cluster's state forbids the request.
+    #[error("{0}")]
+    Conflict(String),
+    /// The request may succeed later, for example when more nodes have started.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// What a world is created from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorldPlan {
+    /// The world.
+    pub definition: WorldDefinition,
+    /// The number of nodes that must have joined before regions are placed.
+    pub node_count: u32,
+    /// Each region's first leader, indexed by region ID. If empty, nodes get consecutive blocks.
+    pub initial_leaders: Vec<NodeId>,
+    /// A checksum of the input. An interrupted creation resumes only with the same value.
+    pub input_checksum: u64,
+}
+
+/// The state of a world's creation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreationProgress {
+    /// Whether the creation is complete.
+    pub is_running: bool,
+    /// The regions that are not yet known to have all their replicas.
+    pub missing_regions: Vec<RegionId>,
+}
+
+/// One audit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    /// When the cut began, by the directory leader's clock.
+    pub unix_time_ms: u64,
+    /// How long the collection of the reports took.
+    pub duration_ms: u64,
+    /// The quantity names, indexed like [`AuditResult::quantities`].
+    pub quantity_names: Vec<String>,
+    /// The totals and the verdict.
+    pub result: AuditResult,
+}
+
+/// What the recovery of a group keeps and risks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    /// The node whose replica becomes the group's state.
+    pub survivor: NodeId,
+    /// The last log entry of each reachable replica.
+    pub replicas: Vec<(NodeId, LogId)>,
+    /// Nodes that may hold later entries, which the recovery discards.
+    pub unreachable_nodes: Vec<NodeId>,
+    /// What may be lost, for the operator.
+    pub risks: Vec<String>,
+    /// Whether the group was restarted; false for a dry run.
+    pub is_applied: bool,
+}

@@ -1,0 +1,314 @@
+//! The part of the directory that every node caches.
+//!
+//! Invariant: a view equals the directory's state at the log entry `version`. It is divided into
+//! pages, so that a change costs each node one small page of traffic and disk, whatever the size
+//! of the cluster.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zinc_flux_ledger::world::GridLayout;
+use zinc_flux_ledger::{QuantityDefinition, RegionId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
+
+use super::ControlError;
+
+/// The number of members or regions in one page.
+const PAGE_LENGTH: u32 = 32;
+/// The number of directory terms from which a view can be updated incrementally.
+const RETAINED_TERM_COUNT: usize = 16;
+
+/// Node values from this key on hold view pages.
+pub(super) const FIRST_PAGE_VALUE_KEY: u32 = 1 << 28;
+
+/// The nodes of one group, preferred leader first.
+pub type ReplicaNodes = SmallVec<[NodeId; 3]>;
+
+/// A copy of the directory's world settings, membership, placement and tokens. It may lag.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterView {
+    /// The directory log entry that the view reflects.
+    pub version: LogId,
+    /// The world, once its creation has begun.
+    pub world: Option<WorldSummary>,
+    /// The intended replicas of the directory.
+    pub directory_nodes: ReplicaNodes,
+    /// Every node that has joined.
+    pub members: BTreeMap<NodeId, Member>,
+    /// The regions, indexed by region ID.
+    pub regions: Vec<RegionPlacement>,
+    /// The HTTP tokens.
+    pub tokens: Vec<TokenRecord>,
+    /// The last versions of recent directory terms.
+    term_ends: Vec<LogId>,
+    page_versions: BTreeMap<PageKey, LogId>,
+}
+
+/// The world definition without its region graph.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorldSummary {
+    /// A label for operators.
+    pub name: String,
+    /// Whether the creation is complete.
+    pub is_running: bool,
+    /// The version of the disk and wire formats that nodes may write.
+    pub format_version: u32,
+    /// The quantity registry, indexed by quantity ID.
+    pub quantities: Vec<QuantityDefinition>,
+    /// The initial escrow bound of every link, indexed by quantity ID.
+    pub escrow_bounds: Vec<u64>,
+    /// The grid from which the region graph was generated.
+    pub grid: Option<GridLayout>,
+    /// Bytes for hosts, such as a terrain seed.
+    pub host_parameters: Bytes,
+}
+
+/// What a node declares about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    /// The `host:port` at which peers reach the node.
+    pub peer_address: String,
+    /// The URL of the node's HTTP API.
+    pub http_url: String,
+    /// The node's machine.
+    pub machine: String,
+    /// The machine's rack.
+    pub rack: Option<String>,
+}
+
+/// A node that has joined the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The node's addresses and failure domains.
+    pub descriptor: NodeDescriptor,
+    /// Whether the node may hold replicas.
+    pub state: MemberState,
+}
+
+/// The operator's intent for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// The node may hold replicas.
+    Active,
+    /// The node's replicas move elsewhere.
+    Draining,
+    /// The node holds no replica and is not expected to run.
+    Removed,
+}
+
+/// Where a region is meant to run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionPlacement {
+    /// The intended replicas, preferred leader first.
+    pub nodes: ReplicaNodes,
+    /// Whether an operator chose `nodes`, which excludes the region from load balancing.
+    pub is_pinned: bool,
+    /// The regions that share a border with this one.
+    pub neighbors: SmallVec<[RegionId; 6]>,
+}
+
+/// An HTTP token. The secret is never stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRecord {
+    /// The unique name, which the command feed shows as the caller.
+    pub name: String,
+    /// The SHA-256 hash of the secret.
+    pub secret_hash: [u8; 32],
+    /// The names of the granted scopes.
+    pub scopes: Vec<String>,
+}
+
+/// The identity of a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum PageKey {
+    Header,
+    World,
+    Tokens,
+    Members(u32),
+    Regions(u32),
+}
+
+impl PageKey {
+    pub(super) fn for_member(node: NodeId) -> Self {
+        Self::Members(node.0 / PAGE_LENGTH)
+    }
+
+    pub(super) fn for_region(region: RegionId) -> Self {
+        Self::Regions(region.0 / PAGE_LENGTH)
+    }
+
+    /// Returns the key under which a node stores the page in its write-ahead log.
+    pub(super) fn to_node_value_key(self) -> u32 {
+        let (kind, page_index) = match self {
+            Self::Header => (1, 0),
+            Self::World => (1, 1),
+            Self::Tokens => (1, 2),
+            Self::Members(page_index) => (2, page_index),
+            Self::Regions(page_index) => (3, page_index),
+        };
+        kind * FIRST_PAGE_VALUE_KEY + page_index
+    }
+}
+
+/// One encoded page, as nodes exchange and store it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ViewPage {
+    pub key: PageKey,
+    pub version: LogId,
+    contents: Bytes,
+}
+
+/// The pages that changed after `base_version`, in ascending order of key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ViewUpdate {
+    pub(super) base_version: LogId,
+    pub(super) pages: Vec<ViewPage>,
+}
+
+impl ClusterView {
+    /// Returns whether the world has been created completely.
+    pub fn is_running(&self) -> bool {
+        self.world.as_ref().is_some_and(|world| world.is_running)
+    }
+
+    /// Returns the quantity registry, which is empty before the world's creation.
+    pub fn get_quantities(&self) -> &[QuantityDefinition] {
+        self.world.as_ref().map_or(&[], |world| &world.quantities)
+    }
+
+    /// Returns the members that have not been removed.
+    pub fn iter_members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        let members = self.members.iter().map(|(&node, member)| (node, member));
+        members.filter(|(_, member)| member.state != MemberState::Removed)
+    }
+
+    /// Returns the intended replicas of every group, the directory's first.
+    pub(super) fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ReplicaNodes)> {
+        let regions = (0..)
+            .map(GroupId)
+            .zip(self.regions.iter().map(|region| &region.nodes));
+        std::iter::once((GroupId::DIRECTORY, &self.directory_nodes)).chain(regions)
+    }
+
+    pub(super) fn find_group_nodes(&self, group: GroupId) -> Option<&ReplicaNodes> {
+        if group == GroupId::DIRECTORY {
+            return Some(&self.directory_nodes);
+        }
+        self.regions
+            .get(group.0 as usize)
+            .map(|region| &region.nodes)
+    }
+
+    pub(super) fn get_group_nodes(&self, group: GroupId) -> Result<&ReplicaNodes, ControlError> {
+        let region_count = self.regions.len();
+        self.find_group_nodes(group).ok_or_else(|| {
+            ControlError::NotFound(format!(
+                "region {group} does not exist: region_count is {region_count}"
+            ))
+        })
+    }
+
+    pub(super) fn get_member(&self, node: NodeId) -> Result<&Member, ControlError> {
+        let member = self.members.get(&node);
+        member.ok_or_else(|| {
+            ControlError::NotFound(format!("node {node} is not a member of the cluster"))
+        })
+    }
+
+    pub(super) fn require_running(&self) -> Result<(), ControlError> {
+        if self.is_running() {
+            return Ok(());
+        }
+        Err(ControlError::Unavailable(
+            "the world is not running; `zinc-flux init` creates it".into(),
+        ))
+    }
+
+    /// Records that the directory log entry `version` changed the page `key`.
+    pub(super) fn mark_changed(&mut self, key: PageKey, version: LogId) {
+        if version.term != self.version.term {
+            self.term_ends.insert(0, self.version);
+            self.term_ends.truncate(RETAINED_TERM_COUNT);
+            self.page_versions.insert(PageKey::Header, version);
+        }
+        self.version = version;
+        self.page_versions.insert(key, version);
+    }
+
+    /// Returns the pages that bring a view at `base_version` up to this one.
+    pub(super) fn encode_update(&self, base_version: LogId) -> ViewUpdate {
+        // A directory without a world may have one replica and be lost, so nodes do not cache it.
+        if base_version >= self.version || self.world.is_none() {
+            return ViewUpdate::default();
+        }
+        // After a forced recovery of the directory, a view may reflect discarded entries.
+        let is_ancestor = (self.term_ends.iter().chain([&self.version]))
+            .any(|end| end.term == base_version.term && end.index >= base_version.index);
+        let pages = (self.page_versions.iter())
+            .filter(|&(_, &version)| !is_ancestor || version > base_version)
+            .map(|(&key, &version)| ViewPage {
+                key,
+                version,
+                contents: self.encode_page(key),
+            })
+            .collect();
+        ViewUpdate {
+            base_version,
+            pages,
+        }
+    }
+
+    fn encode_page(&self, key: PageKey) -> Bytes {
+        match key {
+            PageKey::Header => encode_value(&(&self.directory_nodes, &self.term_ends)),
+            PageKey::World => encode_value(&self.world),
+            PageKey::Tokens => encode_value(&self.tokens),
+            PageKey::Members(page_index) => {
+                let members = self.members.range(NodeId(page_index * PAGE_LENGTH)..);
+                let page = members.take_while(|&(&node, _)| PageKey::for_member(node) == key);
+                encode_value(&page.collect::<Vec<_>>())
+            }
+            PageKey::Regions(page_index) => {
+                let mut pages = self.regions.chunks(PAGE_LENGTH as usize);
+                encode_value(&pages.nth(page_index as usize).unwrap_or_default())
+            }
+        }
+    }
+
+    /// Applies one page. The pages of an update must be applied in ascending order of key.
+    pub(super) fn apply_page(&mut self, page: &ViewPage) -> postcard::Result<()> {
+        let contents = &page.contents;
+        match page.key {
+            PageKey::Header => {
+                (self.directory_nodes, self.term_ends) = postcard::from_bytes(contents)?
+            }
+            PageKey::World => self.world = postcard::from_bytes(contents)?,
+            PageKey::Tokens => self.tokens = postcard::from_bytes(contents)?,
+            PageKey::Members(_) => self
+                .members
+                .extend(postcard::from_bytes::<Vec<(NodeId, Member)>>(contents)?),
+            PageKey::Regions(page_index) => {
+                let regions: Vec<RegionPlacement> = postcard::from_bytes(contents)?;
+                let start = page_index as usize * PAGE_LENGTH as usize;
+                if start > self.regions.len() {
+                    return Err(postcard::Error::DeserializeBadEncoding);
+                }
+                let end = (start + regions.len()).min(self.regions.len());
+                self.regions.splice(start..end, regions);
+            }
+        }
+        self.page_versions.insert(page.key, page.version);
+        self.version = self.version.max(page.version);
+        Ok(())
+    }
+}
+
+/// Encodes a value of the control plane.
+pub(super) fn encode_value(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value)
+        .expect("control values contain only sized collections")
+        .into()
+}

@@ -1,0 +1,34 @@
+//! One Zinc Flux node, without I/O.
+//!
+//! [`NodeCore`] hosts region replicas, routes their frames, serves requests and runs the control
+//! plane. Time, randomness, disk and network are inputs, so the same code runs in a real process
+//! and in the deterministic simulator.
+
+mod account_lookup;
+mod config;
+mod context;
+pub mod control;
+mod error;
+mod event;
+mod metrics;
+mod node;
+mod region;
+mod request;
+mod route;
+
+pub use account_lookup::{AccountLocation, AccountSearch, AccountSearchResult};
+pub use config::{CoreConfig, Now, Tuning};
+pub use error::{FatalError, PacketError};
+pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
+pub use metrics::CoreMetrics;
+pub use node::NodeCore;
+pub use region::{
+    CellRange, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy, MAX_BATCH_COMMAND_COUNT,
+    MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, ReconcileReply, ReconcileStep,
+    ReconciliationReport, RegionRequest, RegionResponse, RegionStatus, RegionTick,
+    SealedRegionTick, TickError,
+};
+pub use request::{
+    MAX_PENDING_REQUEST_COUNT, Request, RequestError, RequestId, RequestResult, Response,
+};
+pub use zinc_flux_replication::{GroupId, MAX_PACKET_BYTES, NodeId, RecoveryError};

@@ -1,0 +1,34 @@
+//! What a node counts for its operators.
+
+use zinc_flux_replication::ReplicationCounters;
+
+/// A node's totals since its start, and its current size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CoreMetrics {
+    /// Ticks that committed while this node led their region.
+    pub committed_tick_count: u64,
+    /// Calls of `begin_tick` that were refused because too many records were uncommitted.
+    pub backpressure_count: u64,
+    /// Ticks that panicked or exceeded `open_tick_timeout`.
+    pub failed_tick_count: u64,
+    /// Commands that committed while this node led their region, refused ones included.
+    pub committed_command_count: u64,
+    /// Requests that this node refused because a queue was full.
+    pub overloaded_request_count: u64,
+    /// Frames sent, to regions on this node too.
+    pub sent_frame_count: u64,
+    /// The subset of `sent_frame_count` that followed an overdue answer.
+    pub retransmitted_frame_count: u64,
+    /// Frames that a leader on this node handled.
+    pub received_frame_count: u64,
+    /// The subset of `received_frame_count` without new transfers: duplicates and acknowledgements.
+    pub stale_frame_count: u64,
+    /// Frames for regions that this node does not lead.
+    pub misrouted_frame_count: u64,
+    /// The regions that currently have a replica on this node.
+    pub replica_count: u32,
+    /// The regions that this node currently leads.
+    pub leader_count: u32,
+    /// The totals of the Raft groups.
+    pub replication: ReplicationCounters,
+}

@@ -1,0 +1,137 @@
+//! Passes events, requests and responses between the parts of a node.
+//!
+//! Invariant: every replication event is handled before any region proposes, so a record is never
+//! proposed from the speculative state of an earlier term.
+
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupEvent, GroupId};
+
+use super::NodeCore;
+use crate::request::{InboundRequest, Requester};
+use crate::{FatalError, RegionRequest, Request, RequestId, RequestResult};
+
+impl NodeCore {
+    pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
+        self.context.run_request_timers();
+        self.regions.run_timers(&mut self.context);
+        loop {
+            self.context.replication.process(self.context.now.monotonic);
+            let mut has_progress = self.dispatch_group_events()?;
+            self.control.process(&mut self.context, &mut self.regions);
+            has_progress |= self.dispatch_route_changes();
+            has_progress |= self.dispatch_requests();
+            has_progress |= self.regions.advance_dirty_replicas(&mut self.context);
+            if !has_progress && !self.context.replication.has_pending_work() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn dispatch_group_events(&mut self) -> Result<bool, FatalError> {
+        let mut has_progress = false;
+        while let Some(event) = self.context.replication.poll_event() {
+            has_progress = true;
+            let group = match event {
+                GroupEvent::IdentitySuperseded { reporter } => {
+                    return Err(FatalError::IdentitySuperseded { reporter });
+                }
+                GroupEvent::LeadershipAcquired { group, .. }
+                | GroupEvent::LeadershipLost { group } => {
+                    self.control.handle_leadership_change(&self.context);
+                    group
+                }
+                GroupEvent::RouteChanged { group } | GroupEvent::ReplicaRemoved { group } => {
+                    self.context.publish_route(group);
+                    group
+                }
+                GroupEvent::StateLoaded { group, .. }
+                | GroupEvent::Committed { group, .. }
+                | GroupEvent::ReadReady { group, .. } => group,
+                GroupEvent::SnapshotRequested { ref request } => request.group,
+            };
+            if group == GroupId::DIRECTORY {
+                self.control
+                    .handle_directory_event(&mut self.context, event);
+            } else {
+                self.regions
+                    .handle_event(&mut self.context, RegionId(group.0), event)?;
+            }
+        }
+        Ok(has_progress)
+    }
+
+    fn dispatch_route_changes(&mut self) -> bool {
+        let groups = self.context.routes.take_changed_groups();
+        if groups.is_empty() {
+            return false;
+        }
+        self.regions.redirect_links(&groups);
+        for group in groups {
+            self.context.redirect_requests(group);
+        }
+        true
+    }
+
+    fn dispatch_requests(&mut self) -> bool {
+        let mut has_progress = false;
+        while let Some(inbound) = self.context.inbound_requests.poll_request() {
+            has_progress = true;
+            self.dispatch_request(inbound);
+        }
+        while let Some((requester, id, result)) = self.context.outbound_requests.poll_completed() {
+            has_progress = true;
+            self.dispatch_response(requester, id, result);
+        }
+        has_progress
+    }
+
+    fn dispatch_request(
+        &mut self,
+        InboundRequest {
+            reply_to,
+            group,
+            request,
+        }: InboundRequest,
+    ) {
+        let (context, regions) = (&mut self.context, &mut self.regions);
+        if let Some(group) = group.filter(|&group| !context.replication.is_leader(group)) {
+            return context.redirect_origin(reply_to, group);
+        }
+        match request {
+            Request::Region(region, RegionRequest::ReconcileLink { peer, is_dry_run }) => {
+                self.reconciler
+                    .begin_reconciliation(context, reply_to, [region, peer], is_dry_run);
+            }
+            Request::Region(region, request) => {
+                regions.handle_request(context, reply_to, region, request)
+            }
+            Request::Control(request) => self
+                .control
+                .handle_request(context, regions, reply_to, request),
+            Request::LocateAccount {
+                account,
+                region_hint,
+            } => {
+                let nodes = self.control.get_node_ids();
+                self.account_locator
+                    .begin_lookup(context, reply_to, account, region_hint, nodes);
+            }
+            Request::SearchAccount(search) => self
+                .account_locator
+                .begin_search(context, regions, reply_to, search),
+        }
+    }
+
+    fn dispatch_response(&mut self, requester: Requester, id: RequestId, result: RequestResult) {
+        let context = &mut self.context;
+        match requester {
+            Requester::Driver => self.responses.push_back((id, result)),
+            Requester::Control => {
+                self.control
+                    .handle_response(context, &mut self.regions, id, result)
+            }
+            Requester::AccountLookup => self.account_locator.handle_response(context, id, result),
+            Requester::Reconciler => self.reconciler.handle_response(context, id, result),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What a host calls: ticks, requests, events and shutdown.
+
+use std::time::Duration;
+
+use zinc_flux_ledger::{RegionId, RegionState};
+
+use super::NodeCore;
+use crate::region::get_group_id;
+use crate::request::{Destination, Requester};
+use crate::{
+    CommitId, HostEvent, Now, RegionRequest, RegionStatus, RegionTick, Request, RequestError,
+    RequestId, RequestResult, SealedRegionTick, TickError,
+};
+
+const ACCOUNT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+/// A shutdown ends after this time even if a tick is open or a record cannot commit.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl NodeCore {
+    /// Removes the next event. The queue is unbounded, so drain it after every `process`.
+    pub fn poll_event(&mut self) -> Option<HostEvent> {
+        self.context.events.pop_front()
+    }
+
+    /// Credits the inbound transfers of `region` and lends its state to the host for one tick.
+    pub fn begin_tick(&mut self, now: Now, region: RegionId) -> Result<RegionTick, TickError> {
+        self.context.set_time(now);
+        self.regions.begin_tick(&mut self.context, region)
+    }
+
+    /// Proposes `tick` without waiting for its commit. After an error the tick is discarded.
+    pub fn commit_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
+        self.context.set_time(now);
+        self.regions.commit_tick(&mut self.context, tick)
+    }
+
+    /// Rolls `tick` back. Repeated calls with `has_panicked` pause the region.
+    pub fn abort_tick(&mut self, now: Now, tick: RegionTick, has_panicked: bool) {
+        self.context.set_time(now);
+        self.regions
+            .abort_tick(&mut self.context, tick, has_panicked);
+    }
+
+    /// Sets whether the host can tick `region`. It has no effect unless this node holds a replica.
+    pub fn set_region_ready(&mut self, now: Now, region: RegionId, is_ready: bool) {
+        self.context.set_time(now);
+        self.regions.set_region_ready(region, is_ready);
+    }
+
+    /// Hands `region` over to another ready replica, if this node leads it and there is one.
+    pub fn resign_region(&mut self, now: Now, region: RegionId) {
+        self.context.set_time(now);
+        self.regions.begin_handover(&mut self.context, region, None);
+    }
+
+    /// Starts `request`, wherever it is served. [`poll_response`](Self::poll_response) returns its
+    /// outcome exactly once, at the latest when the request's timeout passes.
+    pub fn submit_request(&mut self, now: Now, request: Request) -> RequestId {
+        let context = &mut self.context;
+        context.set_time(now);
+        let (destination, timeout) = match &request {
+            Request::Region(region, _)
+            | Request::LocateAccount {
+                region_hint: Some(region),
+                ..
+            } if context.routes.is_unknown_region(*region) => {
+                let error = RequestError::UnknownRegion(*region);
+                return context
+                    .outbound_requests
+                    .refuse_request(Requester::Driver, error);
+            }
+            Request::Region(_, request @ RegionRequest::ReconcileLink { .. }) => {
+                (Destination::Local, request.get_timeout())
+            }
+            Request::Region(region, request) => (
+                Destination::Leader(get_group_id(*region)),
+                request.get_timeout(),
+            ),
+            Request::Control(request) => (request.get_destination(), request.get_timeout()),
+            Request::LocateAccount { .. } | Request::SearchAccount(_) => {
+                (Destination::Local, ACCOUNT_LOOKUP_TIMEOUT)
+            }
+        };
+        context.send_request_as(Requester::Driver, destination, request, timeout)
+    }
+
+    /// Removes the next outcome of a submitted request.
+    pub fn poll_response(&mut self) -> Option<(RequestId, RequestResult)> {
+        self.responses.pop_front()
+    }
+
+    /// Returns the regions that have a replica on this node, in ascending order.
+    pub fn get_region_ids(&self) -> Vec<RegionId> {
+        self.regions.get_region_ids()
+    }
+
+    /// Returns the committed state of this node's replica of `region`, which may lag.
+    pub fn get_region_state(&self, region: RegionId) -> Option<&RegionState> {
+        self.regions.get_state(region)
+    }
+
+    /// Returns the status of this node's replica of `region`.
+    pub fn get_region_status(&self, region: RegionId) -> Option<RegionStatus> {
+        self.regions.get_status(region)
+    }
+
+    /// Releases every region, logs its deferred flow and hands its leadership over.
+    pub fn begin_shutdown(&mut self, now: Now) {
+        self.context.set_time(now);
+        if self.shutdown_deadline.is_none() {
+            self.shutdown_deadline = Some(self.context.now.monotonic + SHUTDOWN_TIMEOUT);
+            self.regions.begin_shutdown();
+            self.control.begin_shutdown(&mut self.context);
+        }
+    }
+
+    /// Whether the driver may end the node after [`begin_shutdown`](Self::begin_shutdown).
+    pub fn is_shutdown_complete(&self) -> bool {
+        self.shutdown_deadline.is_some_and(|deadline| {
+            self.context.now.monotonic >= deadline
+                || self.fatal_error.is_some()
+                || (self.context.replication.is_synced() && self.regions.is_drained())
+        })
+    }
+}

@@ -1,0 +1,196 @@
+//! The interface between a node and its driver.
+//!
+//! Invariant: inputs only queue work. [`NodeCore::process`] does it, once per burst of inputs, so
+//! that the burst shares one write batch and one packet per peer.
+
+mod dispatch;
+mod host;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zinc_flux_replication::{NodeId, RecoveryError, Replication, ReplicationConfig, split_packet};
+use zinc_flux_storage::{Recovered, Wal, WriteBatch};
+
+use crate::account_lookup::AccountLocator;
+use crate::context::{Channel, Context};
+use crate::control::Control;
+use crate::region::{Reconciler, RegionHost};
+use crate::request::OutboundRequests;
+use crate::{CoreConfig, CoreMetrics, FatalError, Now, PacketError, RequestId, RequestResult};
+
+/// A whole node, without I/O.
+///
+/// A driver feeds it inputs, calls [`process`](Self::process), and then drains
+/// [`take_write_batch`](Self::take_write_batch) and every `poll_*` method. It may drop, duplicate,
+/// delay or reorder packets.
+pub struct NodeCore {
+    pub(crate) context: Context,
+    pub(crate) regions: RegionHost,
+    pub(crate) control: Control,
+    account_locator: AccountLocator,
+    reconciler: Reconciler,
+    responses: VecDeque<(RequestId, RequestResult)>,
+    shutdown_deadline: Option<Duration>,
+    fatal_error: Option<FatalError>,
+}
+
+impl NodeCore {
+    /// Starts a node from what its write-ahead log recovered.
+    pub fn new(
+        config: CoreConfig,
+        wal: Wal,
+        recovered: Recovered,
+        now: Now,
+    ) -> Result<Self, RecoveryError> {
+        let mut random = fastrand::Rng::with_seed(config.seed);
+        let node_values = recovered.node_values.clone();
+        let replication_config = ReplicationConfig {
+            lazy_follower_delay: Duration::from_millis(config.tuning.lazy_follower_delay_ms),
+            is_host_initially_ready: !config.requires_region_ready,
+            ..ReplicationConfig::new(config.node_id, random.u64(..))
+        };
+        let mut context = Context {
+            replication: Replication::new(replication_config, wal, recovered, now.monotonic)?,
+            outbound_requests: OutboundRequests::new(&mut random),
+            config,
+            now,
+            random,
+            routes: Default::default(),
+            inbound_requests: Default::default(),
+            events: Default::default(),
+            metrics: Default::default(),
+        };
+        Ok(Self {
+            regions: RegionHost::new(&node_values),
+            control: Control::new(&mut context, &node_values),
+            context,
+            account_locator: AccountLocator::default(),
+            reconciler: Reconciler::default(),
+            responses: VecDeque::new(),
+            shutdown_deadline: None,
+            fatal_error: None,
+        })
+    }
+
+    /// Takes a packet that `from` produced with [`poll_transmit`](Self::poll_transmit).
+    pub fn handle_packet(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        packet: Bytes,
+    ) -> Result<(), PacketError> {
+        self.handle_peer_activity(now, from);
+        let context = &mut self.context;
+        for message in split_packet(packet) {
+            let (channel, payload) = message?;
+            match Channel::try_from(channel)? {
+                Channel::Replication => {
+                    context
+                        .replication
+                        .handle_message(now.monotonic, from, &payload)?
+                }
+                Channel::Frame => self.regions.handle_frame(context, from, &payload)?,
+                Channel::Request => context.handle_request_message(from, &payload)?,
+                Channel::Route => context.handle_route_message(from, &payload)?,
+                Channel::PhysicsFailure => {
+                    self.regions.handle_failure_message(context, &payload)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that part of a large packet arrived from `from`, which shows that it is alive.
+    pub fn handle_peer_activity(&mut self, now: Now, from: NodeId) {
+        self.context.set_time(now);
+        self.context
+            .replication
+            .handle_peer_activity(now.monotonic, from);
+    }
+
+    /// Records that the connection to `peer` was closed or refused.
+    pub fn handle_peer_disconnected(&mut self, now: Now, peer: NodeId) {
+        self.context.set_time(now);
+        self.context
+            .replication
+            .handle_peer_disconnected(now.monotonic, peer);
+        self.context.query_routes_through(peer);
+    }
+
+    /// Records that `batch`, from [`take_write_batch`](Self::take_write_batch), is durable.
+    pub fn handle_batch_synced(&mut self, now: Now, batch: WriteBatch) {
+        self.context.set_time(now);
+        self.context
+            .replication
+            .handle_batch_synced(now.monotonic, batch);
+    }
+
+    /// Runs the timers that are due, and turns every input since the last call into outputs.
+    pub fn process(&mut self, now: Now) {
+        self.context.set_time(now);
+        if self.fatal_error.is_none() {
+            self.fatal_error = self.run_until_idle().err();
+        }
+    }
+
+    /// Returns the monotonic time at which [`process`](Self::process) must run even without input.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let timeouts = [
+            Some(self.context.replication.get_next_timeout()),
+            self.context.outbound_requests.get_next_timeout(),
+            self.regions.get_next_timeout(),
+            self.control.get_next_timeout(),
+        ];
+        timeouts
+            .into_iter()
+            .flatten()
+            .min()
+            .filter(|_| self.fatal_error.is_none())
+    }
+
+    /// Removes the next packet to send.
+    pub fn poll_transmit(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.context.replication.poll_transmit()
+    }
+
+    /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
+    pub fn take_write_batch(&mut self, now: Now) -> Option<WriteBatch> {
+        self.context.replication.take_write_batch(now.monotonic)
+    }
+
+    /// Returns the `host:port` of `peer`, if the directory or the seed list has it.
+    pub fn get_peer_address(&self, peer: NodeId) -> Option<&str> {
+        let get_seed_address = || {
+            self.context
+                .config
+                .seed_peers
+                .get(&peer)
+                .map(String::as_str)
+        };
+        self.control
+            .get_peer_address(peer)
+            .or_else(get_seed_address)
+    }
+
+    /// Returns why the node has stopped. Check it after every [`process`](Self::process).
+    pub fn get_fatal_error(&self) -> Option<&FatalError> {
+        self.fatal_error.as_ref()
+    }
+
+    /// Returns the node's totals and size.
+    pub fn get_metrics(&self) -> CoreMetrics {
+        CoreMetrics {
+            replica_count: self.regions.count_replicas() as u32,
+            leader_count: self.regions.count_leaders() as u32,
+            replication: self.context.replication.get_counters(),
+            ..self.context.metrics
+        }
+    }
+
+    /// Returns the node's Raft groups, for their status and their log's statistics.
+    pub fn get_replication(&self) -> &Replication {
+        &self.context.replication
+    }
+}

@@ -1,0 +1,248 @@
+//! The stream of a region's committed changes.
+//!
+//! Invariant: nothing is queued per reader. The leader compares the committed cells with a copy
+//! when a reader asks, so a slow reader gets coalesced changes and never delays a tick.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::{AccountId, FeedPage, QuantityId, RegionState};
+
+use super::reads::select_quantities;
+use super::{MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse};
+use crate::context::Context;
+use crate::request::ReplyTo;
+use crate::{RequestError, Response};
+
+/// The shortest time between two comparisons of one region's cells.
+const SCAN_INTERVAL: Duration = Duration::from_millis(30);
+/// A reader gets an empty set after waiting this long.
+const READER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A tracker without readers frees its copies after this time.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Further readers of one region are refused with `Overloaded`.
+const MAX_READER_COUNT: usize = 64;
+/// A reader that falls behind by more arrivals than this restarts from a snapshot.
+const MAX_ARRIVAL_COUNT: usize = 4096;
+
+/// A reader's position in a region's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeCursor {
+    /// Identifies the tracker that issued the cursor. Any other answers with every cell.
+    pub tracker_id: u64,
+    /// The log index that the reader's cells reflect.
+    pub log_index: u64,
+    /// The sequence number of the last command that the reader has.
+    pub feed_sequence: u64,
+}
+
+/// The committed changes between two cursors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeSet {
+    /// The cursor for the next read.
+    pub cursor: ChangeCursor,
+    /// The number of the latest committed tick.
+    pub tick: u64,
+    /// Whether `cells` lists every cell, as after the first read or a failover.
+    pub is_snapshot: bool,
+    /// For each quantity with changes, the index and current value of each changed cell.
+    pub cells: Vec<(QuantityId, Vec<(u32, u64)>)>,
+    /// The commands committed after the cursor.
+    pub commands: FeedPage,
+    /// The accounts that parcels delivered. It is empty when `is_snapshot` is true.
+    pub arrived_accounts: Vec<AccountId>,
+}
+
+struct Reader {
+    reply_to: ReplyTo,
+    cursor: Option<ChangeCursor>,
+    quantities: Vec<QuantityId>,
+    deadline: Duration,
+}
+
+/// A cell's value at the latest scan, and the log index at which a scan first saw that value.
+#[derive(Clone, Copy)]
+struct TrackedCell {
+    value: u64,
+    log_index: u64,
+}
+
+/// Serves the change readers of one leadership. It exists only while there are any.
+pub(super) struct ChangeTracker {
+    id: u64,
+    readers: Vec<Reader>,
+    columns: BTreeMap<QuantityId, Vec<TrackedCell>>,
+    arrivals: VecDeque<(u64, AccountId)>,
+    /// The log index of the newest arrival that is no longer retained.
+    evicted_index: u64,
+    next_scan_time: Duration,
+    next_timeout: Duration,
+}
+
+impl ChangeTracker {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            id: context.random.u64(..),
+            readers: Vec::new(),
+            columns: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+            evicted_index: 0,
+            next_scan_time: context.now.monotonic,
+            next_timeout: context.now.monotonic,
+        }
+    }
+
+    pub fn add_reader(
+        &mut self,
+        context: &Context,
+        state: &RegionState,
+        reply_to: ReplyTo,
+        cursor: Option<ChangeCursor>,
+        quantities: Option<Vec<QuantityId>>,
+    ) -> Result<(), RequestError> {
+        let quantities = select_quantities(state, quantities, state.get_cell_count())?;
+        if self.readers.len() >= MAX_READER_COUNT {
+            return Err(RequestError::Overloaded);
+        }
+        let deadline = context.now.monotonic + READER_TIMEOUT;
+        self.readers.push(Reader {
+            reply_to,
+            cursor,
+            quantities,
+            deadline,
+        });
+        Ok(())
+    }
+
+    pub fn record_arrival(&mut self, log_index: u64, account: AccountId) {
+        if self.arrivals.len() == MAX_ARRIVAL_COUNT
+            && let Some((evicted_index, _)) = self.arrivals.pop_front()
+        {
+            self.evicted_index = evicted_index;
+        }
+        self.arrivals.push_back((log_index, account));
+    }
+
+    /// Answers each reader that is behind or has timed out. Returns false once the tracker is idle.
+    pub fn serve_readers(&mut self, context: &mut Context, state: &RegionState) -> bool {
+        let now = context.now.monotonic;
+        let latest = ChangeCursor {
+            tracker_id: self.id,
+            log_index: state.get_applied_index(),
+            feed_sequence: state.get_command_count(),
+        };
+        let get_due_time = |reader: &Reader| {
+            if reader.cursor == Some(latest) {
+                reader.deadline
+            } else {
+                now
+            }
+        };
+        if now >= self.next_scan_time {
+            let due_readers: Vec<_> = self
+                .readers
+                .extract_if(.., |reader| get_due_time(reader) <= now)
+                .collect();
+            if !due_readers.is_empty() {
+                self.next_scan_time = now + SCAN_INTERVAL;
+                self.scan_columns(
+                    state,
+                    due_readers
+                        .iter()
+                        .flat_map(|reader| reader.quantities.iter().copied())
+                        .collect(),
+                );
+            }
+            for reader in due_readers {
+                let changes = Box::new(self.build_change_set(state, &reader, latest));
+                context.respond(
+                    reader.reply_to,
+                    Ok(Response::Region(RegionResponse::Changes(changes))),
+                );
+            }
+        }
+        let due_time = self.readers.iter().map(get_due_time).min();
+        self.next_timeout = due_time.map_or(self.next_scan_time + IDLE_TIMEOUT, |time| {
+            time.max(self.next_scan_time)
+        });
+        now < self.next_timeout
+    }
+
+    pub fn get_next_timeout(&self) -> Duration {
+        self.next_timeout
+    }
+
+    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
+        self.readers.into_iter().map(|reader| reader.reply_to)
+    }
+
+    fn scan_columns(&mut self, state: &RegionState, quantities: BTreeSet<QuantityId>) {
+        let log_index = state.get_applied_index();
+        for quantity in quantities {
+            let values = state.get_cells(quantity).unwrap_or_default();
+            let create_column = || {
+                vec![
+                    TrackedCell {
+                        value: 0,
+                        log_index
+                    };
+                    values.len()
+                ]
+            };
+            for (cell, &value) in self
+                .columns
+                .entry(quantity)
+                .or_insert_with(create_column)
+                .iter_mut()
+                .zip(values)
+            {
+                if cell.value != value {
+                    *cell = TrackedCell { value, log_index };
+                }
+            }
+        }
+    }
+
+    fn build_change_set(
+        &self,
+        state: &RegionState,
+        reader: &Reader,
+        latest: ChangeCursor,
+    ) -> ChangeSet {
+        let base_index = (reader.cursor)
+            .filter(|cursor| cursor.tracker_id == self.id && cursor.log_index >= self.evicted_index)
+            .map(|cursor| cursor.log_index);
+        let list_changed_cells = |quantity| -> Vec<(u32, u64)> {
+            let cells = (0..).zip(&self.columns[&quantity]);
+            cells
+                .filter(|(_, cell)| Some(cell.log_index) > base_index)
+                .map(|(index, cell)| (index, cell.value))
+                .collect()
+        };
+        let cells = (reader.quantities.iter())
+            .map(|&quantity| (quantity, list_changed_cells(quantity)))
+            .filter(|(_, cells)| !cells.is_empty());
+        let arrivals = self
+            .arrivals
+            .iter()
+            .filter(|&&(index, _)| base_index.is_some_and(|base| index > base));
+        let after_sequence = reader.cursor.unwrap_or(latest).feed_sequence;
+        let commands = state.read_feed(after_sequence, MAX_FEED_PAGE_ENTRY_COUNT as usize);
+        let feed_sequence = commands
+            .entries
+            .last()
+            .map_or(latest.feed_sequence, |entry| entry.sequence);
+        ChangeSet {
+            cursor: ChangeCursor {
+                feed_sequence,
+                ..latest
+            },
+            tick: state.get_tick(),
+            is_snapshot: base_index.is_none(),
+            cells: cells.collect(),
+            commands,
+            arrived_accounts: arrivals.map(|&(_, account)| account).collect(),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Carries frames between the leaders of neighboring regions.
+//!
+//! Invariant: the link protocol tolerates any loss, so a frame without a route is dropped. Each
+//! frame names its sender's term, from which the receiver learns the route back.
+
+use std::collections::BTreeSet;
+
+use bytes::{Buf, BufMut};
+use zinc_flux_ledger::{LinkId, RegionId, RegionState};
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::leadership::Leadership;
+use super::replica::Replica;
+use super::{RegionHost, get_group_id};
+use crate::context::{Channel, Context};
+use crate::{HostEventKind, PacketError};
+
+/// What precedes a frame on [`Channel::Frame`].
+struct FrameAddress {
+    from: RegionId,
+    to: RegionId,
+    sender_term: u64,
+}
+
+impl FrameAddress {
+    fn write_message(&self, frame: &[u8], message: &mut Vec<u8>) {
+        message.put_u32_le(self.from.0);
+        message.put_u32_le(self.to.0);
+        message.put_u64_le(self.sender_term);
+        message.extend_from_slice(frame);
+    }
+
+    fn read(message: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            from: RegionId(message.try_get_u32_le().ok()?),
+            to: RegionId(message.try_get_u32_le().ok()?),
+            sender_term: message.try_get_u64_le().ok()?,
+        })
+    }
+}
+
+/// Reusable buffers for outbound frames.
+#[derive(Default)]
+pub(super) struct FrameRouter {
+    frame: Vec<u8>,
+    /// The concatenated messages for leaders on this node, and the end of each.
+    local_messages: Vec<u8>,
+    local_message_ends: Vec<usize>,
+}
+
+impl FrameRouter {
+    /// Sends every frame that is due on the links of `leadership`.
+    pub fn transmit_frames(
+        &mut self,
+        context: &mut Context,
+        leadership: &mut Leadership,
+        state: &RegionState,
+    ) {
+        let now = context.now.monotonic;
+        while let Some(outgoing) = leadership.exchange.poll_frame(now, state, &mut self.frame) {
+            let group = get_group_id(outgoing.peer);
+            context.metrics.sent_frame_count += 1;
+            if outgoing.is_retransmission {
+                context.metrics.retransmitted_frame_count += 1;
+                context.query_route(group);
+            }
+            let address = FrameAddress {
+                from: leadership.region,
+                to: outgoing.peer,
+                sender_term: leadership.term,
+            };
+            match context.routes.get_target(group) {
+                Some(node) if node == context.config.node_id => {
+                    address.write_message(&self.frame, &mut self.local_messages);
+                    self.local_message_ends.push(self.local_messages.len());
+                }
+                Some(node) => {
+                    let outbox = context.replication.get_outbox_mut();
+                    outbox.push(node, Channel::Frame as u8, |packet| {
+                        address.write_message(&self.frame, packet)
+                    });
+                }
+                None => {}
+            }
+            self.frame.clear();
+        }
+    }
+}
+
+impl RegionHost {
+    /// Processes one message of [`Channel::Frame`] from `node`.
+    pub(crate) fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        mut message: &[u8],
+    ) -> Result<(), PacketError> {
+        let byte_count = message.len();
+        let Some(FrameAddress {
+            from,
+            to,
+            sender_term,
+        }) = FrameAddress::read(&mut message)
+        else {
+            return Err(PacketError::TruncatedFrame { byte_count });
+        };
+        let Some(Replica {
+            leadership: Some(leadership),
+            state,
+            ..
+        }) = self.replicas.mark_dirty(to)
+        else {
+            context.metrics.misrouted_frame_count += 1;
+            context.send_route(node, get_group_id(to));
+            return Ok(());
+        };
+        let receipt =
+            leadership
+                .exchange
+                .handle_frame(context.now.monotonic, state, from, message)?;
+        context
+            .routes
+            .observe_leader(get_group_id(from), sender_term, node);
+        context.metrics.received_frame_count += 1;
+        match receipt.new_sequence {
+            Some(sequence) if context.config.link_events => {
+                context.emit_event(
+                    to,
+                    HostEventKind::InboundSequenceHeld {
+                        from_region: from,
+                        sequence,
+                    },
+                );
+            }
+            Some(_) => {}
+            None => context.metrics.stale_frame_count += 1,
+        }
+        Ok(())
+    }
+
+    pub(super) fn deliver_local_frames(&mut self, context: &mut Context) {
+        let mut router = std::mem::take(&mut self.frame_router);
+        let mut start = 0;
+        for end in router.local_message_ends.drain(..) {
+            let message = &router.local_messages[std::mem::replace(&mut start, end)..end];
+            if let Err(error) = self.handle_frame(context, context.config.node_id, message) {
+                tracing::warn!(%error, "frame between local regions was dropped");
+            }
+        }
+        router.local_messages.clear();
+        self.frame_router = router;
+    }
+
+    /// Restarts the links into `groups`, whose leaders have moved.
+    pub(crate) fn redirect_links(&mut self, groups: &BTreeSet<GroupId>) {
+        let mut affected_regions = Vec::new();
+        for (&region, replica) in &mut self.replicas.by_region {
+            let Some(leadership) = &mut replica.leadership else {
+                continue;
+            };
+            for (link, peer) in (0..).map(LinkId).zip(replica.state.list_neighbors()) {
+                if groups.contains(&get_group_id(peer)) {
+                    leadership.exchange.handle_peer_changed(link);
+                    affected_regions.push(region);
+                }
+            }
+        }
+        for region in affected_regions {
+            self.replicas.mark_dirty(region);
+        }
+    }
+}

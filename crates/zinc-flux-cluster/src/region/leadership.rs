@@ -1,0 +1,256 @@
+//! What a replica holds while it leads its region.
+//!
+//! Invariant: a response that depends on speculative state is attached to a record, and is sent
+//! only when that record commits. If the leadership ends first, the origin retries elsewhere.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zinc_flux_ledger::{
+    AppliedRecord, Arrival, LedgerConfig, LinkExchange, RegionId, RegionLeader, RegionState,
+    TickRate,
+};
+use zinc_flux_replication::{GroupError, LogId};
+
+use super::changes::ChangeTracker;
+use super::handover::Handover;
+use super::reads::PendingRead;
+use super::writes::WriteQueue;
+use super::{ReconcileStep, RegionRequest, RegionResponse, get_group_id};
+use crate::context::Context;
+use crate::request::ReplyTo;
+use crate::{HostEventKind, Response};
+
+/// What is sent once a record commits.
+pub(super) enum DeferredResponse {
+    Ready(RegionResponse),
+    /// The result of this read of the committed state.
+    Read(RegionRequest),
+}
+
+/// A record that is proposed and not yet committed.
+pub(super) struct ProposedRecord {
+    index: u64,
+    byte_count: usize,
+    pub responses: Vec<(ReplyTo, DeferredResponse)>,
+}
+
+pub(super) struct Leadership {
+    pub region: RegionId,
+    pub term: u64,
+    /// The speculative state, or `None` while it is lent to a tick.
+    pub leader: Option<Box<RegionLeader>>,
+    pub exchange: LinkExchange,
+    /// The rate at which the host was told to tick, or `None` while the region is released.
+    pub host_tick_rate: Option<TickRate>,
+    /// When the host is expected to begin the next tick.
+    pub next_tick_time: Option<Duration>,
+    pub tick_cost: Duration,
+    pub pause_deadline: Option<Duration>,
+    pub handover: Option<Handover>,
+    pub write_queue: WriteQueue,
+    /// The responses that wait for the open record.
+    pub open_responses: Vec<(ReplyTo, DeferredResponse)>,
+    /// When the open record is proposed if no tick has taken it.
+    pub fold_deadline: Option<Duration>,
+    pub proposed_records: VecDeque<ProposedRecord>,
+    pub proposed_bytes: usize,
+    pub pending_reads: VecDeque<PendingRead>,
+    pub read_count: u64,
+    pub change_tracker: Option<Box<ChangeTracker>>,
+}
+
+impl Leadership {
+    pub fn new(context: &mut Context, state: &RegionState, term: u64) -> Self {
+        let tuning = context.config.tuning;
+        let config = LedgerConfig {
+            field_checkpoint_interval: Duration::from_millis(tuning.field_checkpoint_interval_ms),
+            delta_frames: tuning.delta_frames,
+            rate_matching: tuning.rate_matching,
+            clock_rate: context.config.clock_rate,
+            ..LedgerConfig::default()
+        };
+        Self {
+            region: state.get_id(),
+            term,
+            leader: Some(Box::new(RegionLeader::new(state, config))),
+            exchange: LinkExchange::new(state, config, context.random.u64(..)),
+            host_tick_rate: None,
+            next_tick_time: None,
+            tick_cost: Duration::ZERO,
+            pause_deadline: None,
+            handover: None,
+            write_queue: WriteQueue::default(),
+            open_responses: Vec::new(),
+            fold_deadline: None,
+            proposed_records: VecDeque::new(),
+            proposed_bytes: 0,
+            pending_reads: VecDeque::new(),
+            read_count: 0,
+            change_tracker: None,
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        reply_to: ReplyTo,
+        request: RegionRequest,
+    ) {
+        let result = match request {
+            RegionRequest::TakeCut { epoch, .. } if epoch > state.get_epoch() => {
+                self.write_queue.push(reply_to, request)
+            }
+            // A committed cut never changes, so even a deposed leader may report it.
+            RegionRequest::TakeCut { .. }
+            | RegionRequest::ReadCutSnapshot { .. }
+            | RegionRequest::GetStatus => {
+                return self.send_response(
+                    context,
+                    state,
+                    reply_to,
+                    DeferredResponse::Read(request),
+                );
+            }
+            RegionRequest::ReadAccount(_)
+            | RegionRequest::ReadCells { .. }
+            | RegionRequest::ReadState(_)
+            | RegionRequest::ReadFeed { .. }
+            | RegionRequest::Reconcile(
+                _,
+                ReconcileStep::Inspect | ReconcileStep::PlanOutbound(_),
+            ) => self.begin_read(context, reply_to, request),
+            RegionRequest::ReadChanges { cursor, quantities } => self
+                .change_tracker
+                .get_or_insert_with(|| Box::new(ChangeTracker::new(context)))
+                .add_reader(context, state, reply_to, cursor, quantities),
+            RegionRequest::ExecuteCommands(_)
+            | RegionRequest::SetTickRate(_)
+            | RegionRequest::ResumeTicks
+            | RegionRequest::AddQuantities(_)
+            | RegionRequest::ReconcileLink { .. }
+            | RegionRequest::Reconcile(..) => self.write_queue.push(reply_to, request),
+        };
+        if let Err(error) = result {
+            context.respond(reply_to, Err(error));
+        }
+    }
+
+    /// Proposes `record`, which takes over the open responses. If that fails, the speculative
+    /// state has diverged from the log, so the leadership ends.
+    pub fn propose_record(&mut self, context: &mut Context, record: Vec<u8>) -> Option<LogId> {
+        let (group, byte_count) = (get_group_id(self.region), record.len());
+        match context.replication.propose(group, record.into()) {
+            Ok(id) => {
+                assert_eq!(
+                    id.term, self.term,
+                    "region {} proposed in another term",
+                    self.region
+                );
+                let responses = std::mem::take(&mut self.open_responses);
+                self.proposed_records.push_back(ProposedRecord {
+                    index: id.index,
+                    byte_count,
+                    responses,
+                });
+                self.proposed_bytes += byte_count;
+                Some(id)
+            }
+            Err(error) => {
+                if !matches!(error, GroupError::NotLeader { .. }) {
+                    tracing::error!(region = self.region.0, %error, "record was not proposed");
+                }
+                context.replication.step_down(group);
+                self.leader = None;
+                None
+            }
+        }
+    }
+
+    /// Releases what waited for the record at `index`, which `state` now includes.
+    pub fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        index: u64,
+        applied: &AppliedRecord,
+    ) {
+        context.metrics.committed_tick_count += u64::from(applied.tick.is_some());
+        context.metrics.committed_command_count += applied.command_count as u64;
+        for &Arrival {
+            account,
+            from_region,
+        } in &applied.arrivals
+        {
+            context.emit_event(
+                self.region,
+                HostEventKind::AccountArrived {
+                    account,
+                    from_region,
+                },
+            );
+            if let Some(tracker) = &mut self.change_tracker {
+                tracker.record_arrival(index, account);
+            }
+        }
+        while let Some(record) = self
+            .proposed_records
+            .pop_front_if(|record| record.index <= index)
+        {
+            self.proposed_bytes -= record.byte_count;
+            for (reply_to, response) in record.responses {
+                self.send_response(context, state, reply_to, response);
+            }
+        }
+    }
+
+    pub fn send_response(
+        &self,
+        context: &mut Context,
+        state: &RegionState,
+        reply_to: ReplyTo,
+        response: DeferredResponse,
+    ) {
+        let result = match response {
+            DeferredResponse::Ready(response) => Ok(response),
+            DeferredResponse::Read(request) => self.evaluate_read(state, request),
+        };
+        context.respond(reply_to, result.map(Response::Region));
+    }
+
+    /// Ends the leadership, and makes the origin of every unanswered request retry.
+    pub fn redirect_requests(self, context: &mut Context) {
+        let proposed_responses = self
+            .proposed_records
+            .into_iter()
+            .flat_map(|record| record.responses);
+        let writers = proposed_responses
+            .chain(self.open_responses)
+            .map(|(reply_to, _)| reply_to);
+        let origins = writers
+            .chain(self.write_queue.into_origins())
+            .chain(self.pending_reads.into_iter().map(|read| read.reply_to))
+            .chain(
+                self.change_tracker
+                    .into_iter()
+                    .flat_map(|tracker| tracker.into_origins()),
+            );
+        for reply_to in origins {
+            context.redirect_origin(reply_to, get_group_id(self.region));
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let timeouts = [
+            self.exchange.get_next_timeout(),
+            self.fold_deadline,
+            self.pause_deadline,
+            self.handover.and_then(Handover::get_deadline),
+            self.change_tracker
+                .as_ref()
+                .map(|tracker| tracker.get_next_timeout()),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}

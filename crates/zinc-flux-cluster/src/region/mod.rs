@@ -1,0 +1,288 @@
+//! The region replicas of one node.
+//!
+//! Invariant: work per wake-up is proportional to the regions that received input or whose timer
+//! is due. Only rare changes, such as a new route or a shutdown, visit every region.
+
+mod changes;
+mod cuts;
+mod failure;
+mod frames;
+mod handover;
+mod leadership;
+mod reads;
+mod reconcile;
+mod replica;
+mod request;
+mod status;
+mod tick;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::{AccountId, AccountLookup, RegionId, RegionState};
+use zinc_flux_replication::{GroupEvent, GroupId};
+
+pub use self::changes::{ChangeCursor, ChangeSet};
+use self::cuts::CutRetention;
+use self::failure::FailureHistory;
+use self::frames::FrameRouter;
+pub(crate) use self::reconcile::Reconciler;
+pub use self::reconcile::{LinkDiscrepancy, ReconcileReply, ReconcileStep, ReconciliationReport};
+use self::replica::Replica;
+pub use self::request::{
+    CellRange, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
+    RegionRequest, RegionResponse,
+};
+pub use self::status::{DegradedLink, RegionStatus};
+use self::tick::Checkouts;
+pub use self::tick::{RegionTick, SealedRegionTick, TickError};
+use crate::context::Context;
+use crate::request::ReplyTo;
+use crate::{FatalError, HostEventKind};
+
+/// Region timers wake the node only at multiples of this, so that many share one wake-up.
+const TIMER_RESOLUTION_US: u64 = 8000;
+
+/// Returns the Raft group that replicates `region`.
+pub(crate) fn get_group_id(region: RegionId) -> GroupId {
+    GroupId(region.0)
+}
+
+/// The replicas, with the list of those that have work.
+#[derive(Default)]
+struct ReplicaSet {
+    by_region: FxHashMap<RegionId, Box<Replica>>,
+    dirty_regions: Vec<RegionId>,
+}
+
+impl ReplicaSet {
+    /// Returns the replica of `region` for modification, and queues it for `advance`.
+    fn mark_dirty(&mut self, region: RegionId) -> Option<&mut Replica> {
+        let replica = self.by_region.get_mut(&region)?;
+        if !std::mem::replace(&mut replica.is_dirty, true) {
+            self.dirty_regions.push(region);
+        }
+        Some(replica)
+    }
+
+    fn mark_all_dirty(&mut self) {
+        for region in self.by_region.keys().copied().collect::<Vec<_>>() {
+            self.mark_dirty(region);
+        }
+    }
+}
+
+/// The state of the node that applies to all its replicas.
+#[derive(Clone, Copy, Default)]
+struct NodeCondition {
+    is_world_running: bool,
+    is_shutting_down: bool,
+    /// Whether a tick has exceeded its timeout and has not returned.
+    has_hung_tick: bool,
+}
+
+/// Every region replica of a node.
+#[derive(Default)]
+pub(crate) struct RegionHost {
+    replicas: ReplicaSet,
+    timers: BTreeSet<(Duration, RegionId)>,
+    condition: NodeCondition,
+    checkouts: Checkouts,
+    frame_router: FrameRouter,
+    cut_retention: CutRetention,
+    /// Stored histories whose replica has not been loaded yet.
+    recovered_failures: BTreeMap<RegionId, FailureHistory>,
+}
+
+impl RegionHost {
+    pub(crate) fn new(node_values: &BTreeMap<u32, Bytes>) -> Self {
+        Self {
+            recovered_failures: FailureHistory::recover_all(node_values),
+            ..Self::default()
+        }
+    }
+
+    /// Sets whether the world is completely created. Until then no leader acts.
+    pub(crate) fn set_world_running(&mut self, is_running: bool) {
+        if std::mem::replace(&mut self.condition.is_world_running, is_running) != is_running {
+            self.replicas.mark_all_dirty();
+        }
+    }
+
+    pub(crate) fn handle_event(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        event: GroupEvent,
+    ) -> Result<(), FatalError> {
+        match (event, self.replicas.mark_dirty(region)) {
+            (GroupEvent::StateLoaded { index, data, .. }, _) => {
+                let state = RegionState::decode_snapshot(&data).map_err(|source| {
+                    FatalError::InvalidSnapshot {
+                        region,
+                        index,
+                        source,
+                    }
+                })?;
+                self.load_state(context, region, state);
+            }
+            (GroupEvent::Committed { id, data, .. }, Some(replica)) => {
+                let marker = replica.apply_record(context, id, &data).map_err(|source| {
+                    FatalError::InvalidRecord {
+                        region,
+                        index: id.index,
+                        source,
+                    }
+                })?;
+                if let Some(marker) = marker {
+                    self.track_cut_snapshot(context, region, marker.retains_state);
+                }
+            }
+            (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
+                replica.elected_term = Some(term)
+            }
+            (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
+            (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
+                if let Some(leadership) = &mut replica.leadership {
+                    leadership.finish_reads(context, &replica.state, token);
+                }
+            }
+            (GroupEvent::SnapshotRequested { request }, Some(replica)) => {
+                context
+                    .replication
+                    .provide_snapshot(request, replica.state.encode_snapshot().into());
+            }
+            (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
+                replica.discard_history(context);
+                self.replicas.by_region.remove(&region);
+                context.emit_event(region, HostEventKind::ReplicaRemoved);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
+        if let Some(replica) = self.replicas.mark_dirty(region) {
+            replica.discard_history(context);
+            replica.state = state;
+            return;
+        }
+        let failures = self.recovered_failures.remove(&region).unwrap_or_default();
+        self.replicas
+            .by_region
+            .insert(region, Box::new(Replica::new(context, state, failures)));
+        self.replicas.mark_dirty(region);
+        context.emit_event(region, HostEventKind::ReplicaAssigned);
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        region: RegionId,
+        request: RegionRequest,
+    ) {
+        match self.replicas.mark_dirty(region) {
+            Some(Replica {
+                leadership: Some(leadership),
+                state,
+                failures,
+                ..
+            }) => {
+                if matches!(request, RegionRequest::ResumeTicks) {
+                    failures.clear_failures(context, leadership);
+                }
+                leadership.handle_request(context, state, reply_to, request);
+            }
+            _ => context.redirect_origin(reply_to, get_group_id(region)),
+        }
+    }
+
+    pub(crate) fn run_timers(&mut self, context: &mut Context) {
+        while let Some(&(time, region)) = self.timers.first()
+            && time <= context.now.monotonic
+        {
+            self.timers.pop_first();
+            if let Some(replica) = self.replicas.mark_dirty(region) {
+                replica.timer.take_if(|timer| *timer == time);
+            }
+        }
+        self.detect_hung_ticks(context);
+        self.release_expired_cuts(context);
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        let (time, _) = self.timers.first()?;
+        let time_us = time.as_nanos().div_ceil(1000) as u64;
+        Some(Duration::from_micros(
+            time_us.next_multiple_of(TIMER_RESOLUTION_US),
+        ))
+    }
+
+    /// Lets each replica that has work propose and transmit. Returns whether there was any.
+    pub(crate) fn advance_dirty_replicas(&mut self, context: &mut Context) -> bool {
+        let has_work = !self.replicas.dirty_regions.is_empty();
+        for region in self.replicas.dirty_regions.drain(..) {
+            let Some(replica) = self.replicas.by_region.get_mut(&region) else {
+                continue;
+            };
+            replica.is_dirty = false;
+            let timer = replica.advance(context, self.condition, &mut self.frame_router);
+            let previous_timer = std::mem::replace(&mut replica.timer, timer);
+            if timer != previous_timer {
+                if let Some(time) = previous_timer {
+                    self.timers.remove(&(time, region));
+                }
+                self.timers.extend(timer.map(|time| (time, region)));
+            }
+        }
+        self.deliver_local_frames(context);
+        has_work
+    }
+
+    pub(crate) fn get_region_ids(&self) -> Vec<RegionId> {
+        let mut regions: Vec<_> = self.replicas.by_region.keys().copied().collect();
+        regions.sort_unstable();
+        regions
+    }
+
+    pub(crate) fn get_state(&self, region: RegionId) -> Option<&RegionState> {
+        self.replicas
+            .by_region
+            .get(&region)
+            .map(|replica| &replica.state)
+    }
+
+    pub(crate) fn count_replicas(&self) -> usize {
+        self.replicas.by_region.len()
+    }
+
+    pub(crate) fn count_leaders(&self) -> usize {
+        self.replicas
+            .by_region
+            .values()
+            .filter(|replica| replica.leadership.is_some())
+            .count()
+    }
+
+    /// Returns what each replica knows about `account`, and whether that replica leads.
+    pub(crate) fn scan_account(
+        &self,
+        account: AccountId,
+    ) -> impl Iterator<Item = (RegionId, AccountLookup, bool)> {
+        self.replicas
+            .by_region
+            .iter()
+            .map(move |(&region, replica)| {
+                (
+                    region,
+                    replica.state.find_account(account),
+                    replica.leadership.is_some(),
+                )
+            })
+    }
+}

@@ -1,0 +1,173 @@
+//! Reads of a region's committed state.
+//!
+//! Invariant: a response that no record backs is sent only after a quorum has confirmed the
+//! leadership (ReadIndex). There is no lease, so no clock affects it.
+
+use zinc_flux_ledger::{QuantityId, Refusal, RegionState};
+
+use super::leadership::{DeferredResponse, Leadership};
+use super::{
+    CellRange, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, RegionRequest, RegionResponse,
+    get_group_id,
+};
+use crate::RequestError;
+use crate::context::Context;
+use crate::request::ReplyTo;
+
+/// Further reads of one region are refused with `Overloaded`.
+const MAX_PENDING_READ_COUNT: usize = 4096;
+
+/// A response that waits for the confirmation of the leadership.
+pub(super) struct PendingRead {
+    token: u64,
+    pub reply_to: ReplyTo,
+    response: DeferredResponse,
+}
+
+impl Leadership {
+    pub fn begin_read(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        request: RegionRequest,
+    ) -> Result<(), RequestError> {
+        if self.pending_reads.len() >= MAX_PENDING_READ_COUNT {
+            return Err(RequestError::Overloaded);
+        }
+        self.confirm_leadership(context, reply_to, DeferredResponse::Read(request));
+        Ok(())
+    }
+
+    /// Sends `response` once a quorum has confirmed that this replica still leads.
+    pub fn confirm_leadership(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        response: DeferredResponse,
+    ) {
+        self.read_count += 1;
+        let (group, token) = (get_group_id(self.region), self.read_count);
+        match context.replication.request_read_index(group, token) {
+            Ok(()) => self.pending_reads.push_back(PendingRead {
+                token,
+                reply_to,
+                response,
+            }),
+            Err(_) => context.redirect_origin(reply_to, group),
+        }
+    }
+
+    pub fn finish_reads(&mut self, context: &mut Context, state: &RegionState, token: u64) {
+        while let Some(read) = self.pending_reads.pop_front_if(|read| read.token <= token) {
+            self.send_response(context, state, read.reply_to, read.response);
+        }
+    }
+
+    pub fn evaluate_read(
+        &self,
+        state: &RegionState,
+        request: RegionRequest,
+    ) -> Result<RegionResponse, RequestError> {
+        let region = self.region;
+        Ok(match request {
+            RegionRequest::ReadAccount(account) => {
+                RegionResponse::Account(state.find_account(account))
+            }
+            RegionRequest::ReadCells {
+                quantities,
+                first_cell,
+                cell_count,
+            } => RegionResponse::Cells(read_cells(state, quantities, first_cell, cell_count)?),
+            RegionRequest::ReadState(key) => {
+                RegionResponse::State(state.get_application_state().get(&key).cloned())
+            }
+            RegionRequest::ReadFeed {
+                after_sequence,
+                max_count,
+            } => {
+                let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
+                RegionResponse::Feed(state.read_feed(after_sequence, max_count))
+            }
+            RegionRequest::GetStatus => {
+                RegionResponse::Status(super::RegionStatus::new(state, Some(self)))
+            }
+            RegionRequest::TakeCut { epoch, .. } => {
+                let cut = state
+                    .get_cut(epoch)
+                    .map_err(|_| RequestError::CutEvicted { region, epoch })?;
+                RegionResponse::Cut(Box::new(cut.report.clone()))
+            }
+            RegionRequest::ReadCutSnapshot { epoch } => {
+                let snapshot = state
+                    .get_cut(epoch)
+                    .ok()
+                    .and_then(|cut| cut.snapshot.clone());
+                RegionResponse::Snapshot(
+                    snapshot.ok_or(RequestError::CutEvicted { region, epoch })?,
+                )
+            }
+            RegionRequest::Reconcile(peer, step) => RegionResponse::ReconcileReply(Box::new(
+                step.evaluate_read(&self.exchange, state, peer)?,
+            )),
+            request => unreachable!("{request:?} is not a read"),
+        })
+    }
+}
+
+fn read_cells(
+    state: &RegionState,
+    quantities: Option<Vec<QuantityId>>,
+    first_cell: u32,
+    cell_count: Option<u32>,
+) -> Result<CellRange, RequestError> {
+    let region_cell_count = state.get_cell_count();
+    let cell_count = cell_count.unwrap_or(region_cell_count.saturating_sub(first_cell));
+    if first_cell
+        .checked_add(cell_count)
+        .is_none_or(|end| end > region_cell_count)
+    {
+        return Err(RequestError::Invalid(format!(
+            "first_cell {first_cell} plus cell_count {cell_count} exceeds the region's {region_cell_count} cells"
+        )));
+    }
+    let cells = first_cell as usize..(first_cell + cell_count) as usize;
+    let columns = select_quantities(state, quantities, cell_count)?
+        .into_iter()
+        .filter_map(|quantity| {
+            Some((quantity, state.get_cells(quantity)?[cells.clone()].to_vec()))
+        });
+    Ok(CellRange {
+        tick: state.get_tick(),
+        first_cell,
+        columns: columns.collect(),
+    })
+}
+
+/// Validates a read of `cell_count` cells of `quantities`, where `None` selects every quantity.
+pub(super) fn select_quantities(
+    state: &RegionState,
+    quantities: Option<Vec<QuantityId>>,
+    cell_count: u32,
+) -> Result<Vec<QuantityId>, RequestError> {
+    let list_all = || {
+        (0..state.get_quantities().len() as u16)
+            .map(QuantityId)
+            .collect()
+    };
+    let quantities: Vec<QuantityId> = quantities.unwrap_or_else(list_all);
+    if let Some(&quantity) = quantities
+        .iter()
+        .find(|&&quantity| state.get_cells(quantity).is_none())
+    {
+        return Err(RequestError::from_invalid(Refusal::UnknownQuantity {
+            quantity,
+        }));
+    }
+    let quantity_count = quantities.len();
+    if quantity_count.saturating_mul(cell_count as usize) > MAX_READ_VALUE_COUNT {
+        return Err(RequestError::Invalid(format!(
+            "{quantity_count} quantities of {cell_count} cells exceed the limit of {MAX_READ_VALUE_COUNT} values"
+        )));
+    }
+    Ok(quantities)
+}

@@ -1,0 +1,216 @@
+//! One replica of one region.
+//!
+//! Invariant: speculative state exists only inside a [`Leadership`], which is created from the
+//! committed state and dropped with its term.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zinc_flux_ledger::{CutMarker, RecordError, RegionState};
+use zinc_flux_replication::LogId;
+
+use super::failure::FailureHistory;
+use super::frames::FrameRouter;
+use super::leadership::Leadership;
+use super::{NodeCondition, get_group_id};
+use crate::context::Context;
+use crate::{CommitId, CommitOutcome, HostEventKind};
+
+pub(super) struct Replica {
+    pub state: RegionState,
+    /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
+    pub elected_term: Option<u64>,
+    pub leadership: Option<Box<Leadership>>,
+    /// The host's ticks that have no outcome yet, oldest first.
+    pub unresolved_commits: VecDeque<CommitId>,
+    pub failures: FailureHistory,
+    pub is_host_ready: bool,
+    /// The readiness that elections currently assume.
+    is_electable: bool,
+    pub is_dirty: bool,
+    /// This replica's entry in the node's timers.
+    pub timer: Option<Duration>,
+}
+
+impl Replica {
+    pub fn new(context: &Context, state: RegionState, failures: FailureHistory) -> Self {
+        let is_host_ready = !context.config.requires_region_ready;
+        Self {
+            state,
+            elected_term: None,
+            leadership: None,
+            unresolved_commits: VecDeque::new(),
+            failures,
+            is_host_ready,
+            is_electable: is_host_ready,
+            is_dirty: false,
+            timer: None,
+        }
+    }
+
+    /// Applies a committed record, releases what waited for it, and returns its cut marker.
+    pub fn apply_record(
+        &mut self,
+        context: &mut Context,
+        id: LogId,
+        record: &[u8],
+    ) -> Result<Option<CutMarker>, RecordError> {
+        let applied = self.state.apply_record(id.index, record)?;
+        while let Some(commit_id) = (self.unresolved_commits)
+            .pop_front_if(|commit| (commit.term, commit.index) <= (id.term, id.index))
+        {
+            let is_committed = commit_id.term == id.term;
+            let outcome = if is_committed {
+                CommitOutcome::Committed
+            } else {
+                CommitOutcome::Discarded
+            };
+            context.emit_event(
+                commit_id.region,
+                HostEventKind::CommitResolved { commit_id, outcome },
+            );
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handle_commit(context, &self.state, id.index, &applied);
+        }
+        Ok(applied.marker)
+    }
+
+    /// Prepares for the loss of the log, after which the outcome of a tick cannot be learned.
+    pub fn discard_history(&mut self, context: &mut Context) {
+        self.end_leadership(context);
+        self.resolve_all_commits(context, CommitOutcome::Unknown);
+    }
+
+    fn resolve_all_commits(&mut self, context: &mut Context, outcome: CommitOutcome) {
+        for commit_id in self.unresolved_commits.drain(..) {
+            context.emit_event(
+                commit_id.region,
+                HostEventKind::CommitResolved { commit_id, outcome },
+            );
+        }
+    }
+
+    pub fn end_leadership(&mut self, context: &mut Context) {
+        self.elected_term = None;
+        self.release_from_host(context);
+        if let Some(leadership) = self.leadership.take() {
+            leadership.redirect_requests(context);
+        }
+    }
+
+    /// Does everything that is due, and returns the time at which more will be.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        condition: NodeCondition,
+        router: &mut FrameRouter,
+    ) -> Option<Duration> {
+        if self.leadership.is_none() && condition.is_world_running {
+            self.begin_leadership(context, condition);
+        }
+        self.update_host(context, condition);
+        self.update_electability(context, condition);
+        let leadership = self.leadership.as_mut()?;
+        leadership.advance_handover(context);
+        leadership.advance_writes(context, &self.state);
+        if let Some(tracker) = &mut leadership.change_tracker
+            && !tracker.serve_readers(context, &self.state)
+        {
+            leadership.change_tracker = None;
+        }
+        router.transmit_frames(context, leadership, &self.state);
+        self.update_host(context, condition);
+        self.leadership.as_ref()?.get_next_timeout()
+    }
+
+    fn begin_leadership(&mut self, context: &mut Context, condition: NodeCondition) {
+        let Some(term) = self.elected_term else {
+            return;
+        };
+        // A group that is still growing from one voter would commit to one disk only.
+        let is_one_node_world = context.config.seed_peers.is_empty();
+        let route = context
+            .replication
+            .get_route(get_group_id(self.state.get_id()));
+        if !is_one_node_world && route.is_none_or(|route| route.voters.len() < 2) {
+            return;
+        }
+        // The whole log is applied, so a tick that has not been seen is not in it.
+        self.resolve_all_commits(context, CommitOutcome::Discarded);
+        let mut leadership = Box::new(Leadership::new(context, &self.state, term));
+        self.failures
+            .inherit_failures(context, &self.state, &mut leadership);
+        if condition.is_shutting_down {
+            leadership.request_handover(None);
+        }
+        self.leadership = Some(leadership);
+    }
+
+    /// Tells the host whether it must tick the region, and at which rate.
+    fn update_host(&mut self, context: &mut Context, condition: NodeCondition) {
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        leadership
+            .pause_deadline
+            .take_if(|deadline| *deadline <= context.now.monotonic);
+        let Some(leader) = &leadership.leader else {
+            return;
+        };
+        let may_tick = self.is_host_ready
+            && !condition.is_shutting_down
+            && leadership.handover.is_none()
+            && leadership.pause_deadline.is_none();
+        if !may_tick {
+            return self.release_from_host(context);
+        }
+        let (region, term) = (leadership.region, leadership.term);
+        let (tick, tick_rate) = (leader.get_tick(), leader.get_tick_rate());
+        match leadership.host_tick_rate.replace(tick_rate) {
+            None => {
+                self.failures.record_attempt(context, &self.state, tick + 1);
+                context.emit_event(
+                    region,
+                    HostEventKind::RegionAcquired {
+                        term,
+                        tick,
+                        tick_rate,
+                    },
+                );
+            }
+            Some(previous_rate) if previous_rate != tick_rate => {
+                context.emit_event(region, HostEventKind::TickRateChanged { tick_rate });
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn release_from_host(&mut self, context: &mut Context) {
+        if let Some(leadership) = &mut self.leadership
+            && leadership.host_tick_rate.take().is_some()
+        {
+            leadership.next_tick_time = None;
+            if leadership.leader.is_some() {
+                self.failures.retract_attempt(context, &self.state);
+            }
+            context.emit_event(leadership.region, HostEventKind::RegionReleased);
+        }
+    }
+
+    /// Steers elections away from a host that cannot tick. Replication moves the leadership of an
+    /// unelectable replica at once, so a planned handover first gets to log the deferred flow.
+    fn update_electability(&mut self, context: &mut Context, condition: NodeCondition) {
+        let has_open_tick = self
+            .leadership
+            .as_ref()
+            .is_some_and(|leadership| leadership.leader.is_none());
+        let is_available = self.is_host_ready && !condition.is_shutting_down;
+        let is_electable = !condition.has_hung_tick && (is_available || has_open_tick);
+        if std::mem::replace(&mut self.is_electable, is_electable) != is_electable {
+            context
+                .replication
+                .set_host_ready(get_group_id(self.state.get_id()), is_electable);
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! Lends a region's speculative state to the host for one tick.
+//!
+//! Invariant: a tick is proposed only in the term in which it began, so a leader that stalls in
+//! a tick and is replaced cannot write afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use zinc_flux_ledger::{OpenTick, RegionId, RegionState, SealedTick};
+
+use super::failure::TickFailure;
+use super::leadership::Leadership;
+use super::replica::Replica;
+use super::{RegionHost, get_group_id};
+use crate::CommitId;
+use crate::context::Context;
+
+/// `begin_tick` reports backpressure while this many records, or bytes, are uncommitted.
+const MAX_UNCOMMITTED_RECORD_COUNT: usize = 64;
+const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
+/// Each tick contributes this fraction, inverted, to the smoothed tick cost.
+const COST_SMOOTHING_DIVISOR: u32 = 8;
+
+/// A tick that is checked out of its node. Physics runs on it without any lock.
+///
+/// Return it through `NodeCore::commit_tick` or `NodeCore::abort_tick`. A tick that is dropped
+/// counts as hung: after `open_tick_timeout` the node gives up all its regions.
+pub struct RegionTick {
+    region: RegionId,
+    term: u64,
+    checkout_id: u64,
+    tick: OpenTick,
+}
+
+impl RegionTick {
+    /// Returns the Raft term of the leadership that the tick belongs to.
+    pub fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    /// Encodes the commit record. `cost` is the time that the tick took, for load balancing.
+    pub fn seal(self, cost: Duration) -> SealedRegionTick {
+        let Self {
+            region,
+            term,
+            checkout_id,
+            tick,
+        } = self;
+        SealedRegionTick {
+            region,
+            term,
+            checkout_id,
+            cost,
+            tick: tick.seal(),
+        }
+    }
+}
+
+impl Deref for RegionTick {
+    type Target = OpenTick;
+
+    fn deref(&self) -> &OpenTick {
+        &self.tick
+    }
+}
+
+impl DerefMut for RegionTick {
+    fn deref_mut(&mut self) -> &mut OpenTick {
+        &mut self.tick
+    }
+}
+
+/// A finished tick, ready for `NodeCore::commit_tick`.
+pub struct SealedRegionTick {
+    region: RegionId,
+    term: u64,
+    checkout_id: u64,
+    cost: Duration,
+    tick: SealedTick,
+}
+
+/// Why a tick cannot begin or commit. The call had no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum TickError {
+    #[error("this node does not lead region {region}")]
+    NotLeader { region: RegionId },
+    #[error("region {region} already has an open tick")]
+    AlreadyOpen { region: RegionId },
+    #[error("region {region} has {record_count} uncommitted records; retry after they commit")]
+    Backpressure {
+        region: RegionId,
+        record_count: usize,
+    },
+    #[error("region {region} is paused after repeated physics failures")]
+    Paused { region: RegionId },
+}
+
+struct Checkout {
+    region: RegionId,
+    term: u64,
+    tick: u64,
+    deadline: Duration,
+}
+
+/// The ticks that hosts have begun and not returned.
+#[derive(Default)]
+pub(super) struct Checkouts {
+    last_id: u64,
+    /// Ordered by ID, and therefore by deadline.
+    open: BTreeMap<u64, Checkout>,
+    hung_ids: BTreeSet<u64>,
+}
+
+impl Leadership {
+    fn open_tick(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+    ) -> Result<OpenTick, TickError> {
+        let (region, now) = (self.region, context.now.monotonic);
+        if self.pause_deadline.is_some() {
+            return Err(TickError::Paused { region });
+        }
+        let is_leading =
+            self.handover.is_none() && context.replication.is_leader(get_group_id(region));
+        let tick_rate = self
+            .host_tick_rate
+            .filter(|_| is_leading)
+            .ok_or(TickError::NotLeader { region })?;
+        let record_count = self.proposed_records.len();
+        if record_count >= MAX_UNCOMMITTED_RECORD_COUNT
+            || self.proposed_bytes >= MAX_UNCOMMITTED_BYTES
+        {
+            context.metrics.backpressure_count += 1;
+            return Err(TickError::Backpressure {
+                region,
+                record_count,
+            });
+        }
+        // A host that ticks back to back must not starve the queued commands.
+        self.execute_queued_writes(context, state);
+        let leader = self
+            .leader
+            .take()
+            .ok_or(TickError::AlreadyOpen { region })?;
+        let period =
+            Duration::try_from_secs_f64((tick_rate.get_hz() * context.config.clock_rate).recip());
+        self.next_tick_time = period.ok().and_then(|period| now.checked_add(period));
+        Ok(OpenTick::begin(leader, &mut self.exchange, now))
+    }
+}
+
+impl RegionHost {
+    pub(crate) fn begin_tick(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+    ) -> Result<RegionTick, TickError> {
+        let replica = self.replicas.by_region.get_mut(&region).map(Box::as_mut);
+        let Some(Replica {
+            leadership: Some(leadership),
+            state,
+            ..
+        }) = replica
+        else {
+            return Err(TickError::NotLeader { region });
+        };
+        let (tick, term) = (leadership.open_tick(context, state)?, leadership.term);
+        let deadline = context
+            .now
+            .monotonic
+            .saturating_add(context.config.open_tick_timeout);
+        self.checkouts.last_id += 1;
+        let checkout_id = self.checkouts.last_id;
+        self.checkouts.open.insert(
+            checkout_id,
+            Checkout {
+                region,
+                term,
+                tick: tick.get_tick(),
+                deadline,
+            },
+        );
+        Ok(RegionTick {
+            region,
+            term,
+            checkout_id,
+            tick,
+        })
+    }
+
+    pub(crate) fn commit_tick(
+        &mut self,
+        context: &mut Context,
+        sealed: SealedRegionTick,
+    ) -> Result<CommitId, TickError> {
+        let SealedRegionTick {
+            region,
+            term,
+            checkout_id,
+            cost,
+            tick,
+        } = sealed;
+        self.end_checkout(checkout_id);
+        let Some(Replica {
+            leadership: Some(leadership),
+            unresolved_commits,
+            ..
+        }) = self.find_leader(region, term)
+        else {
+            return Err(TickError::NotLeader { region });
+        };
+        let (leader, record) = tick.finish(&mut leadership.exchange);
+        leadership.leader = Some(leader);
+        leadership.pause_deadline = None;
+        let previous_cost = if leadership.tick_cost.is_zero() {
+            cost
+        } else {
+            leadership.tick_cost
+        };
+        leadership.tick_cost =
+            previous_cost - previous_cost / COST_SMOOTHING_DIVISOR + cost / COST_SMOOTHING_DIVISOR;
+        let id = leadership
+            .propose_record(context, record)
+            .ok_or(TickError::NotLeader { region })?;
+        let commit_id = CommitId {
+            region,
+            term,
+            index: id.index,
+        };
+        unresolved_commits.push_back(commit_id);
+        Ok(commit_id)
+    }
+
+    pub(crate) fn abort_tick(
+        &mut self,
+        context: &mut Context,
+        open_tick: RegionTick,
+        has_panicked: bool,
+    ) {
+        let RegionTick {
+            region,
+            term,
+            checkout_id,
+            tick,
+        } = open_tick;
+        self.end_checkout(checkout_id);
+        if let Some(Replica {
+            leadership: Some(leadership),
+            failures,
+            ..
+        }) = self.find_leader(region, term)
+        {
+            if has_panicked {
+                failures.record_failure(context, leadership, tick.get_tick(), TickFailure::Panic);
+            }
+            leadership.leader = Some(tick.roll_back());
+        }
+    }
+
+    /// A hung tick usually blocks the loop that ticks the node's other regions too, so the node
+    /// becomes unelectable for all of them, and replication moves their leadership.
+    pub(super) fn detect_hung_ticks(&mut self, context: &mut Context) {
+        while let Some(entry) = self.checkouts.open.first_entry()
+            && entry.get().deadline <= context.now.monotonic
+        {
+            let (
+                checkout_id,
+                Checkout {
+                    region, term, tick, ..
+                },
+            ) = entry.remove_entry();
+            self.checkouts.hung_ids.insert(checkout_id);
+            self.update_hung_condition();
+            if let Some(Replica {
+                leadership: Some(leadership),
+                failures,
+                ..
+            }) = self.find_leader(region, term)
+            {
+                failures.record_failure(context, leadership, tick, TickFailure::Hang);
+            }
+        }
+    }
+
+    fn end_checkout(&mut self, checkout_id: u64) {
+        if self.checkouts.open.remove(&checkout_id).is_none() {
+            self.checkouts.hung_ids.remove(&checkout_id);
+            self.update_hung_condition();
+        }
+    }
+
+    fn update_hung_condition(&mut self) {
+        let has_hung_tick = !self.checkouts.hung_ids.is_empty();
+        if std::mem::replace(&mut self.condition.has_hung_tick, has_hung_tick) != has_hung_tick {
+            self.replicas.mark_all_dirty();
+        }
+    }
+
+    /// Returns the replica of `region` if it still leads in `term`.
+    fn find_leader(&mut self, region: RegionId, term: u64) -> Option<&mut Replica> {
+        let replica = self.replicas.mark_dirty(region)?;
+        (replica.leadership.as_ref()?.term == term).then_some(replica)
+    }
+}

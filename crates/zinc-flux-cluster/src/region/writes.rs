@@ -1,0 +1,182 @@
+//! Commands and other writes between ticks.
+//!
+//! Invariant: a write waits for a tick only if that tick is imminent, so a 0.1 Hz region answers
+//! as fast as a 60 Hz one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zinc_flux_ledger::{Command, CutMarker, Operation, RegionLeader, RegionState};
+
+use super::leadership::{DeferredResponse, Leadership};
+use super::{MAX_BATCH_COMMAND_COUNT, RegionRequest, RegionResponse};
+use crate::RequestError;
+use crate::context::Context;
+use crate::request::ReplyTo;
+
+/// A write is refused with `Overloaded` while the region's queue holds this much.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// Writes stay queued while this many records, or this many bytes, are uncommitted.
+const MAX_PIPELINED_RECORD_COUNT: usize = 16;
+const MAX_PIPELINED_BYTES: usize = 4 << 20;
+/// No further write joins an open record of this size.
+const FULL_RECORD_BYTES: usize = 1 << 20;
+/// A write waits for the next tick only if that is expected within this time.
+const MAX_FOLD_DELAY: Duration = Duration::from_millis(20);
+/// How long a write keeps waiting for a tick that is late.
+const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
+
+/// The writes that wait for an open tick to end, or for earlier records to commit.
+#[derive(Default)]
+pub(super) struct WriteQueue {
+    requests: VecDeque<(ReplyTo, RegionRequest, usize)>,
+    byte_count: usize,
+}
+
+impl WriteQueue {
+    pub fn push(&mut self, reply_to: ReplyTo, request: RegionRequest) -> Result<(), RequestError> {
+        let commands = match &request {
+            RegionRequest::ExecuteCommands(commands) => commands.as_slice(),
+            _ => &[],
+        };
+        if commands.len() > MAX_BATCH_COMMAND_COUNT {
+            return Err(RequestError::Invalid(format!(
+                "command count {} exceeds the limit of {MAX_BATCH_COMMAND_COUNT}",
+                commands.len()
+            )));
+        }
+        if self.byte_count >= MAX_QUEUED_BYTES && !commands.is_empty() {
+            return Err(RequestError::Overloaded);
+        }
+        let byte_count = commands.iter().map(estimate_command_bytes).sum();
+        self.byte_count += byte_count;
+        self.requests.push_back((reply_to, request, byte_count));
+        Ok(())
+    }
+
+    fn pop(&mut self) -> Option<(ReplyTo, RegionRequest)> {
+        let (reply_to, request, byte_count) = self.requests.pop_front()?;
+        self.byte_count -= byte_count;
+        Some((reply_to, request))
+    }
+
+    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
+        self.requests.into_iter().map(|(reply_to, ..)| reply_to)
+    }
+}
+
+fn estimate_command_bytes(command: &Command) -> usize {
+    let value_sizes = command.operations.iter().map(|operation| match operation {
+        Operation::Put { value, .. } => value.len(),
+        _ => 0,
+    });
+    size_of::<Command>() + size_of_val(command.operations.as_slice()) + value_sizes.sum::<usize>()
+}
+
+impl Leadership {
+    /// Executes queued writes and urgent link input, and proposes them unless a tick is imminent.
+    pub fn advance_writes(&mut self, context: &mut Context, state: &RegionState) {
+        self.fold_deadline = None;
+        while self.handover.is_none()
+            && self.proposed_records.len() < MAX_PIPELINED_RECORD_COUNT
+            && self.proposed_bytes < MAX_PIPELINED_BYTES
+            && let Some(leader) = &mut self.leader
+        {
+            if leader.has_urgent_input(&self.exchange) {
+                leader.apply_urgent_input(&mut self.exchange);
+            }
+            let record_bytes = self.execute_queued_writes(context, state);
+            if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
+                self.fold_deadline = self.find_fold_deadline(context);
+            }
+            if self.fold_deadline.is_none() {
+                self.flush_open_record(context);
+            }
+            if record_bytes < FULL_RECORD_BYTES {
+                return;
+            }
+        }
+    }
+
+    /// Adds queued writes to the open record until it is full, and returns its size.
+    pub fn execute_queued_writes(&mut self, context: &mut Context, state: &RegionState) -> usize {
+        let Some(leader) = &mut self.leader else {
+            return 0;
+        };
+        while leader.get_open_record_bytes() < FULL_RECORD_BYTES
+            && let Some((reply_to, request)) = self.write_queue.pop()
+        {
+            match execute_write(leader, state, request, context.now.unix.as_millis() as u64) {
+                Ok(response) => self.open_responses.push((reply_to, response)),
+                Err(error) => context.respond(reply_to, Err(error)),
+            }
+        }
+        leader.get_open_record_bytes()
+    }
+
+    /// Proposes the open record. If it is empty, as after a duplicate command, its responses wait
+    /// for the previous record, which may hold the original, or else count as reads.
+    pub fn flush_open_record(&mut self, context: &mut Context) {
+        let Some(leader) = &mut self.leader else {
+            return;
+        };
+        if let Some(record) = leader.take_record() {
+            self.propose_record(context, record);
+        } else if let Some(previous_record) = self.proposed_records.back_mut() {
+            previous_record.responses.append(&mut self.open_responses);
+        } else {
+            for (reply_to, response) in std::mem::take(&mut self.open_responses) {
+                self.confirm_leadership(context, reply_to, response);
+            }
+        }
+    }
+
+    fn find_fold_deadline(&self, context: &Context) -> Option<Duration> {
+        let now = context.now.monotonic;
+        let tick_time = self
+            .next_tick_time
+            .filter(|_| context.config.tuning.fold_commands)?;
+        let deadline = tick_time + MAX_TICK_LATENESS;
+        (tick_time <= now + MAX_FOLD_DELAY && now < deadline).then_some(deadline)
+    }
+}
+
+fn execute_write(
+    leader: &mut RegionLeader,
+    state: &RegionState,
+    request: RegionRequest,
+    unix_time_ms: u64,
+) -> Result<DeferredResponse, RequestError> {
+    match request {
+        RegionRequest::ExecuteCommands(commands) => {
+            let results = commands
+                .iter()
+                .map(|command| leader.execute_command(command, unix_time_ms));
+            return Ok(DeferredResponse::Ready(RegionResponse::Commands(
+                results.collect(),
+            )));
+        }
+        RegionRequest::TakeCut {
+            epoch,
+            retains_state,
+        } => {
+            leader.append_marker(CutMarker {
+                epoch,
+                retains_state,
+            });
+            return Ok(DeferredResponse::Read(request));
+        }
+        RegionRequest::Reconcile(peer, step) => return step.execute_write(leader, state, peer),
+        RegionRequest::SetTickRate(tick_rate) => leader.set_tick_rate(tick_rate),
+        RegionRequest::AddQuantities(entries) => {
+            let (registry, bounds): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+            for (index, bound) in bounds.into_iter().enumerate() {
+                leader
+                    .add_quantities(&registry[..=index], bound)
+                    .map_err(RequestError::from_invalid)?;
+            }
+        }
+        _ => {}
+    }
+    Ok(DeferredResponse::Ready(RegionResponse::Committed))
+}

@@ -1,0 +1,289 @@
+//! Requests that this node originates.
+//!
+//! Invariant: a pending request has exactly one timer, no later than its deadline.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::{
+    Destination, InboundRequest, ReplyTo, Request, RequestError, RequestId, RequestMessage,
+    RequestResult,
+};
+use crate::context::Context;
+
+/// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
+pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
+
+const MIN_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(800);
+/// The retransmit timeout grows with the message size, as if the network carried 10 MB/s.
+const RETRANSMIT_NANOSECONDS_PER_BYTE: u64 = 100;
+/// The first delay after `NotLeader`, short because a new leader is usually about to act.
+const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(4);
+const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(200);
+
+/// The part of this node that receives a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Driver,
+    Control,
+    AccountLookup,
+    Reconciler,
+}
+
+struct PendingRequest {
+    requester: Requester,
+    destination: Destination,
+    request: Request,
+    deadline: Duration,
+    timer: Duration,
+    attempt_count: u32,
+    /// Consecutive transmissions to `target` without a reply.
+    unanswered_count: u32,
+    target: Option<NodeId>,
+}
+
+impl PendingRequest {
+    fn get_group(&self) -> Option<GroupId> {
+        match self.destination {
+            Destination::Leader(group) => Some(group),
+            Destination::Local | Destination::Node(_) => None,
+        }
+    }
+}
+
+/// The requests that await a response, and the responses that await their requester.
+pub(crate) struct OutboundRequests {
+    next_id: u64,
+    pending: FxHashMap<RequestId, PendingRequest>,
+    timers: BTreeSet<(Duration, RequestId)>,
+    by_group: BTreeSet<(GroupId, RequestId)>,
+    completed: VecDeque<(Requester, RequestId, RequestResult)>,
+}
+
+impl OutboundRequests {
+    /// IDs start at random, so that a response to an earlier process matches no request.
+    pub(crate) fn new(random: &mut fastrand::Rng) -> Self {
+        Self {
+            next_id: random.u64(..1 << 62),
+            pending: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            by_group: BTreeSet::new(),
+            completed: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        self.timers.first().map(|&(time, _)| time)
+    }
+
+    pub(crate) fn poll_completed(&mut self) -> Option<(Requester, RequestId, RequestResult)> {
+        self.completed.pop_front()
+    }
+
+    /// Returns the ID of a request that fails with `error` without being sent.
+    pub(crate) fn refuse_request(
+        &mut self,
+        requester: Requester,
+        error: RequestError,
+    ) -> RequestId {
+        let id = self.allocate_id();
+        self.completed.push_back((requester, id, Err(error)));
+        id
+    }
+
+    fn allocate_id(&mut self) -> RequestId {
+        self.next_id += 1;
+        RequestId(self.next_id)
+    }
+
+    fn set_timer(&mut self, id: RequestId, time: Duration) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            self.timers.remove(&(pending.timer, id));
+            pending.timer = time.min(pending.deadline);
+            self.timers.insert((pending.timer, id));
+        }
+    }
+
+    fn complete_request(&mut self, id: RequestId, result: RequestResult) {
+        let Some(pending) = self.pending.remove(&id) else {
+            return;
+        };
+        self.timers.remove(&(pending.timer, id));
+        if let Some(group) = pending.get_group() {
+            self.by_group.remove(&(group, id));
+        }
+        self.completed.push_back((pending.requester, id, result));
+    }
+}
+
+impl Context {
+    /// Sends a request for the control plane, whose `handle_response` receives the outcome.
+    pub(crate) fn send_request(
+        &mut self,
+        destination: Destination,
+        request: Request,
+        timeout: Duration,
+    ) -> RequestId {
+        self.send_request_as(Requester::Control, destination, request, timeout)
+    }
+
+    /// Sends `request`, and retransmits it until a response arrives or `timeout` passes.
+    pub(crate) fn send_request_as(
+        &mut self,
+        requester: Requester,
+        destination: Destination,
+        request: Request,
+        timeout: Duration,
+    ) -> RequestId {
+        let requests = &mut self.outbound_requests;
+        if requester != Requester::Control && requests.pending.len() >= MAX_PENDING_REQUEST_COUNT {
+            return requests.refuse_request(requester, RequestError::Overloaded);
+        }
+        let id = requests.allocate_id();
+        let deadline = self.now.monotonic.saturating_add(timeout);
+        let pending = PendingRequest {
+            requester,
+            destination,
+            request,
+            deadline,
+            timer: deadline,
+            attempt_count: 0,
+            unanswered_count: 0,
+            target: None,
+        };
+        if let Some(group) = pending.get_group() {
+            requests.by_group.insert((group, id));
+        }
+        requests.pending.insert(id, pending);
+        self.transmit_request(id);
+        id
+    }
+
+    /// Retransmits or fails each request whose timer is due.
+    pub(crate) fn run_request_timers(&mut self) {
+        let now = self.now.monotonic;
+        while let Some(&(time, id)) = self.outbound_requests.timers.first()
+            && time <= now
+        {
+            let pending = &self.outbound_requests.pending[&id];
+            if pending.deadline <= now {
+                self.outbound_requests
+                    .complete_request(id, Err(RequestError::Timeout));
+                continue;
+            }
+            // The first redirect already names the leader, or subscribes to its election.
+            let is_first_redirect = pending.target.is_none() && pending.attempt_count == 1;
+            if let Some(group) = pending.get_group().filter(|_| !is_first_redirect) {
+                self.query_route(group);
+            }
+            self.transmit_request(id);
+        }
+    }
+
+    /// Sends the pending requests of `group` to its new leader.
+    pub(crate) fn redirect_requests(&mut self, group: GroupId) {
+        let target = self.routes.get_target(group);
+        let requests = &self.outbound_requests;
+        let misdirected_ids: Vec<RequestId> = requests
+            .by_group
+            .range((group, RequestId(0))..=(group, RequestId(u64::MAX)))
+            .map(|&(_, id)| id)
+            .filter(|id| requests.pending[id].target != target)
+            .collect();
+        for id in misdirected_ids {
+            self.transmit_request(id);
+        }
+    }
+
+    /// Looks for the new leaders of the groups whose requests went to `peer`, which is down.
+    pub(crate) fn query_routes_through(&mut self, peer: NodeId) {
+        let requests = &self.outbound_requests;
+        let affected = requests
+            .by_group
+            .iter()
+            .filter(|(_, id)| requests.pending[id].target == Some(peer));
+        for group in affected.map(|&(group, _)| group).collect::<BTreeSet<_>>() {
+            self.query_route(group);
+        }
+    }
+
+    pub(super) fn handle_response(&mut self, from: NodeId, id: RequestId, result: RequestResult) {
+        let requests = &mut self.outbound_requests;
+        let Some(pending) = requests.pending.get_mut(&id) else {
+            return;
+        };
+        if !matches!(result, Err(RequestError::NotLeader)) {
+            requests.complete_request(id, result);
+        } else if pending.target == Some(from) {
+            pending.target = None;
+            let delay = compute_backoff(
+                MIN_REDIRECT_DELAY,
+                MAX_REDIRECT_DELAY,
+                pending.attempt_count,
+            );
+            requests.set_timer(id, self.now.monotonic + delay);
+        }
+    }
+
+    fn transmit_request(&mut self, id: RequestId) {
+        let Some(mut pending) = self.outbound_requests.pending.remove(&id) else {
+            return;
+        };
+        let node = self.config.node_id;
+        let target = match pending.destination {
+            Destination::Local => Some(node),
+            Destination::Node(target) => Some(target),
+            Destination::Leader(group) => self.routes.get_target(group),
+        };
+        if target != pending.target {
+            pending.unanswered_count = 0;
+        }
+        pending.target = target;
+        pending.attempt_count += 1;
+        pending.unanswered_count += 1;
+
+        let group = pending.get_group();
+        let mut local_request = None;
+        let mut delay = compute_backoff(
+            MIN_RETRANSMIT_TIMEOUT,
+            MAX_RETRANSMIT_TIMEOUT,
+            pending.unanswered_count,
+        );
+        if target == Some(node) {
+            local_request = Some(pending.request.clone());
+        } else if let Some(peer) = target {
+            let message = RequestMessage::Request {
+                id,
+                group,
+                request: &pending.request,
+            };
+            let byte_count = self.send_request_message(peer, &message) as u64;
+            delay += Duration::from_nanos(byte_count * RETRANSMIT_NANOSECONDS_PER_BYTE);
+        }
+        self.outbound_requests.pending.insert(id, pending);
+        self.outbound_requests
+            .set_timer(id, self.now.monotonic + delay);
+        if let Some(request) = local_request {
+            self.accept_request(InboundRequest {
+                reply_to: ReplyTo { node, id },
+                group,
+                request,
+            });
+        }
+    }
+}
+
+/// Returns `minimum` for the first attempt, doubled for each further one, up to `maximum`.
+pub(crate) fn compute_backoff(
+    minimum: Duration,
+    maximum: Duration,
+    attempt_count: u32,
+) -> Duration {
+    minimum
+        .saturating_mul(1 << attempt_count.saturating_sub(1).min(16))
+        .min(maximum)
+}

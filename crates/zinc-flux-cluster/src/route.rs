@@ -1,0 +1,234 @@
+//! Which node leads each group.
+//!
+//! Invariant: a route is only a hint. A stale route costs a redirect, never a wrong answer.
+//! Routes come from a group's own replicas, so they stay current without the directory.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use crate::context::{Channel, Context};
+use crate::request::compute_backoff;
+
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_millis(400);
+/// Further nodes are not notified of a new leader; they find it with their next query.
+const MAX_SUBSCRIBER_COUNT: usize = 64;
+
+type NodeList = SmallVec<[NodeId; 4]>;
+
+/// A message on [`Channel::Route`].
+#[derive(Serialize, Deserialize)]
+enum RouteMessage {
+    /// Asks for an update now, and for another when the group's leader next changes.
+    Query(GroupId),
+    Update(RouteUpdate),
+}
+
+/// One node's view of a group. `replica_nodes` is empty if that node has no replica.
+#[derive(Serialize, Deserialize)]
+struct RouteUpdate {
+    group: GroupId,
+    term: u64,
+    leader: Option<NodeId>,
+    replica_nodes: NodeList,
+}
+
+#[derive(Default)]
+struct Route {
+    leader: Option<NodeId>,
+    /// The term in which `leader` was reported. Reports from lower terms are ignored.
+    term: u64,
+    /// The replicas according to the directory.
+    placed_nodes: NodeList,
+    /// The replicas according to the group itself.
+    reported_nodes: NodeList,
+    /// Queries since a replica last named a leader.
+    query_count: u32,
+    next_query_time: Duration,
+}
+
+impl Route {
+    fn get_candidates(&self) -> NodeList {
+        let mut candidates = self.reported_nodes.clone();
+        let placed_nodes = self.placed_nodes.iter().copied();
+        candidates.extend(placed_nodes.filter(|node| !self.reported_nodes.contains(node)));
+        candidates
+    }
+
+    fn get_target(&self) -> Option<NodeId> {
+        self.leader.or_else(|| {
+            self.placed_nodes
+                .first()
+                .or(self.reported_nodes.first())
+                .copied()
+        })
+    }
+}
+
+/// This node's routes, and the peers that wait for news of its own groups.
+#[derive(Default)]
+pub(crate) struct RouteTable {
+    routes: FxHashMap<GroupId, Route>,
+    subscribers: FxHashMap<GroupId, NodeList>,
+    changed_groups: BTreeSet<GroupId>,
+    region_count: Option<u32>,
+}
+
+impl RouteTable {
+    /// Records the directory's placement of `group`, the preferred leader first.
+    pub(crate) fn set_replica_nodes(&mut self, group: GroupId, nodes: &[NodeId]) {
+        let route = self.routes.entry(group).or_default();
+        let previous_target = route.get_target();
+        route.placed_nodes = NodeList::from_slice(nodes);
+        if route.get_target() != previous_target {
+            self.changed_groups.insert(group);
+        }
+    }
+
+    /// Records the size of the world, so that a request for another region fails at once.
+    pub(crate) fn set_region_count(&mut self, region_count: u32) {
+        self.region_count = Some(region_count);
+    }
+
+    /// Returns the size of the world, once it is known.
+    pub(crate) fn get_region_count(&self) -> Option<u32> {
+        self.region_count
+    }
+
+    /// Whether `region` is known not to exist.
+    pub(crate) fn is_unknown_region(&self, region: RegionId) -> bool {
+        region.0 >= self.region_count.unwrap_or(GroupId::DIRECTORY.0)
+    }
+
+    /// Returns the node that most likely leads `group`.
+    pub(crate) fn get_target(&self, group: GroupId) -> Option<NodeId> {
+        self.routes.get(&group)?.get_target()
+    }
+
+    /// Returns the groups whose target changed since the last call.
+    pub(crate) fn take_changed_groups(&mut self) -> BTreeSet<GroupId> {
+        std::mem::take(&mut self.changed_groups)
+    }
+
+    /// Records that `leader` led `group` in `term`.
+    pub(crate) fn observe_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
+        let route = self.routes.entry(group).or_default();
+        if term < route.term {
+            return;
+        }
+        route.term = term;
+        let previous_target = route.get_target();
+        route.leader = Some(leader);
+        if previous_target != Some(leader) {
+            route.query_count = 0;
+            self.changed_groups.insert(group);
+        }
+    }
+
+    fn apply_update(&mut self, from: NodeId, update: &RouteUpdate) {
+        let route = self.routes.entry(update.group).or_default();
+        if update.leader == Some(from) {
+            route.query_count = 0;
+        } else if route.leader == Some(from) {
+            route.leader = None;
+            route.term = route.term.min(update.term);
+        }
+        if update.term >= route.term && !update.replica_nodes.is_empty() {
+            route.reported_nodes.clone_from(&update.replica_nodes);
+        }
+        if let Some(leader) = update.leader {
+            self.observe_leader(update.group, update.term, leader);
+        }
+    }
+}
+
+impl Context {
+    /// Processes one message of [`Channel::Route`].
+    pub(crate) fn handle_route_message(
+        &mut self,
+        from: NodeId,
+        payload: &[u8],
+    ) -> Result<(), postcard::Error> {
+        match postcard::from_bytes(payload)? {
+            RouteMessage::Query(group) => self.send_route(from, group),
+            RouteMessage::Update(update) => self.routes.apply_update(from, &update),
+        }
+        Ok(())
+    }
+
+    /// Asks the replicas of `group` for its leader, because the current target does not respond.
+    /// Calls within the query interval do nothing.
+    pub(crate) fn query_route(&mut self, group: GroupId) {
+        let (now, node) = (self.now.monotonic, self.config.node_id);
+        let route = self.routes.routes.entry(group).or_default();
+        if now < route.next_query_time {
+            return;
+        }
+        route.query_count += 1;
+        route.next_query_time =
+            now + compute_backoff(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL, route.query_count);
+        // A recovered group may continue from a lower term, so the replies alone decide.
+        route.term = 0;
+        let candidates = route.get_candidates();
+        let local_update = self.get_local_route(group);
+        self.routes.apply_update(node, &local_update);
+        if local_update.leader == Some(node) {
+            return;
+        }
+        for peer in candidates.into_iter().filter(|&peer| peer != node) {
+            self.send_message(peer, Channel::Route, &RouteMessage::Query(group));
+        }
+    }
+
+    /// Tells `peer` what this node knows of `group`, now and after the next change of leader.
+    pub(crate) fn send_route(&mut self, peer: NodeId, group: GroupId) {
+        let update = self.get_local_route(group);
+        if peer == self.config.node_id {
+            self.routes.apply_update(peer, &update);
+            return;
+        }
+        if !update.replica_nodes.is_empty() {
+            let subscribers = self.routes.subscribers.entry(group).or_default();
+            if subscribers.len() < MAX_SUBSCRIBER_COUNT && !subscribers.contains(&peer) {
+                subscribers.push(peer);
+            }
+        }
+        self.send_message(peer, Channel::Route, &RouteMessage::Update(update));
+    }
+
+    /// Publishes the local replica's new view of `group`.
+    pub(crate) fn publish_route(&mut self, group: GroupId) {
+        let update = self.get_local_route(group);
+        self.routes.apply_update(self.config.node_id, &update);
+        if update.leader.is_none() && !update.replica_nodes.is_empty() {
+            return;
+        }
+        let message = RouteMessage::Update(update);
+        for peer in self.routes.subscribers.remove(&group).unwrap_or_default() {
+            self.send_message(peer, Channel::Route, &message);
+        }
+    }
+
+    fn get_local_route(&self, group: GroupId) -> RouteUpdate {
+        match self.replication.get_route(group) {
+            Some(route) => RouteUpdate {
+                group,
+                term: route.term,
+                leader: route.leader,
+                replica_nodes: NodeList::from_slice(&route.voters),
+            },
+            None => RouteUpdate {
+                group,
+                term: 0,
+                leader: None,
+                replica_nodes: NodeList::new(),
+            },
+        }
+    }
+}
