@@ -245,3 +245,70 @@ impl<'a> PackedVector<'a> {
         values
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn decode_vector(bytes: &[u8], length: usize) -> Result<Vec<u64>, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let vector = PackedVector::read(&mut reader, length)?;
+        reader.check_end()?;
+        Ok(vector.to_vec())
+    }
+
+    #[test]
+    fn round_trips_every_width_length_and_density() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for width in 1..=64 {
+            for length in [0, 1, 7, 8, 9, 42, 63, 64, 65, 200] {
+                for density in [0.0, 0.05, 0.5, 1.0] {
+                    let mut draw_value = || {
+                        if random.f64() < density {
+                            random.u64(1..=u64::MAX >> (64 - width))
+                        } else {
+                            0
+                        }
+                    };
+                    let values: Vec<u64> = (0..length).map(|_| draw_value()).collect();
+                    let mut bytes = Vec::new();
+                    encode_vector(&values, &mut bytes);
+                    assert_eq!(decode_vector(&bytes, length), Ok(values), "width {width}");
+                    if bytes.pop().is_some() {
+                        assert_eq!(decode_vector(&bytes, length), Err(DecodeError::Truncated));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn encodes_the_documented_layout() {
+        let mut bytes = Vec::new();
+        encode_vector(&[0, 5, 0, 0, 0, 0, 0, 0, 0, 2], &mut bytes);
+        encode_vector(&[1, 3], &mut bytes);
+        encode_vector(&[0; 64], &mut bytes);
+        assert_eq!(
+            bytes,
+            [3, 0b10, 0b10, 0b010_101, DENSE_FLAG | 2, 0b11_01, 0]
+        );
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn signed_differences_restore_the_values(pairs in vec(any::<(u64, u64)>(), 0..150)) {
+            let (values, bases): (Vec<u64>, Vec<u64>) = pairs.into_iter().unzip();
+            let mut bytes = Vec::new();
+            encode_signed_difference(&values, &bases, &mut bytes);
+            let differences = decode_vector(&bytes, values.len())?.into_iter().map(decode_zigzag);
+            let restored = differences.zip(bases).map(|(delta, base)| base.wrapping_add(delta));
+            prop_assert_eq!(restored.collect::<Vec<_>>(), values);
+        }
+    }
+}

@@ -46,7 +46,7 @@ pub(super) struct Frame<'a> {
     /// The unacknowledged parcels above the base.
     #[serde(serialize_with = "serialize_bytes")]
     pub parcels: &'a [u8],
-    /// In a full frame, the sender's quantities and their bounds.
+    /// In a first or requested full frame, the sender's quantities and their bounds.
     #[serde(serialize_with = "serialize_bytes")]
     pub registry: &'a [u8],
     #[serde(serialize_with = "serialize_bytes")]

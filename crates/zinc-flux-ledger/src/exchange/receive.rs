@@ -41,8 +41,6 @@ struct Payload {
     quantity_count: usize,
     /// The parcels that the session does not hold yet.
     parcels: Vec<Parcel>,
-    /// The sender's registry, if it is longer than any that this region knows.
-    registry: Option<Vec<(QuantityDefinition, u64)>>,
 }
 
 impl LinkExchange {
@@ -69,19 +67,12 @@ impl LinkExchange {
         );
         session.follow_committed_state(link);
 
-        let mut quantity_count = state.quantities.len().max(self.peer_registry.len());
         let held_sequence = session.received.counters.sequence;
-        let payload = if session.can_advance(&frame, link) {
-            Some(read_payload(
-                &frame,
-                state,
-                link,
-                held_sequence,
-                quantity_count,
-            )?)
-        } else {
-            None
-        };
+        let can_advance = session.can_advance(&frame, link);
+        let payload = can_advance
+            .then(|| read_payload(&frame, link, held_sequence))
+            .transpose()?;
+        let registry = read_registry(frame.registry, state, self.peer_registry.len())?;
         let is_new_acknowledgement = frame.acknowledged_sequence > session.acknowledgement.sequence;
         let totals = if is_new_acknowledgement {
             read_totals(frame.acknowledged_totals)?
@@ -92,6 +83,9 @@ impl LinkExchange {
 
         if frame.marker.epoch > self.marker.epoch {
             self.marker = frame.marker;
+        }
+        if let Some(registry) = registry {
+            self.peer_registry = registry;
         }
         session.handle_header(now, &frame);
         let previous_progress = session.get_progress();
@@ -104,22 +98,18 @@ impl LinkExchange {
             );
         }
         session.handle_receipt(&frame);
+        let quantity_count = state.quantities.len().max(self.peer_registry.len());
         match payload {
+            // A full frame brings the definition of the unknown quantity.
+            Some(payload) if payload.quantity_count > quantity_count => {
+                session.request_full_frame()
+            }
             Some(payload) => {
-                if let Some(registry) = payload.registry {
-                    quantity_count = registry.len();
-                    self.peer_registry = registry;
-                }
-                if payload.quantity_count <= quantity_count {
-                    session
-                        .received
-                        .counters
-                        .grow(quantity_count, link.get_pair_count());
-                    session.advance_received(&frame, payload.parcels, link.get_pair_count());
-                } else {
-                    // A full frame brings the definition of the unknown quantity.
-                    session.request_full_frame();
-                }
+                session
+                    .received
+                    .counters
+                    .grow(quantity_count, link.get_pair_count());
+                session.advance_received(&frame, payload.parcels, link.get_pair_count());
             }
             None => session.handle_skipped_payload(&frame, link),
         }
@@ -146,13 +136,7 @@ fn read_totals(section: &[u8]) -> Result<Option<PackedVector<'_>>, DecodeError> 
     Ok(Some(totals))
 }
 
-fn read_payload(
-    frame: &Frame,
-    state: &RegionState,
-    link: &Link,
-    held_sequence: u64,
-    known_quantity_count: usize,
-) -> Result<Payload, DecodeError> {
+fn read_payload(frame: &Frame, link: &Link, held_sequence: u64) -> Result<Payload, DecodeError> {
     let mut quantity_count = 0;
     read_quantity_vectors(frame.lanes, link.get_pair_count(), |quantity, _| {
         quantity_count = quantity_count.max(quantity + 1);
@@ -177,25 +161,34 @@ fn read_payload(
             parcels.push(parcel);
         }
     }
-
-    let mut registry = None;
-    if frame.base_distance.is_none() {
-        let mut reader = Reader::new(frame.registry);
-        let length = reader.read_index("quantity count", MAX_QUANTITY_COUNT + 1)?;
-        if length > known_quantity_count {
-            state.check_quantity_count(length)?;
-            let entries = (0..length).map(|_| {
-                let (definition, bound): (QuantityDefinition, u64) = reader.read_value()?;
-                Ok((definition, bound.min(MAX_ESCROW_BOUND)))
-            });
-            registry = Some(entries.collect::<Result<_, DecodeError>>()?);
-        }
-    }
     Ok(Payload {
         quantity_count,
         parcels,
-        registry,
     })
+}
+
+/// Returns the sender's quantities and bounds, if there are more than this region knows.
+#[inline]
+fn read_registry(
+    section: &[u8],
+    state: &RegionState,
+    pending_length: usize,
+) -> Result<Option<Vec<(QuantityDefinition, u64)>>, DecodeError> {
+    if section.is_empty() {
+        return Ok(None);
+    }
+    let mut reader = Reader::new(section);
+    let length = reader.read_index("quantity count", MAX_QUANTITY_COUNT + 1)?;
+    if length <= state.quantities.len().max(pending_length) {
+        return Ok(None);
+    }
+    state.check_quantity_count(length)?;
+    let entries = (0..length).map(|_| {
+        let (definition, bound) = reader.read_value()?;
+        check_field(bound <= MAX_ESCROW_BOUND, "bound", bound as usize)?;
+        Ok((definition, bound))
+    });
+    entries.collect::<Result<_, _>>().map(Some)
 }
 
 impl LinkSession {

@@ -197,20 +197,11 @@ impl LinkExchange {
                     .range(first_parcel..)
                     .for_each(|parcel| write_value(parcel, section));
             }),
-            registry: write_section(buffer, is_full, |section| {
-                // An unrequested full frame omits the definitions; a receiver that lacks one asks.
-                let quantity_count = if session.is_full_frame_due {
-                    state.quantities.len()
-                } else {
-                    0
-                };
-                write_index(quantity_count, section);
-                let entries = state
-                    .quantities
-                    .iter()
-                    .zip(&link.bounds)
-                    .take(quantity_count);
-                entries.for_each(|entry| write_value(&entry, section));
+            registry: write_section(buffer, session.is_full_frame_due, |section| {
+                write_index(state.quantities.len(), section);
+                for entry in state.quantities.iter().zip(&link.bounds) {
+                    write_value(&entry, section);
+                }
             }),
         }
     }

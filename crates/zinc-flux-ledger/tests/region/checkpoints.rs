@@ -1,0 +1,120 @@
+//! Deferred field checkpoints.
+
+use std::time::Duration;
+
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+
+fn create_world(field_checkpoint_interval: Duration) -> World {
+    World::new(
+        2,
+        LedgerConfig {
+            field_checkpoint_interval,
+            ..LedgerConfig::default()
+        },
+    )
+}
+
+/// Returns a world in which 500 units of each quantity have moved from cell 5 to cell 0, unlogged.
+fn defer_flow() -> World {
+    let mut world = create_world(Duration::from_hours(1000));
+    world.regions[0].commit_tick(|tick| {
+        for quantity in [ORE, WATER, HEAT] {
+            tick.apply_fluxes(
+                quantity,
+                &[Flux {
+                    from: 5,
+                    to: 0,
+                    amount: 500,
+                }],
+            )
+            .unwrap();
+        }
+    });
+    assert_eq!(get_logged_sources(&world), [1000; 3]);
+    world
+}
+
+fn get_logged_sources(world: &World) -> [u64; 3] {
+    [ORE, WATER, HEAT].map(|quantity| world.regions[0].state.get_cells(quantity).unwrap()[5])
+}
+
+#[test]
+fn failover_rewinds_less_than_one_interval() {
+    for (interval_ms, expected_max_lag) in [(0, 0), (100, 5), (1000, 59)] {
+        let mut world = create_world(Duration::from_millis(interval_ms));
+        let lags = (1..=200).map(|tick_count| {
+            world.regions[0]
+                .commit_tick(|tick| tick.apply_deltas(ORE, 4, &[-1, 1]))
+                .unwrap();
+            INITIAL_BALANCE + tick_count - world.regions[0].get_ore()[5]
+        });
+        assert_eq!(lags.max(), Some(expected_max_lag));
+        world.regions[0].fail_over();
+        world.assert_balanced();
+    }
+}
+
+#[test]
+fn overdrawn_logged_cell_checkpoints_its_whole_group() {
+    let mut world = defer_flow();
+    world.regions[0]
+        .commit_tick(|tick| tick.send(LINK, WATER, &[1200, 0, 0, 0], &mut [0; 4]))
+        .unwrap();
+    assert_eq!(world.regions[0].state.get_cells(WATER).unwrap()[0], 300);
+    assert_eq!(get_logged_sources(&world), [1000, 500, 500]);
+    world.assert_balanced();
+}
+
+#[test]
+fn command_between_ticks_uses_live_values() {
+    let mut world = defer_flow();
+    let refusal = world.regions[0]
+        .commit_command(&[mine_ore(5, 501)])
+        .unwrap_err();
+    assert!(matches!(
+        refusal,
+        Refusal::InsufficientBalance { balance: 500, .. }
+    ));
+    let command = build_command(1, &[mine_ore(0, 1500)]);
+    world.regions[0]
+        .get_leader()
+        .execute_command(&command, UNIX_TIME_MS)
+        .unwrap();
+    // The marker joins the record in which the logged cell wrapped.
+    world.assert_balanced();
+    assert_eq!(world.regions[0].get_player_ore(), Some(1500));
+    assert_eq!(get_logged_sources(&world), [500, 1000, 1000]);
+}
+
+#[test]
+fn sources_and_sinks_are_never_deferred() {
+    let mut world = defer_flow();
+    world.regions[0].commit_tick(|tick| {
+        tick.apply_sinks(ORE, "smelting", 5, &[30]).unwrap();
+        tick.apply_sources(HEAT, "smelting", 5, &[70]).unwrap();
+    });
+    world.regions[0].fail_over();
+    assert_eq!(get_logged_sources(&world), [970, 1000, 1070]);
+    world.assert_balanced();
+}
+
+#[test]
+fn hand_over_and_rate_change_log_all_flow() {
+    let triggers: [fn(&mut Region); 3] = [
+        |region| region.get_leader().checkpoint_fields(),
+        |region| {
+            region
+                .get_leader()
+                .set_tick_rate(TickRate::from_hz(1.0).unwrap())
+        },
+        |region| region.run_tick(|tick| tick.set_tick_rate(TickRate::from_hz(1.0).unwrap())),
+    ];
+    for trigger in triggers {
+        let mut world = defer_flow();
+        trigger(&mut world.regions[0]);
+        world.regions[0].commit_all();
+        assert_eq!(get_logged_sources(&world), [500; 3]);
+    }
+}

@@ -1,0 +1,13 @@
+//! Tests of regions and links through the public API, without replication or I/O.
+
+mod checkpoints;
+mod commands;
+mod cuts;
+mod decoders;
+mod harness;
+mod links;
+mod parcels;
+mod random_schedules;
+mod reconciliation;
+mod ticks;
+mod timing;

@@ -1,0 +1,344 @@
+//! Random interleavings of ticks, commands, commits, failovers, cuts and an unreliable network.
+//!
+//! The test tracks committed sends itself, and checks that each receiver has applied exactly a
+//! prefix of them. After the faults stop, all escrow must drain.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use fastrand::Rng;
+use zinc_flux_ledger::audit::AuditVerdict;
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+use crate::reconciliation::reconcile_link;
+
+const REGION_COUNT: usize = 3;
+
+/// The ore that one tick sent, as `(receiver, sequence, amounts)`.
+type Sends = Vec<(usize, u64, [u64; 4])>;
+
+struct Schedule {
+    seed: u64,
+    random: Rng,
+    world: World,
+    network: Vec<Packet>,
+    uncommitted_sends: [VecDeque<Sends>; REGION_COUNT],
+    committed_sends: [Sends; REGION_COUNT],
+    event_counts: BTreeMap<&'static str, usize>,
+}
+
+fn draw_command(random: &mut Rng) -> Command {
+    // The operations derive from the key, so a repeated key is a retry.
+    let number = random.u64(..200);
+    let mut random = Rng::with_seed(number);
+    let account = AccountId(random.u64(..4));
+    let operations = (0..random.usize(1..4)).map(|_| {
+        let (cell, inventory) = (Location::Cell(random.u32(..8)), Location::Account(account));
+        let (quantity, amount, reason) = (
+            QuantityId(random.u16(..4)),
+            random.u64(..400),
+            "crafting".to_owned(),
+        );
+        match random.u8(..8) {
+            0 | 1 => Operation::Move {
+                from: cell,
+                to: inventory,
+                quantity,
+                amount,
+            },
+            2 => Operation::Move {
+                from: inventory,
+                to: cell,
+                quantity,
+                amount,
+            },
+            3 => Operation::Source {
+                to: inventory,
+                quantity,
+                amount,
+                reason,
+            },
+            4 => Operation::Sink {
+                from: cell,
+                quantity,
+                amount,
+                reason,
+            },
+            5 => Operation::Put {
+                account: Some(account),
+                key: reason,
+                value: vec![1].into(),
+                expected_version: None,
+            },
+            _ => Operation::Carry {
+                account,
+                to_region: RegionId(random.u32(..3)),
+            },
+        }
+    });
+    build_command(number, &operations.collect::<Vec<_>>())
+}
+
+fn run_physics(tick: &mut OpenTick, random: &mut Rng) -> Sends {
+    let quantity = QuantityId(random.u16(..tick.get_quantities().len() as u16));
+    let mut fluxes = [(); 4].map(|()| Flux {
+        from: random.u32(..8),
+        to: random.u32(..8),
+        amount: random.u64(..900),
+    });
+    tick.apply_limited_fluxes(quantity, &mut fluxes).unwrap();
+    tick.apply_sources(quantity, "rain", random.u32(..8), &[random.u64(..50)])
+        .unwrap();
+    tick.publish_halo(quantity).unwrap();
+    let mut sends = Sends::new();
+    for link in tick.list_links() {
+        if random.u8(..20) == 0 {
+            tick.set_link_bound(link, quantity, random.u64(..BOUND))
+                .unwrap();
+        }
+        for quantity in [ORE, quantity] {
+            let amounts = [(); 4].map(|()| random.u64(..600).saturating_sub(300));
+            let mut accepted_amounts = [0; 4];
+            tick.send(link, quantity, &amounts, &mut accepted_amounts)
+                .unwrap();
+            if quantity == ORE {
+                let receiver = tick.get_link_peer(link).unwrap().0 as usize;
+                sends.push((receiver, tick.get_outbound_sequence(link), accepted_amounts));
+            }
+        }
+    }
+    tick.execute_command(&draw_command(random), UNIX_TIME_MS)
+        .unwrap();
+    sends
+}
+
+impl Schedule {
+    fn new(seed: u64) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let config = LedgerConfig {
+            field_checkpoint_interval: Duration::from_secs(random.u64(..2)),
+            delta_frames: random.u8(..4) != 0,
+            rate_matching: random.bool(),
+            ..LedgerConfig::default()
+        };
+        Self {
+            seed,
+            random,
+            world: World::new(REGION_COUNT, config),
+            network: Vec::new(),
+            uncommitted_sends: Default::default(),
+            committed_sends: Default::default(),
+            event_counts: BTreeMap::new(),
+        }
+    }
+
+    fn count_event(&mut self, event: &'static str, count: usize) {
+        *self.event_counts.entry(event).or_default() += count;
+    }
+
+    fn run_step(&mut self) {
+        self.world
+            .advance_time(Duration::from_millis(self.random.u64(..20)));
+        let index = self.random.usize(..REGION_COUNT);
+        let (region, random) = (&mut self.world.regions[index], &mut self.random);
+        match random.u8(..100) {
+            0..15 => self.uncommitted_sends[index]
+                .push_back(region.run_tick(|tick| run_physics(tick, random))),
+            15..19 => drop(region.run_and_roll_back_tick(|tick| run_physics(tick, random))),
+            19..25 => drop(
+                region
+                    .get_leader()
+                    .execute_command(&draw_command(random), UNIX_TIME_MS)
+                    .unwrap(),
+            ),
+            25..30 => region.propose_record(),
+            30..52 => self.commit_record(index),
+            52..64 => self.network.extend(self.world.poll_frames(index)),
+            64 => {
+                region.fail_over();
+                self.uncommitted_sends[index].clear();
+            }
+            65 => region
+                .get_leader()
+                .set_tick_rate(TickRate::from_hz([1.0, 7.0, 60.0][random.usize(..3)]).unwrap()),
+            66 => {
+                let registry = [
+                    &region.state.get_quantities()[..3],
+                    &[QuantityDefinition::new("salt")],
+                ]
+                .concat();
+                region
+                    .get_leader()
+                    .add_quantities(&registry, BOUND)
+                    .unwrap();
+            }
+            67 | 68 => self.advance_audit(index),
+            _ => self.deliver_random_frame(),
+        }
+    }
+
+    fn commit_record(&mut self, index: usize) {
+        let Some(summary) = self.world.regions[index].commit_record() else {
+            return;
+        };
+        if summary.tick.is_some() {
+            self.committed_sends[index].extend(self.uncommitted_sends[index].pop_front().unwrap());
+        }
+        self.count_event("arrival", summary.arrivals.len());
+        self.count_event(
+            "throttled tick",
+            self.world.regions[index].get_status().is_throttled.into(),
+        );
+    }
+
+    fn deliver_random_frame(&mut self) {
+        if self.network.is_empty() {
+            return;
+        }
+        let packet = self
+            .network
+            .swap_remove(self.random.usize(..self.network.len()));
+        match self.random.u8(..10) {
+            0 => return self.count_event("lost frame", 1),
+            1 | 2 => self.network.push(packet.clone()),
+            _ => {}
+        }
+        self.count_event("retransmission", packet.is_retransmission.into());
+        self.world.deliver_frames(&[packet]);
+    }
+
+    /// Checks the latest cut, and starts the next at one region. Only frames propagate it.
+    fn advance_audit(&mut self, index: usize) {
+        match self.world.collect_audit().verdict {
+            AuditVerdict::Balanced => self.count_event("balanced cut", 1),
+            AuditVerdict::Violation => self.count_event("violation", 1),
+            AuditVerdict::Incomplete => {}
+        }
+        let marker = self.world.create_marker(false);
+        self.world.regions[index].get_leader().append_marker(marker);
+    }
+
+    /// Checks that `receiver` has applied exactly the committed sends up to its sequence number.
+    fn check_applied_prefix(&mut self, receiver: usize) {
+        self.world.regions[receiver].run_and_roll_back_tick(|tick| {
+            for link in tick.list_links() {
+                let sends =
+                    self.committed_sends[tick.get_link_peer(link).unwrap().0 as usize].iter();
+                let prefix = sends.filter(|&&(to, sequence, _)| {
+                    to == receiver && sequence <= tick.get_inbound_sequence(link)
+                });
+                let expected_counters =
+                    [0, 1, 2, 3].map(|pair| prefix.clone().map(|send| send.2[pair]).sum::<u64>());
+                assert_eq!(
+                    tick.get_applied_counters(link, ORE),
+                    expected_counters,
+                    "seed {}",
+                    self.seed
+                );
+            }
+        });
+    }
+
+    /// Checks that escrow drains, and that each leader's state equals the committed state.
+    fn check_convergence(&mut self) {
+        self.world.drain_escrow();
+        let result = self.world.run_audit();
+        assert_eq!(
+            result.verdict,
+            AuditVerdict::Balanced,
+            "seed {}: {:?}",
+            self.seed,
+            result.violations
+        );
+        assert!(
+            result
+                .quantities
+                .iter()
+                .all(|balance| balance.escrow_total == 0),
+            "seed {}",
+            self.seed
+        );
+        for region in &mut self.world.regions {
+            assert_eq!(
+                region.exchange.get_next_timeout(),
+                None,
+                "seed {}",
+                self.seed
+            );
+            region.get_leader().checkpoint_fields();
+            region.commit_all();
+            let (cells, accounts) = region.run_and_roll_back_tick(|tick| {
+                (tick.get_cells(ORE).to_vec(), tick.get_accounts().clone())
+            });
+            assert_eq!(
+                (region.get_ore(), region.state.get_accounts()),
+                (&cells[..], &accounts),
+                "seed {}",
+                self.seed
+            );
+        }
+    }
+}
+
+/// Set `LEDGER_SEED_COUNT` for a longer run.
+fn list_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("LEDGER_SEED_COUNT").map_or(200, |count| count.parse().unwrap())
+}
+
+#[test]
+fn transfers_apply_exactly_once_under_faults() {
+    let mut event_counts = BTreeMap::new();
+    for seed in list_seeds() {
+        let mut schedule = Schedule {
+            event_counts,
+            ..Schedule::new(seed)
+        };
+        for step in 0..1000 {
+            schedule.run_step();
+            if step % 10 == 0 {
+                schedule.check_applied_prefix(step % REGION_COUNT);
+            }
+        }
+        assert_eq!(schedule.event_counts.get("violation"), None, "seed {seed}");
+        schedule.check_convergence();
+        event_counts = schedule.event_counts;
+    }
+    for event in [
+        "arrival",
+        "balanced cut",
+        "lost frame",
+        "retransmission",
+        "throttled tick",
+    ] {
+        assert!(
+            event_counts.get(event) > Some(&100),
+            "too few of {event:?}: {event_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn reconciliation_repairs_any_rollback() {
+    let mut discrepancy_count = 0;
+    for seed in list_seeds() {
+        let mut schedule = Schedule::new(seed);
+        (0..200).for_each(|_| schedule.run_step());
+        let snapshot = schedule.world.regions[0].state.encode_snapshot();
+        (0..200).for_each(|_| schedule.run_step());
+        schedule.world.regions[0].restore_snapshot(&snapshot);
+        (0..200).for_each(|_| schedule.run_step());
+        // A region that lost a quantity in the rollback learns it again from a neighbor's frame.
+        schedule.world.advance_time(Duration::from_secs(1));
+        schedule.world.exchange_until_idle();
+        for (from, to) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
+            let reconciliation = reconcile_link(&mut schedule.world, from, to);
+            discrepancy_count += usize::from(reconciliation.source_totals[0] > 0);
+        }
+        schedule.check_convergence();
+    }
+    assert!(
+        discrepancy_count > 100,
+        "discrepancy_count {discrepancy_count}"
+    );
+}

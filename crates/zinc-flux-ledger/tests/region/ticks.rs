@@ -1,0 +1,233 @@
+//! Validation and rollback of a tick's writes.
+
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+
+type Write = fn(&mut OpenTick) -> Result<(), WriteError>;
+
+const VALID_FLUX: Flux = Flux {
+    from: 0,
+    to: 1,
+    amount: 600,
+};
+
+#[test]
+fn rejected_writes_name_their_cause_and_change_nothing() {
+    let cases: [(Write, &str); 16] = [
+        (
+            |tick| tick.apply_fluxes(ORE, &[VALID_FLUX; 2]),
+            "cell 0, quantity 0: amount 600 exceeds balance 400",
+        ),
+        (
+            |tick| {
+                tick.apply_fluxes(
+                    ORE,
+                    &[
+                        VALID_FLUX,
+                        Flux {
+                            from: 1,
+                            to: 8,
+                            amount: 1,
+                        },
+                    ],
+                )
+            },
+            "cell 8 is not below",
+        ),
+        (
+            |tick| {
+                tick.apply_fluxes(
+                    ORE,
+                    &[Flux {
+                        to: 7,
+                        ..VALID_FLUX
+                    }],
+                )
+            },
+            "cell 7, quantity 0: amount 600 overflows",
+        ),
+        (
+            |tick| tick.apply_fluxes(QuantityId(3), &[]),
+            "quantity 3 is not registered",
+        ),
+        (
+            |tick| {
+                tick.apply_limited_fluxes(
+                    ORE,
+                    &mut [
+                        VALID_FLUX,
+                        Flux {
+                            from: 9,
+                            ..VALID_FLUX
+                        },
+                    ],
+                )
+            },
+            "cell 9 is not below",
+        ),
+        (|tick| tick.apply_deltas(ORE, 0, &[5, -4]), "sum to 1"),
+        (
+            |tick| tick.apply_deltas(ORE, 0, &[i64::MAX, i64::MAX, 2]),
+            "sum to 18446744073709551616",
+        ),
+        (
+            |tick| tick.apply_deltas(ORE, 6, &[-1001, 1001]),
+            "cell 6, quantity 0: amount 1001 exceeds",
+        ),
+        (
+            |tick| tick.apply_deltas(ORE, 6, &[-1, 1]),
+            "cell 7, quantity 0: amount 1 overflows",
+        ),
+        (
+            |tick| tick.apply_deltas(ORE, 7, &[-1, 1]),
+            "cell 8 is not below",
+        ),
+        (
+            |tick| tick.apply_sinks(ORE, "decay", 1, &[1, 1001]),
+            "cell 2, quantity 0: amount 1001 exceeds",
+        ),
+        (
+            |tick| tick.apply_sources(ORE, "rain", 6, &[1, 1]),
+            "cell 7, quantity 0: amount 1 overflows",
+        ),
+        (
+            |tick| tick.apply_sources(ORE, "", 0, &[1]),
+            "reason has 0 bytes",
+        ),
+        (
+            |tick| tick.send(LINK, ORE, &[1; 3], &mut [0; 4]).map(drop),
+            "amounts has 3 elements",
+        ),
+        (
+            |tick| tick.send(LinkId(1), ORE, &[1; 4], &mut [0; 4]).map(drop),
+            "link 1 is not below",
+        ),
+        (
+            |tick| tick.set_link_bound(LINK, ORE, 1 << 63),
+            "bound 9223372036854775808 exceeds",
+        ),
+    ];
+    let mut world = World::create_pair();
+    world.regions[0]
+        .commit_command(&[create_ore(Location::Cell(7), u64::MAX - INITIAL_BALANCE)])
+        .unwrap();
+    let expected_cells = world.regions[0].get_ore().to_vec();
+    for (write, expected_message) in cases {
+        world.regions[0].commit_tick(|tick| {
+            let message = write(tick).unwrap_err().to_string();
+            assert!(message.contains(expected_message), "{message}");
+            assert_eq!(tick.get_cells(ORE), expected_cells, "{message}");
+        });
+    }
+    assert_eq!(world.regions[0].get_ore(), expected_cells);
+    world.assert_balanced();
+}
+
+#[test]
+fn limited_fluxes_report_what_moved() {
+    World::create_pair().regions[0].commit_tick(|tick| {
+        let mut fluxes = [VALID_FLUX; 3];
+        tick.apply_limited_fluxes(ORE, &mut fluxes).unwrap();
+        assert_eq!(fluxes.map(|flux| flux.amount), [600, 400, 0]);
+        assert_eq!(tick.get_cells(ORE)[..2], [0, 2000]);
+    });
+}
+
+#[test]
+fn several_links_cannot_overdraw_one_cell() {
+    let mut world = World::new(3, LedgerConfig::default());
+    world.regions[0].commit_tick(|tick| {
+        assert_eq!(send_ore(tick, [0, 0, 400, 400]), [0, 0, 400, 400]);
+        let mut accepted_amounts = [9; 4];
+        let summary = tick
+            .send(LinkId(1), ORE, &[0, 0, 400, 400], &mut accepted_amounts)
+            .unwrap();
+        assert_eq!(accepted_amounts, [0, 0, 200, 0]);
+        assert_eq!(
+            summary,
+            SendSummary {
+                transfer_count: 1,
+                accepted_total: 200,
+                refused_total: 0
+            }
+        );
+    });
+    world.assert_balanced();
+}
+
+fn write_everything(tick: &mut OpenTick) {
+    tick.apply_fluxes(ORE, &[VALID_FLUX]).unwrap();
+    tick.apply_deltas(WATER, 3, &[-5, 5]).unwrap();
+    tick.set_link_bound(LINK, ORE, 1500).unwrap();
+    send_ore(tick, [1, 1600, 0, 0]);
+    tick.apply_sources(HEAT, "sun", 0, &[1, 2, 3]).unwrap();
+    tick.apply_sinks(HEAT, "radiation", 2, &[4]).unwrap();
+    let operations = [
+        create_ore(Location::Account(PLAYER), 5),
+        put_entry("sword", b"iron", None),
+        carry_player(1),
+    ];
+    let reply = tick
+        .execute_command(&build_command(1, &operations), UNIX_TIME_MS)
+        .unwrap();
+    assert!(!reply.is_duplicate && matches!(reply.outcome, CommandOutcome::Applied { .. }));
+    tick.set_tick_rate(TickRate::from_hz(1.0).unwrap());
+}
+
+#[test]
+fn rolled_back_tick_leaves_no_trace() {
+    let run = |roll_back_count| {
+        let mut world = World::create_pair();
+        world.regions[1].commit_send([3, 0, 0, 0]);
+        world.regions[1]
+            .commit_command(&[
+                mine_ore(5, 9),
+                put_entry("hat", b"red", None),
+                carry_player(0),
+            ])
+            .unwrap();
+        let frames = world.poll_frames(1);
+        world.deliver_frames(&frames);
+        let region = &mut world.regions[0];
+        region
+            .get_leader()
+            .execute_command(&build_command(2, &[mine_ore(6, 11)]), UNIX_TIME_MS)
+            .unwrap();
+        for _ in 0..roll_back_count {
+            region.run_and_roll_back_tick(write_everything);
+        }
+        region.run_tick(write_everything);
+        let records = region.uncommitted_records.clone();
+        world.drain_escrow();
+        world.assert_balanced();
+        assert_eq!(world.regions[1].get_player_ore(), Some(9 + 11 + 5));
+        (records, world.regions[0].state.encode_snapshot())
+    };
+    assert_eq!(run(2), run(0));
+}
+
+#[test]
+fn record_description_lists_new_values() {
+    let mut world = World::create_pair();
+    let region = &mut world.regions[0];
+    let command = build_command(1, &[mine_ore(5, 10)]);
+    region.run_tick(|tick| {
+        send_ore(tick, [0, 0, 1, 2]);
+        tick.apply_sources(HEAT, "sun", 3, &[0, 4]).unwrap();
+        tick.execute_command(&command, UNIX_TIME_MS).unwrap();
+    });
+    let record = region.uncommitted_records[0].clone();
+    let summary = region.commit_record().unwrap();
+    assert_eq!((summary.tick, summary.command_count), (Some(1), 1));
+    let changes = region.state.describe_record(&record).unwrap();
+    assert_eq!(
+        changes.cells,
+        [(ORE, vec![(2, 997), (5, 990)]), (HEAT, vec![(4, 1004)])].into()
+    );
+    assert_eq!(
+        changes.accounts[&PLAYER].as_ref().unwrap().get_balance(ORE),
+        10
+    );
+    assert_eq!(changes.commands[0].command, command);
+}
