@@ -26,6 +26,17 @@ pub enum MessageError {
     /// A field has a value that no peer sends.
     #[error("replication message has an invalid {0}")]
     InvalidField(&'static str),
+    /// A Raft message refers to an entry that the receiver's log cannot hold.
+    #[error(
+        "{message_type:?} with index {index} and commit {commit_index} contradicts last_index {last_index}"
+    )]
+    #[expect(missing_docs, reason = "the message describes the fields")]
+    InvalidLogPosition {
+        message_type: MessageType,
+        index: u64,
+        commit_index: u64,
+        last_index: u64,
+    },
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {

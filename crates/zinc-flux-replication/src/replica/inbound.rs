@@ -69,7 +69,12 @@ impl Replica {
             _ => false,
         };
         if is_invalid {
-            Err(MessageError::InvalidField("log position"))
+            Err(MessageError::InvalidLogPosition {
+                message_type: message.msg_type,
+                index: message.index,
+                commit_index: message.commit,
+                last_index,
+            })
         } else {
             Ok(())
         }

@@ -127,7 +127,14 @@ impl Replication {
             };
             replica.is_dirty = false;
             replica.advance(&mut self.context);
-            if !replica.is_retransmit_queued && replica.needs_retransmit() {
+            if replica.is_initialized() && !replica.get_membership().contains(replica.get_id()) {
+                let membership = replica.get_membership().clone();
+                self.groups
+                    .replicas
+                    .remove(&group)
+                    .expect("the replica was just advanced")
+                    .remove(&mut self.context, &membership);
+            } else if !replica.is_retransmit_queued && replica.needs_retransmit() {
                 replica.is_retransmit_queued = true;
                 self.retransmit_groups.push(group);
             }

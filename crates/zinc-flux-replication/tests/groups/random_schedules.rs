@@ -1,0 +1,166 @@
+//! Random schedules that concentrate on rejoins during membership changes.
+//!
+//! `ZINC_FLUX_SEEDS=FIRST..END` selects other seeds than the default sample.
+
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupError, NodeId, RejoinStatus, ReplicationCounters};
+use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
+
+use crate::cluster::Cluster;
+
+const NODE_COUNT: u32 = 5;
+const ACTION_COUNT: usize = 150;
+
+struct Schedule {
+    cluster: Cluster,
+    /// Each node's disk at an earlier time; initially empty.
+    old_disks: Vec<DiskImage>,
+    /// The node whose disk fault is not yet repaired. The fault model permits one at a time.
+    faulty_node: Option<NodeId>,
+}
+
+impl Schedule {
+    fn run_action(&mut self) {
+        let cluster = &mut self.cluster;
+        let mut random = cluster.random.fork();
+        let node = NodeId(random.u32(..NODE_COUNT));
+        let group = random.choice(cluster.groups.clone()).unwrap();
+        let leader = cluster.find_leader(group).map(|(leader, _)| leader);
+        match (random.u8(..20), leader) {
+            (0, _) => cluster.stop_node(node, random.bool()),
+            (1..=3, _) => {
+                cluster.stop_node(node, random.bool());
+                if self.faulty_node.is_none() && random.bool() {
+                    self.faulty_node = Some(node);
+                    cluster.get_machine(node).disk =
+                        SimulatedFileSystem::from_image(self.old_disks[node.0 as usize].clone());
+                }
+                cluster.start_node(node);
+            }
+            (4..=6, _) => {
+                self.old_disks[node.0 as usize] = cluster.get_machine(node).disk.capture_image()
+            }
+            (7, _) => cluster.get_machine(node).blocked_receivers = random.u32(..),
+            (8, _) => cluster.get_machine(node).max_sync_ms = 2048 >> random.u8(..10),
+            (9, _) => cluster.message_fault_probability = random.f64() * 0.4,
+            (10..=14, Some(leader)) => {
+                let nodes = random.choose_multiple((0..NODE_COUNT).map(NodeId), 3);
+                cluster
+                    .get_replication(leader)
+                    .set_target_nodes(group, &nodes)
+                    .unwrap();
+            }
+            (15, Some(leader)) => {
+                let result = cluster
+                    .get_replication(leader)
+                    .transfer_leadership(group, None);
+                assert!(matches!(
+                    result,
+                    Ok(_) | Err(GroupError::NoSuccessor { .. })
+                ));
+            }
+            (16, _) if random.u8(..3) == 0 => self.repair(),
+            _ => self.clear_faults(node),
+        }
+        self.cluster.run_for(random.u64(..512) >> random.u8(..8));
+    }
+
+    fn clear_faults(&mut self, node: NodeId) {
+        self.cluster.start_node(node);
+        let machine = self.cluster.get_machine(node);
+        (machine.blocked_receivers, machine.max_sync_ms) = (0, 3);
+    }
+
+    /// Ends all faults and checks liveness. Only a lost replica may need an operator.
+    fn repair(&mut self) {
+        (0..NODE_COUNT).for_each(|node| self.clear_faults(NodeId(node)));
+        let cluster = &mut self.cluster;
+        cluster.message_fault_probability = 0.0;
+        if let Some(faulty_node) = self.faulty_node.take()
+            && !cluster.run_until(Duration::from_secs(8), Cluster::is_healthy)
+        {
+            let blocked = RejoinStatus::Waiting {
+                nodes: vec![faulty_node],
+            };
+            for (node, group) in (0..NODE_COUNT)
+                .flat_map(|node| cluster.groups.iter().map(move |&group| (node, group)))
+                .collect::<Vec<_>>()
+            {
+                let replication = cluster.get_replication(NodeId(node));
+                if replication
+                    .get_group_status(group)
+                    .is_some_and(|status| status.rejoin == blocked)
+                {
+                    replication.recover_group(group, &[faulty_node]).unwrap();
+                }
+            }
+        }
+        cluster.wait_until(Cluster::is_healthy);
+        cluster.wait_for_commits(1);
+    }
+}
+
+fn run_schedule(seed: u64) -> (u64, Vec<ReplicationCounters>) {
+    let cluster = Cluster::start(seed, NODE_COUNT, 2, Duration::from_millis(seed % 2 * 100));
+    let mut schedule = Schedule {
+        cluster,
+        old_disks: vec![DiskImage::default(); NODE_COUNT as usize],
+        faulty_node: None,
+    };
+    (0..ACTION_COUNT).for_each(|_| schedule.run_action());
+    schedule.repair();
+    let cluster = schedule.cluster;
+    (
+        cluster.checker.read_count,
+        cluster
+            .iter_running()
+            .map(|(_, replication)| replication.get_counters())
+            .collect(),
+    )
+}
+
+#[test]
+fn keeps_every_committed_entry_and_recovers() {
+    let seeds = std::env::var("ZINC_FLUX_SEEDS").unwrap_or_else(|_| "0..40".to_owned());
+    let (first_seed, end_seed) = seeds
+        .split_once("..")
+        .expect("ZINC_FLUX_SEEDS is FIRST..END");
+    let (mut read_count, mut counters, mut failed_seeds) = (0, Vec::new(), Vec::new());
+    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
+        match std::thread::Builder::new()
+            .name(format!("seed {seed}"))
+            .spawn(move || run_schedule(seed))
+            .unwrap()
+            .join()
+        {
+            Ok(result) => {
+                read_count += result.0;
+                counters.extend(result.1);
+            }
+            Err(_) => failed_seeds.push(seed),
+        }
+    }
+    assert_eq!(failed_seeds, [] as [u64; 0]);
+    assert!(read_count > 0);
+    assert!(
+        counters
+            .iter()
+            .any(|counters| counters.lagging_rejoin_count > 0)
+    );
+    assert!(
+        counters
+            .iter()
+            .any(|counters| counters.fenced_message_count > 0)
+    );
+    assert!(
+        counters
+            .iter()
+            .any(|counters| counters.installed_snapshot_count > 0)
+    );
+}
+
+#[test]
+fn replays_a_seed_exactly() {
+    assert_eq!(run_schedule(7), run_schedule(7));
+}

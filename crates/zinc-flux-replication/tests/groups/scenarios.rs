@@ -1,0 +1,232 @@
+//! Single faults. All durations are virtual, with 1 ms for each message and each sync.
+
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus};
+use zinc_flux_storage::SimulatedFileSystem;
+
+use crate::cluster::Cluster;
+
+const GROUP: GroupId = GroupId(0);
+const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+const LAZY_DELAY: Duration = Duration::from_millis(100);
+
+fn has_leaders(cluster: &Cluster) -> bool {
+    cluster
+        .groups
+        .iter()
+        .all(|&group| cluster.find_leader(group).is_some())
+}
+
+fn wipe_node(cluster: &mut Cluster, node: NodeId) {
+    cluster.stop_node(node, true);
+    cluster.get_machine(node).disk = SimulatedFileSystem::new();
+    cluster.start_node(node);
+}
+
+fn get_sync_count(cluster: &mut Cluster, node: NodeId) -> u64 {
+    cluster
+        .get_replication(node)
+        .get_wal()
+        .get_statistics()
+        .sync_count
+}
+
+#[test]
+fn elects_without_waiting_for_a_retry() {
+    for seed in 0..20 {
+        for (closes_connections, max_ms) in [(true, 50), (false, 410)] {
+            let mut cluster = Cluster::start(seed, 3, 8, LAZY_DELAY * (seed as u32 % 2));
+            cluster.run_for(500 + seed * 7);
+            cluster.stop_node(NODES[0], closes_connections);
+            let duration = cluster.wait_until(has_leaders);
+            assert!(duration.as_millis() <= max_ms, "seed {seed}: {duration:?}");
+        }
+    }
+}
+
+#[test]
+fn idle_groups_write_nothing() {
+    let mut cluster = Cluster::start(1, 3, 8, LAZY_DELAY);
+    cluster.proposal_probability = 0.0;
+    cluster.run_for(500);
+    let sync_counts = [0, 1, 2].map(|index| get_sync_count(&mut cluster, NODES[index]));
+    cluster.run_for(20_000);
+    assert_eq!(
+        [0, 1, 2].map(|index| get_sync_count(&mut cluster, NODES[index])),
+        sync_counts
+    );
+}
+
+#[test]
+fn lazy_follower_syncs_rarely_until_another_disk_is_slow() {
+    for slow_node in &NODES[..2] {
+        let mut cluster = Cluster::start(1, 3, 8, LAZY_DELAY);
+        cluster.run_for(5000);
+        let lazy_sync_count = get_sync_count(&mut cluster, NODES[2]);
+        assert!(
+            lazy_sync_count * 10 < get_sync_count(&mut cluster, NODES[1]),
+            "{lazy_sync_count}"
+        );
+        cluster.get_machine(*slow_node).max_sync_ms = 100;
+        cluster.run_for(1000);
+        assert!(get_sync_count(&mut cluster, NODES[2]) > lazy_sync_count + 250);
+    }
+}
+
+#[test]
+fn leader_with_a_stalled_disk_or_unready_host_transfers_leadership() {
+    let mut cluster = Cluster::start(1, 3, 1, Duration::ZERO);
+    cluster
+        .get_replication(NODES[1])
+        .set_host_ready(GROUP, false);
+    cluster.get_machine(NODES[0]).max_sync_ms = 600_000;
+    cluster.wait_until(|cluster| {
+        cluster
+            .find_leader(GROUP)
+            .is_some_and(|(node, _)| node == NODES[2])
+    });
+    cluster
+        .get_replication(NODES[2])
+        .set_host_ready(GROUP, false);
+    cluster
+        .get_replication(NODES[1])
+        .set_host_ready(GROUP, true);
+    cluster.wait_until(|cluster| {
+        cluster
+            .find_leader(GROUP)
+            .is_some_and(|(node, _)| node == NODES[1])
+    });
+    cluster.wait_for_commits(10);
+}
+
+#[test]
+fn replaces_a_wiped_replica_on_the_same_node() {
+    let mut cluster = Cluster::start(1, 3, 4, LAZY_DELAY);
+    for node in &NODES[..3] {
+        cluster.wait_for_commits(10);
+        wipe_node(&mut cluster, *node);
+        cluster.wait_until(Cluster::is_healthy);
+        assert_eq!(
+            cluster
+                .get_replication(*node)
+                .get_counters()
+                .installed_snapshot_count,
+            4
+        );
+    }
+}
+
+#[test]
+fn restart_beside_a_lost_replica_blocks_until_recovery() {
+    let mut cluster = Cluster::start(1, 3, 1, Duration::ZERO);
+    cluster.stop_node(NODES[1], true);
+    wipe_node(&mut cluster, NODES[0]);
+    cluster.start_node(NODES[1]);
+    assert!(!cluster.run_until(Duration::from_secs(10), has_leaders));
+    let replication = cluster.get_replication(NODES[1]);
+    assert_eq!(
+        replication.get_group_status(GROUP).unwrap().rejoin,
+        RejoinStatus::Waiting {
+            nodes: vec![NODES[0]]
+        }
+    );
+    replication.recover_group(GROUP, &NODES[..1]).unwrap();
+    cluster.wait_until(Cluster::is_healthy);
+}
+
+#[test]
+fn forced_group_outranks_lost_replicas_that_return() {
+    let mut cluster = Cluster::start(1, 5, 1, Duration::ZERO);
+    cluster.wait_for_commits(10);
+    NODES[1..3]
+        .iter()
+        .for_each(|&node| cluster.stop_node(node, false));
+    cluster.run_for(1000);
+    let replication = cluster.get_replication(NODES[0]);
+    assert_eq!(
+        replication.recover_group(GROUP, &NODES[1..3]),
+        Err(GroupError::NoQuorum { group: GROUP })
+    );
+    replication
+        .force_group(GROUP, &[NODES[0], NODES[3], NODES[4]])
+        .unwrap();
+    cluster.wait_until(Cluster::is_healthy);
+    NODES[1..3]
+        .iter()
+        .for_each(|&node| cluster.start_node(node));
+    cluster.wait_until(Cluster::is_healthy);
+    cluster.wait_for_commits(10);
+}
+
+#[test]
+fn disk_from_the_time_of_creation_does_not_start_a_second_group() {
+    for age_ms in 3..30 {
+        let mut cluster = Cluster::start_creation(1, 3, 1, Duration::ZERO);
+        cluster.run_for(age_ms);
+        let image = cluster.get_machine(NODES[0]).disk.capture_image();
+        cluster.wait_until(Cluster::is_healthy);
+        cluster.wait_for_commits(10);
+        cluster.stop_node(NODES[0], false);
+        cluster.get_machine(NODES[0]).disk = SimulatedFileSystem::from_image(image);
+        cluster.start_node(NODES[0]);
+        cluster.wait_until(Cluster::is_healthy);
+        assert_eq!(
+            cluster
+                .get_replication(NODES[0])
+                .get_counters()
+                .lagging_rejoin_count,
+            1
+        );
+    }
+}
+
+#[test]
+fn older_process_with_the_same_identity_stays_fenced_after_peer_restarts() {
+    let mut cluster = Cluster::start(1, 3, 1, Duration::ZERO);
+    let machine = cluster.get_machine(NODES[0]);
+    let paused_process = machine.process.take();
+    machine.disk = SimulatedFileSystem::from_image(machine.disk.capture_image());
+    cluster.start_node(NODES[0]);
+    for node in &NODES[1..3] {
+        cluster.wait_until(Cluster::is_healthy);
+        cluster.stop_node(*node, true);
+        cluster.start_node(*node);
+    }
+    cluster.wait_for_commits(10);
+    cluster.get_machine(NODES[0]).process = paused_process;
+    cluster.wait_until(|cluster| cluster.machines[0].process.as_ref().unwrap().is_superseded);
+    assert!(!cluster.get_replication(NODES[0]).is_leader(GROUP));
+}
+
+#[test]
+fn single_node_recovers_alone() {
+    let mut cluster = Cluster::start(1, 1, 2, Duration::ZERO);
+    for _ in 0..5 {
+        cluster.wait_for_commits(100);
+        cluster.stop_node(NODES[0], true);
+        cluster.start_node(NODES[0]);
+    }
+    assert!(cluster.checker.read_count > 0);
+}
+
+#[test]
+fn rejects_or_ignores_random_payloads() {
+    let mut cluster = Cluster::start(1, 3, 1, Duration::ZERO);
+    let mut error_count = 0;
+    for _ in 0..20_000 {
+        let mut random = cluster.random.fork();
+        let payload: Vec<_> = (0..random.usize(..60))
+            .map(|_| random.u8(..) >> random.u8(..8))
+            .collect();
+        let now = cluster.now;
+        error_count += u32::from(
+            cluster
+                .get_replication(NODES[0])
+                .handle_message(now, NODES[1], &payload)
+                .is_err(),
+        );
+    }
+    assert!(error_count > 0);
+    cluster.wait_for_commits(10);
+}
