@@ -12,7 +12,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member};
 use crate::message::{GroupMessage, ReplicaReport, decode_membership, is_membership_entry};
-use crate::{LogId, NodeId, RejoinStatus};
+use crate::{GroupError, LogId, NodeId, RejoinStatus};
 
 /// The default value is a finished rejoin.
 #[derive(Debug, Default)]
@@ -154,56 +154,61 @@ impl Replica {
         self.rejoin.is_finished()
     }
 
-    pub fn waive_nodes(&mut self, nodes: &[NodeId]) {
+    pub fn waive_nodes(&mut self, nodes: &[NodeId]) -> Result<(), GroupError> {
+        let membership = self
+            .find_newest_report(self.rejoin.probe.as_deref())
+            .committed_membership;
+        if !membership.has_quorum(|voter| !nodes.contains(&voter.node)) {
+            return Err(GroupError::NoQuorum { group: self.group });
+        }
         if !self.rejoin.is_finished() {
             self.rejoin.waived_nodes.extend(nodes);
             self.rejoin.refresh_log_floor();
             self.rejoin.reset_backoff();
         }
+        Ok(())
     }
 
-    /// Derives the required peers from the longest known log, which holds every configuration that
-    /// its reporters could have committed.
-    fn find_required_peers(&self, context: &Context, probe: &Probe) -> RequiredPeers {
+    /// Returns the report of the longest known log, which holds every configuration that the
+    /// reporters could have committed.
+    fn find_newest_report(&self, probe: Option<&Probe>) -> ReplicaReport {
         let own_report = self.build_report();
-        let reports = probe
-            .replies
-            .values()
-            .flat_map(|(_, reports)| reports)
-            .chain([&own_report]);
-        let newest =
-            reports.max_by_key(|report| (report.last_log_id, report.committed_membership.id));
-        let ReplicaReport {
-            committed_membership,
-            latest_membership,
-            ..
-        } = newest.unwrap_or(&own_report);
-        let is_required = |node: &NodeId| !self.rejoin.waived_nodes.contains(node);
-        let is_peer = |voter: &&Member| voter.replica != self.get_id() && is_required(&voter.node);
+        let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
+        let reports = replies.flat_map(|(_, reports)| reports);
+        let get_rank =
+            |report: &&ReplicaReport| (report.last_log_id, report.committed_membership.id);
+        reports
+            .fold(&own_report, |newest, report| {
+                std::cmp::max_by_key(newest, report, get_rank)
+            })
+            .clone()
+    }
 
-        let voters = latest_membership.iter_voters().chain(
-            committed_membership
-                .iter_voters()
-                .filter(|voter| !latest_membership.contains(voter.replica)),
-        );
-        let voters: Vec<_> = voters.filter(is_peer).copied().collect();
-        // Commits under a joint configuration reach a majority of the outgoing voters. The incoming
-        // ones may still be learners, which cannot campaign with the floor that they would set.
-        let floor_voters = if latest_membership.outgoing_voters.len() >= FULL_VOTER_COUNT {
-            latest_membership
-                .outgoing_voters
-                .iter()
-                .filter(is_peer)
-                .copied()
-                .collect()
-        } else {
-            latest_membership
-                .iter_voters()
-                .filter(is_peer)
-                .copied()
-                .collect()
-        };
-        let planned_nodes = latest_membership.planned_nodes.iter().copied();
+    fn find_required_peers(&self, context: &Context, probe: &Probe) -> RequiredPeers {
+        let ReplicaReport {
+            committed_membership: committed,
+            latest_membership: latest,
+            ..
+        } = self.find_newest_report(Some(probe));
+        let is_required = |node: &NodeId| !self.rejoin.waived_nodes.contains(node);
+        let removed_voters = committed
+            .iter_voters()
+            .filter(|voter| !latest.contains(voter.replica));
+        let mut voters: Vec<_> = latest
+            .iter_voters()
+            .chain(removed_voters)
+            .copied()
+            .collect();
+        voters.retain(|voter| voter.replica != self.get_id() && is_required(&voter.node));
+
+        // Until a joint configuration is left, every commit reaches a majority of the outgoing
+        // voters. The incoming ones may still be learners, which cannot campaign with the floor
+        // that they would set.
+        let mut floor_voters = voters.clone();
+        if latest.outgoing_voters.len() >= FULL_VOTER_COUNT {
+            floor_voters.retain(|voter| latest.outgoing_voters.contains(voter));
+        }
+        let planned_nodes = latest.planned_nodes.iter().copied();
         let planned_nodes =
             planned_nodes.filter(|node| *node != context.config.node_id && is_required(node));
         let nodes = voters

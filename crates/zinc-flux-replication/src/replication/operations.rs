@@ -145,15 +145,7 @@ impl Replication {
         group: GroupId,
         lost_nodes: &[NodeId],
     ) -> Result<(), GroupError> {
-        let (replica, _) = self.modify_replica(group)?;
-        if !replica
-            .get_membership()
-            .has_quorum(|voter| !lost_nodes.contains(&voter.node))
-        {
-            return Err(GroupError::NoQuorum { group });
-        }
-        replica.waive_nodes(lost_nodes);
-        Ok(())
+        self.modify_replica(group)?.0.waive_nodes(lost_nodes)
     }
 
     /// Restarts `group` from this replica's log alone, then grows it to `nodes`. Entries that only

@@ -164,3 +164,10 @@ fn keeps_every_committed_entry_and_recovers() {
 fn replays_a_seed_exactly() {
     assert_eq!(run_schedule(7), run_schedule(7));
 }
+
+/// Only an outgoing voter holds a committed entry when a rolled-back leader rejoins.
+#[test]
+fn log_floor_includes_outgoing_voters_until_their_removal_commits() {
+    let (read_count, _) = run_schedule(331);
+    assert!(read_count > 0);
+}
