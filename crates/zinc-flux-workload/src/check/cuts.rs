@@ -1,0 +1,129 @@
+//! Checks conservation and escrow in exported cuts.
+//!
+//! Invariant checked: each region holds its generated initial cells plus what it applied and
+//! created, minus what it sent and destroyed, and every link's escrow is between zero and its
+//! bound. Together these imply that the world total is exact.
+
+use std::collections::BTreeMap;
+
+use zinc_flux_ledger::RegionId;
+
+use super::Correctness;
+use crate::history::{CutObservation, History};
+use crate::plan::Plan;
+
+/// The regions of one cut.
+pub(super) type Cut<'a> = BTreeMap<RegionId, &'a CutObservation>;
+
+/// Checks every cut, and returns the final one if it is complete.
+pub(super) fn check_cuts<'a>(
+    plan: &Plan,
+    history: &'a History,
+    result: &mut Correctness,
+) -> Option<Cut<'a>> {
+    let mut cuts = BTreeMap::<u64, (Cut<'a>, u64)>::new();
+    for region in plan.list_regions() {
+        let columns = plan.build_region_contents(region).columns;
+        let sum_column = |column: &Vec<u64>| column.iter().copied().map(i128::from).sum();
+        let initial_totals: Vec<i128> = columns.iter().map(sum_column).collect();
+        for observation in &history.get_region(region).cuts {
+            let (cut, error_units) = cuts.entry(observation.epoch).or_default();
+            cut.insert(region, observation);
+            *error_units =
+                error_units.saturating_add(check_region(observation, &initial_totals, result));
+        }
+    }
+    let mut final_cut = Cut::new();
+    for (cut, error_units) in cuts.into_values() {
+        result.conservation_error_units = result.conservation_error_units.max(error_units);
+        let escrow_units = check_escrow(&cut, result);
+        if cut.len() >= final_cut.len() && cut.values().all(|region| region.is_final) {
+            result.escrow_units_after_drain = escrow_units;
+            final_cut = cut;
+        }
+    }
+    let missing_count = plan.world.regions.len() - final_cut.len();
+    if missing_count > 0 {
+        result.missing_observation_count += missing_count as u64;
+        result.add_finding(format_args!(
+            "{missing_count} regions are absent from the final cut"
+        ));
+    }
+    (missing_count == 0).then_some(final_cut)
+}
+
+fn add_magnitude(sum: &mut u64, units: i128) {
+    *sum = sum.saturating_add(units.unsigned_abs().try_into().unwrap_or(u64::MAX));
+}
+
+/// Returns the number of units that the region's flows do not explain.
+fn check_region(cut: &CutObservation, initial_totals: &[i128], result: &mut Correctness) -> u64 {
+    let CutObservation {
+        region,
+        epoch,
+        negative_cell_count,
+        ..
+    } = *cut;
+    if negative_cell_count > 0 {
+        result.negative_cell_count += negative_cell_count;
+        result.add_finding(format_args!(
+            "cut {epoch}, region {region}: {negative_cell_count} negative values"
+        ));
+    }
+    let mut error_units = 0;
+    for (quantity, initial_total) in initial_totals.iter().enumerate() {
+        let account_total: i128 = cut
+            .accounts
+            .iter()
+            .map(|(_, balances)| balances[quantity])
+            .sum();
+        let sent_total: i128 = cut
+            .outbound
+            .values()
+            .map(|link| link.totals[quantity])
+            .sum();
+        let applied_total: i128 = cut.inbound.values().map(|link| link.totals[quantity]).sum();
+        let expected_total = initial_total + cut.net_sources[quantity] + applied_total - sent_total;
+        let drift = cut.cell_totals[quantity] + account_total - expected_total;
+        if drift != 0 {
+            add_magnitude(&mut error_units, drift);
+            result.add_finding(format_args!(
+                "cut {epoch}, region {region}, quantity {quantity}: drift of {drift} units"
+            ));
+        }
+    }
+    error_units
+}
+
+/// Returns the number of units in escrow.
+fn check_escrow(cut: &Cut<'_>, result: &mut Correctness) -> u64 {
+    let mut escrow_units = 0;
+    for (sender, observation) in cut {
+        for (receiver, sent) in &observation.outbound {
+            let Some(applied) = cut
+                .get(receiver)
+                .and_then(|region| region.inbound.get(sender))
+            else {
+                continue;
+            };
+            for (quantity, &bound) in sent.bounds.iter().enumerate() {
+                let escrow = sent.totals[quantity] - applied.totals[quantity];
+                let lane_escrow = sent.lane_totals[quantity] - applied.lane_totals[quantity];
+                add_magnitude(&mut escrow_units, escrow);
+                if lane_escrow < 0 || escrow < lane_escrow {
+                    result.applied_before_durable_count += 1;
+                } else if lane_escrow > bound {
+                    result.exceeded_bound_count += 1;
+                } else {
+                    continue;
+                }
+                result.add_finding(format_args!(
+                    "cut {}, link {sender}->{receiver}, quantity {quantity}: escrow {escrow}, \
+                     lane escrow {lane_escrow}, bound {bound}",
+                    observation.epoch
+                ));
+            }
+        }
+    }
+    escrow_units
+}

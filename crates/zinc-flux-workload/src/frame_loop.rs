@@ -1,0 +1,85 @@
+//! The frame loop of one node.
+//!
+//! Invariant: each scheduled tick is returned at most once, and a tick whose successor is already
+//! due is skipped, so a late node never bursts to catch up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinc_flux_ledger::RegionId;
+
+use crate::plan::{NodeTiming, Plan};
+
+/// A tick that the host must run now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DueTick {
+    /// The region to tick.
+    pub region: RegionId,
+    /// The index of the frame that the tick belongs to.
+    pub frame: u64,
+    /// The run time at which that frame starts on this node.
+    pub scheduled_time: Duration,
+    /// The run time at which the tick was polled.
+    pub begin_time: Duration,
+}
+
+/// Schedules the ticks of the regions that one node leads.
+pub struct FrameLoop {
+    plan: Arc<Plan>,
+    timing: NodeTiming,
+    /// The next due frame of each region.
+    queue: BTreeSet<(u64, RegionId)>,
+}
+
+impl FrameLoop {
+    /// Creates the loop of `node`, without regions.
+    pub fn new(plan: Arc<Plan>, node: u32) -> Self {
+        Self {
+            timing: plan.get_node_timing(node),
+            plan,
+            queue: BTreeSet::new(),
+        }
+    }
+
+    /// Schedules the ticks of `region` from run time `now`.
+    pub fn add_region(&mut self, now: Duration, region: RegionId) {
+        self.remove_region(region);
+        let frame = self
+            .plan
+            .schedule
+            .find_due_frame(region, self.timing.find_next_frame(now));
+        self.queue.insert((frame, region));
+    }
+
+    /// Stops scheduling `region`.
+    pub fn remove_region(&mut self, region: RegionId) {
+        self.queue
+            .retain(|&(_, queued_region)| queued_region != region);
+    }
+
+    /// Returns the run time of the next tick.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.queue
+            .first()
+            .map(|&(frame, _)| self.timing.get_frame_time(frame))
+    }
+
+    /// Returns the next tick that is due at run time `now`.
+    pub fn poll_tick(&mut self, now: Duration) -> Option<DueTick> {
+        loop {
+            let scheduled_time = self.get_next_timeout().filter(|time| *time <= now)?;
+            let (frame, region) = self.queue.pop_first()?;
+            let next_frame = self.plan.schedule.find_due_frame(region, frame + 1);
+            self.queue.insert((next_frame, region));
+            if self.timing.get_frame_time(next_frame) > now {
+                return Some(DueTick {
+                    region,
+                    frame,
+                    scheduled_time,
+                    begin_time: now,
+                });
+            }
+        }
+    }
+}

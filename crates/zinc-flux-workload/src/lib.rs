@@ -1,0 +1,33 @@
+//! Workloads for Zinc Flux: the file format, load generators, fault schedule, history, checker and
+//! report.
+//!
+//! Invariant: nothing here performs I/O or reads a clock, so the benchmark and the simulator drive
+//! the same code. A *run time* is the true time since the start of warm-up.
+//!
+//! A driver builds a [`Plan`] from a [`Workload`], runs a [`FrameLoop`] and a [`TickGenerator`] on
+//! each node, sends the requests of [`Players`], performs the actions of a [`FaultSchedule`],
+//! records every [`Observation`] in a [`History`], and passes that to [`build_report`].
+
+pub mod check;
+mod conditions;
+mod fault_schedule;
+pub mod file;
+mod frame_loop;
+mod generator;
+pub mod history;
+mod plan;
+mod players;
+mod random;
+pub mod report;
+mod tick_schedule;
+
+pub use check::{Correctness, check_history};
+pub use conditions::{Conditions, Delivery, DiskCondition};
+pub use fault_schedule::{DiskDamage, FaultAction, FaultSchedule, StopMode};
+pub use file::{Workload, WorkloadError};
+pub use frame_loop::{DueTick, FrameLoop};
+pub use generator::{GeneratorTimer, TickGenerator};
+pub use history::{History, Observation};
+pub use plan::{NodeTiming, Plan};
+pub use players::{PlayerOptions, PlayerRequest, Players};
+pub use report::{Report, build_report};

@@ -1,0 +1,406 @@
+//! The player model: open-loop Poisson commands with retries and duplicates.
+//!
+//! Invariant: only a player's first region can create the account; every later command requires
+//! it. An account therefore exists at most once, which the checker relies on.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::{AccountId, Command, CommandKey, Location, Operation, QuantityId, RegionId};
+
+use crate::file::PlayerSettings;
+use crate::history::{
+    CommandObservation, Observation, PlayerAction, ReplyObservation, ReplyOutcome, to_microseconds,
+};
+use crate::plan::Plan;
+use crate::random::{Stream, create_rng, get_log_uniform_amount};
+
+/// How one driver runs its share of the players.
+#[derive(Clone, Copy, Debug)]
+pub struct PlayerOptions {
+    /// The host whose players this driver runs: those who start in a region that it leads first.
+    pub shard_index: u32,
+    /// The number of hosts.
+    pub shard_count: u32,
+    /// The Unix time at run time zero, which dates the keys.
+    pub unix_origin: Duration,
+    /// Whether unanswered commands are returned again every `retry_timeout_ms`. A driver whose
+    /// client retries by itself turns this off.
+    pub retries_on_timeout: bool,
+}
+
+/// A request for the driver to send.
+#[derive(Clone, Debug)]
+pub struct PlayerRequest {
+    /// The region that executes the command.
+    pub region: RegionId,
+    /// The command.
+    pub command: Command,
+    /// What to record before sending; `None` for a retry or a duplicate.
+    pub observation: Option<Observation>,
+}
+
+struct Player {
+    account: AccountId,
+    /// The hot cluster that the player follows.
+    cluster_index: Option<usize>,
+    /// The player's fixed quantile in the distribution over regions.
+    quantile: f64,
+    /// The account's region according to acknowledged commands.
+    region: RegionId,
+    /// Balances according to acknowledged commands; empty until the account exists.
+    balances: Vec<(QuantityId, u64)>,
+}
+
+struct PendingCommand {
+    observation: CommandObservation,
+    player_index: usize,
+    requires_account: bool,
+}
+
+/// One shard of a workload's players.
+pub struct Players {
+    plan: Arc<Plan>,
+    options: PlayerOptions,
+    rng: Rng,
+    players: Vec<Player>,
+    /// Cumulative Zipf weights by distance rank.
+    rank_weights: Vec<f64>,
+    next_arrival: Option<Duration>,
+    pending_commands: FxHashMap<CommandKey, PendingCommand>,
+    retries: VecDeque<(Duration, CommandKey)>,
+    duplicate: Option<PlayerRequest>,
+}
+
+impl Players {
+    /// Creates the players of one shard; there are none without a `[players]` table.
+    pub fn new(plan: Arc<Plan>, options: PlayerOptions) -> Self {
+        let mut shard = Self {
+            rng: create_rng(
+                plan.workload.run.seed,
+                Stream::Players,
+                options.shard_index.into(),
+            ),
+            plan: plan.clone(),
+            options,
+            players: Vec::new(),
+            rank_weights: Vec::new(),
+            next_arrival: None,
+            pending_commands: FxHashMap::default(),
+            retries: VecDeque::new(),
+            duplicate: None,
+        };
+        if let Some(settings) = &plan.workload.players {
+            let mut weight_sum = 0.0;
+            for rank in 1..=plan.world.regions.len() {
+                weight_sum += (rank as f64).powf(-settings.region_zipf_exponent);
+                shard.rank_weights.push(weight_sum);
+            }
+            for index in 0..settings.player_count {
+                shard.add_player(AccountId(index.into()));
+            }
+            shard.next_arrival = shard.draw_arrival(settings, Duration::ZERO);
+        }
+        shard
+    }
+
+    /// Returns the run time at which [`Self::poll_request`] must be called next.
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        let next_retry = self.retries.front().map(|&(time, _)| time);
+        self.next_arrival.into_iter().chain(next_retry).min()
+    }
+
+    /// Returns the number of commands without a final reply.
+    pub fn get_pending_count(&self) -> usize {
+        self.pending_commands.len()
+    }
+
+    /// Returns the next request that is due at run time `now`. Call it until it returns `None`.
+    pub fn poll_request(&mut self, now: Duration) -> Option<PlayerRequest> {
+        if let Some(duplicate) = self.duplicate.take() {
+            return Some(duplicate);
+        }
+        let plan = self.plan.clone();
+        let settings = plan.workload.players.as_ref()?;
+        let retry_time = now + Duration::from_secs_f64(settings.retry_timeout_ms / 1e3);
+        while let Some((_, key)) = self.retries.pop_front_if(|(time, _)| *time <= now) {
+            if let Some(pending) = self.pending_commands.get(&key) {
+                self.retries.push_back((retry_time, key));
+                return Some(pending.build_request());
+            }
+        }
+        let arrival = self.next_arrival.filter(|time| *time <= now)?;
+        self.next_arrival = self.draw_arrival(settings, arrival);
+        let pending = self.draw_command(settings, arrival);
+        let mut request = pending.build_request();
+        if self.rng.f64() < settings.duplicate_command_fraction {
+            self.duplicate = Some(request.clone());
+        }
+        request.observation = Some(Observation::Command(pending.observation));
+        if self.options.retries_on_timeout {
+            self.retries.push_back((retry_time, request.command.key));
+        }
+        self.pending_commands.insert(request.command.key, pending);
+        Some(request)
+    }
+
+    /// Handles a final reply and returns the observation to record. Pass every final reply, also to
+    /// retries and duplicates; do not pass timeouts and other errors that a retry can resolve.
+    #[must_use]
+    pub fn handle_reply(
+        &mut self,
+        now: Duration,
+        key: CommandKey,
+        outcome: ReplyOutcome,
+    ) -> Observation {
+        if let Some(PendingCommand {
+            observation,
+            player_index,
+            ..
+        }) = self.pending_commands.remove(&key)
+            && outcome == ReplyOutcome::Applied
+        {
+            self.players[player_index].apply_action(observation.action);
+        }
+        Observation::Reply(ReplyObservation {
+            key,
+            time_us: to_microseconds(now),
+            outcome,
+        })
+    }
+
+    fn add_player(&mut self, account: AccountId) {
+        let mut rng = create_rng(self.plan.workload.run.seed, Stream::PlayerRegion, account.0);
+        let mut remaining_fraction = rng.f64();
+        let cluster_index = self.plan.workload.hot_clusters.iter().position(|cluster| {
+            remaining_fraction -= cluster.player_fraction;
+            remaining_fraction < 0.0
+        });
+        let mut player = Player {
+            account,
+            cluster_index,
+            quantile: rng.f64(),
+            region: RegionId(0),
+            balances: Vec::new(),
+        };
+        player.region = self.find_assigned_region(&player, Duration::ZERO);
+        if self
+            .plan
+            .get_player_host_index(player.region, self.options.shard_count)
+            == self.options.shard_index
+        {
+            self.players.push(player);
+        }
+    }
+
+    /// Returns the region that the distribution assigns to `player` at run time `time`.
+    fn find_assigned_region(&self, player: &Player, time: Duration) -> RegionId {
+        let clusters = &self
+            .plan
+            .schedule
+            .get_stage(self.plan.schedule.to_frame(time))
+            .cluster_regions;
+        if let Some(cluster_index) = player.cluster_index {
+            let regions = &clusters[cluster_index];
+            let weight = player.quantile * self.rank_weights[regions.len() - 1];
+            return regions[self.rank_weights.partition_point(|&sum| sum < weight)];
+        }
+        let select_index = |count: usize| (player.quantile * count as f64) as usize;
+        let index = select_index(clusters.iter().map(Vec::len).sum());
+        let world_region = RegionId(select_index(self.plan.world.regions.len()) as u32);
+        clusters
+            .iter()
+            .flatten()
+            .nth(index)
+            .copied()
+            .unwrap_or(world_region)
+    }
+
+    /// Draws the arrival after `previous` from a Poisson process with a piecewise constant rate.
+    fn draw_arrival(&mut self, settings: &PlayerSettings, previous: Duration) -> Option<Duration> {
+        let mut time = previous;
+        while time < self.plan.get_load_end() {
+            let mut rate = self.players.len() as f64 * settings.commands_per_player_per_s;
+            let mut rate_end = self.plan.get_load_end();
+            for burst in &settings.bursts {
+                let start = self.plan.to_run_time(burst.at_s);
+                let end = self.plan.to_run_time(burst.at_s + burst.duration_s);
+                if time < start {
+                    rate_end = rate_end.min(start);
+                } else if time < end {
+                    rate *= burst.rate_multiplier;
+                    rate_end = rate_end.min(end);
+                }
+            }
+            match Duration::try_from_secs_f64(-(1.0 - self.rng.f64()).ln() / rate) {
+                Ok(gap) if gap < rate_end - time => return Some(time + gap),
+                _ => time = rate_end,
+            }
+        }
+        None
+    }
+
+    fn draw_command(&mut self, settings: &PlayerSettings, arrival: Duration) -> PendingCommand {
+        let mut rng = self.rng.fork();
+        let player_index = rng.usize(..self.players.len());
+        let player = &self.players[player_index];
+        let action = (self.draw_carry(settings, player, arrival, &mut rng))
+            .unwrap_or_else(|| self.draw_move(settings, player, &mut rng));
+        let unix_time_ms = (self.options.unix_origin + arrival).as_millis() as u64;
+        PendingCommand {
+            observation: CommandObservation {
+                key: CommandKey::new(unix_time_ms, rng.u128(..)),
+                region: player.region,
+                account: player.account,
+                scheduled_us: to_microseconds(arrival),
+                action,
+            },
+            player_index,
+            requires_account: !player.balances.is_empty(),
+        }
+    }
+
+    /// A player outside the assigned region returns with the next command, which preserves the
+    /// distribution over regions. Departures are rarer by as much, which preserves the mix.
+    fn draw_carry(
+        &self,
+        settings: &PlayerSettings,
+        player: &Player,
+        time: Duration,
+        rng: &mut Rng,
+    ) -> Option<PlayerAction> {
+        let mix = settings.command_mix;
+        if player.balances.is_empty() || mix.carry == 0.0 {
+            return None;
+        }
+        let carry_fraction = mix.carry / (mix.mine + mix.deposit + mix.carry);
+        let assigned_region = self.find_assigned_region(player, time);
+        let neighbors = self.plan.neighbors[player.region.0 as usize]
+            .iter()
+            .copied();
+        let destination = if player.region != assigned_region {
+            neighbors
+                .min_by_key(|&neighbor| self.plan.grid.get_distance(neighbor, assigned_region))?
+        } else if rng.f64() < carry_fraction / (2.0 - carry_fraction) {
+            rng.choice(neighbors)?
+        } else {
+            return None;
+        };
+        Some(PlayerAction::Carry { destination })
+    }
+
+    /// Draws a deposit of a held quantity, or a mine. A player who holds nothing mines.
+    fn draw_move(&self, settings: &PlayerSettings, player: &Player, rng: &mut Rng) -> PlayerAction {
+        let cell = if rng.f64() < settings.contended_command_fraction.unwrap_or(0.0) {
+            rng.u32(..settings.contended_cell_count_per_region.unwrap_or(1).max(1))
+        } else {
+            rng.u32(..self.plan.workload.world.cells_per_region)
+        };
+        let quantile = rng.f64();
+        let get_amount = |quantity: QuantityId| {
+            get_log_uniform_amount(
+                self.plan
+                    .get_quantity_group(quantity.0.into())
+                    .transfer_amount_range,
+                quantile,
+            )
+        };
+        let mix = settings.command_mix;
+        let held_balances = player.balances.iter().filter(|(_, balance)| *balance > 0);
+        if rng.f64() * (mix.mine + mix.deposit) < mix.deposit
+            && let Some(&(quantity, balance)) = held_balances.max_by_key(|_| rng.u32(..))
+        {
+            return PlayerAction::Deposit {
+                cell,
+                quantity,
+                amount: get_amount(quantity).min(balance),
+            };
+        }
+        let quantity = QuantityId(rng.u16(..self.plan.world.quantities.len() as u16));
+        PlayerAction::Mine {
+            cell,
+            quantity,
+            amount: get_amount(quantity),
+        }
+    }
+}
+
+impl Player {
+    fn apply_action(&mut self, action: PlayerAction) {
+        let (quantity, change) = match action {
+            PlayerAction::Mine {
+                quantity, amount, ..
+            } => (quantity, amount as i64),
+            PlayerAction::Deposit {
+                quantity, amount, ..
+            } => (quantity, -(amount as i64)),
+            PlayerAction::Carry { destination } => {
+                self.region = destination;
+                return;
+            }
+        };
+        match self
+            .balances
+            .iter_mut()
+            .find(|(held_quantity, _)| *held_quantity == quantity)
+        {
+            Some((_, balance)) => *balance = balance.saturating_add_signed(change),
+            None => self.balances.push((quantity, change.max(0) as u64)),
+        }
+    }
+}
+
+impl PendingCommand {
+    fn build_request(&self) -> PlayerRequest {
+        let CommandObservation {
+            key,
+            region,
+            account,
+            action,
+            ..
+        } = self.observation;
+        let mut operations = Vec::with_capacity(2);
+        if self.requires_account {
+            operations.push(Operation::RequireAccount { account });
+        }
+        operations.push(match action {
+            PlayerAction::Mine {
+                cell,
+                quantity,
+                amount,
+            } => Operation::Move {
+                from: Location::Cell(cell),
+                to: Location::Account(account),
+                quantity,
+                amount,
+            },
+            PlayerAction::Deposit {
+                cell,
+                quantity,
+                amount,
+            } => Operation::Move {
+                from: Location::Account(account),
+                to: Location::Cell(cell),
+                quantity,
+                amount,
+            },
+            PlayerAction::Carry { destination } => Operation::Carry {
+                account,
+                to_region: destination,
+            },
+        });
+        let command = Command {
+            key,
+            caller: "player".to_owned(),
+            operations,
+        };
+        PlayerRequest {
+            region,
+            command,
+            observation: None,
+        }
+    }
+}

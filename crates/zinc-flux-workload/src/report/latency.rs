@@ -1,0 +1,51 @@
+//! Latency distributions with three significant digits.
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+/// Percentiles of a latency, in milliseconds; all zero without samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latency {
+    /// The median.
+    pub p50: f64,
+    /// The 99th percentile.
+    pub p99: f64,
+    /// The 99.9th percentile.
+    pub p999: f64,
+    /// The maximum.
+    pub max: f64,
+    /// The number of samples.
+    pub sample_count: u64,
+}
+
+pub(super) fn to_milliseconds(time_us: u64) -> f64 {
+    time_us as f64 / 1e3
+}
+
+#[derive(Clone)]
+pub(super) struct LatencyHistogram(Histogram<u64>);
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("3 significant digits are supported"))
+    }
+}
+
+impl LatencyHistogram {
+    pub fn record_sample(&mut self, latency_us: u64) {
+        if self.0.record(latency_us).is_err() {
+            self.0.saturating_record(latency_us);
+        }
+    }
+
+    pub fn calculate_percentiles(&self) -> Latency {
+        let get_quantile = |quantile| to_milliseconds(self.0.value_at_quantile(quantile));
+        Latency {
+            p50: get_quantile(0.5),
+            p99: get_quantile(0.99),
+            p999: get_quantile(0.999),
+            max: to_milliseconds(self.0.max()),
+            sample_count: self.0.len(),
+        }
+    }
+}

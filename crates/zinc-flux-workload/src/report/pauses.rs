@@ -1,0 +1,116 @@
+//! Intervals in which a region could not commit.
+//!
+//! Invariant: a committed tick and an acquired leadership each prove that the region can commit.
+//! A pause ends at such a proof, and starts at the first evidence against it since the previous
+//! one: a scheduled tick, the old leader's release, or a fault on the old leader.
+
+use zinc_flux_ledger::RegionId;
+
+use crate::check::timeline::Timelines;
+use crate::history::{RegionEvent, to_microseconds};
+
+pub(super) struct Pause {
+    pub start_us: u64,
+    pub end_us: u64,
+    /// The leader when the pause started.
+    pub node: u32,
+    pub has_leader_change: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Evidence {
+    Acquired { node: u32 },
+    Released { node: u32 },
+    Committed { frame: u64, term: u64 },
+}
+
+fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evidence)> {
+    let mut evidence = Vec::new();
+    let mut acquisitions = Vec::new();
+    for observation in &timelines.history.get_region(region).events {
+        let (time_us, node) = (observation.time_us, observation.node);
+        match observation.event {
+            RegionEvent::Acquired { term, .. } => {
+                evidence.push((time_us, Evidence::Acquired { node }));
+                acquisitions.push((term, time_us));
+            }
+            RegionEvent::Released => evidence.push((time_us, Evidence::Released { node })),
+            _ => {}
+        }
+    }
+    for tick in &timelines.get_timeline(region).effective_ticks {
+        if let Some((true, time_us)) = tick.resolution {
+            evidence.push((
+                time_us,
+                Evidence::Committed {
+                    frame: tick.observation.frame,
+                    term: tick.observation.term,
+                },
+            ));
+        }
+    }
+    // A deposed leader may learn of a commit long after its successor started.
+    evidence.retain(|&(time_us, evidence)| match evidence {
+        Evidence::Committed { term, .. } => !acquisitions
+            .iter()
+            .any(|&(later_term, start_us)| later_term > term && start_us <= time_us),
+        _ => true,
+    });
+    evidence.sort_by_key(|&(time_us, _)| time_us);
+    evidence
+}
+
+/// Lists the pauses of `region`; the commit latency of an ordinary tick is a short pause.
+pub(super) fn list_pauses(
+    timelines: &Timelines<'_>,
+    region: RegionId,
+    run_end_us: u64,
+) -> Vec<Pause> {
+    let plan = timelines.plan;
+    let mut pauses = Vec::new();
+    let mut leader = plan.get_initial_leader(region);
+    let mut timing = plan.get_node_timing(leader);
+    let (mut proof_us, mut next_frame, mut release_us) = (0, 0, u64::MAX);
+    let run_end = (run_end_us, Evidence::Committed { frame: 0, term: 0 });
+    for (end_us, evidence) in list_evidence(timelines, region)
+        .into_iter()
+        .chain([run_end])
+    {
+        let due_us = to_microseconds(
+            timing.get_frame_time(plan.schedule.find_due_frame(region, next_frame)),
+        );
+        let mut pause = Pause {
+            start_us: due_us.min(release_us),
+            end_us,
+            node: leader,
+            has_leader_change: false,
+        };
+        match evidence {
+            Evidence::Released { node } => {
+                if node == leader {
+                    release_us = release_us.min(end_us);
+                }
+                continue;
+            }
+            Evidence::Committed { .. } if release_us < end_us && end_us < run_end_us => continue,
+            Evidence::Committed { frame, .. } => next_frame = frame + 1,
+            Evidence::Acquired { node } => {
+                let faults = timelines.history.faults.values();
+                let causes = faults
+                    .filter(|fault| fault.nodes.contains(&leader) && fault.end_us >= proof_us);
+                pause.start_us = causes
+                    .map(|fault| fault.start_us)
+                    .fold(pause.start_us, u64::min);
+                pause.has_leader_change = true;
+                (leader, timing, release_us) = (node, plan.get_node_timing(node), u64::MAX);
+                next_frame = timing.find_next_frame(std::time::Duration::from_micros(end_us));
+            }
+        }
+        pause.start_us = pause.start_us.max(proof_us);
+        proof_us = end_us;
+        if pause.start_us < end_us {
+            pauses.push(pause);
+        }
+    }
+    pauses
+}
