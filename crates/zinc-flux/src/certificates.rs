@@ -1,0 +1,229 @@
+//! Issues and loads node certificates.
+//!
+//! Invariant: a certificate names one node, so its holder cannot act as any other node.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use zinc_flux_replication::NodeId;
+
+/// Why a certificate cannot be issued or used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum CertificateError {
+    #[error("cannot generate a certificate: {0}")]
+    Generation(#[from] rcgen::Error),
+    #[error("cannot use tls.{key} {path}: {cause}")]
+    InvalidFile {
+        key: &'static str,
+        path: PathBuf,
+        cause: String,
+    },
+}
+
+/// Returns the DNS name that the certificate of `node_id` must list as a subject alternative name.
+pub fn get_certificate_name(node_id: NodeId) -> String {
+    format!("node-{node_id}.zinc-flux.internal")
+}
+
+pub(crate) fn get_server_name(node_id: NodeId) -> ServerName<'static> {
+    get_certificate_name(node_id)
+        .try_into()
+        .expect("a certificate name is a valid DNS name")
+}
+
+/// Checks that `certificate` was issued to `node_id`. It does not check the issuer.
+pub(crate) fn verify_node_name(
+    certificate: &CertificateDer<'_>,
+    node_id: NodeId,
+) -> Result<(), rustls::Error> {
+    let certificate = ParsedCertificate::try_from(certificate)?;
+    rustls::client::verify_server_name(&certificate, &get_server_name(node_id))
+}
+
+/// A self-signed authority, for clusters whose operator has none.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CertificateAuthority {
+    /// The certificate that nodes and HTTPS clients trust.
+    pub certificate_pem: String,
+    /// The key that signs node certificates.
+    pub private_key_pem: String,
+}
+
+/// The credentials of one node.
+#[derive(Clone)]
+pub struct NodeCertificate {
+    /// The contents of `tls.certificate_file`.
+    pub certificate_pem: String,
+    /// The contents of `tls.private_key_file`.
+    pub private_key_pem: String,
+}
+
+impl CertificateAuthority {
+    /// Generates an authority with a random ECDSA P-256 key.
+    pub fn generate() -> Result<Self, CertificateError> {
+        let key = KeyPair::generate()?;
+        let certificate = build_authority_parameters().self_signed(&key)?;
+        Ok(Self {
+            certificate_pem: certificate.pem(),
+            private_key_pem: key.serialize_pem(),
+        })
+    }
+
+    /// Issues a certificate that identifies `node_id` to peers and `host` to HTTPS clients.
+    pub fn issue_certificate(
+        &self,
+        node_id: NodeId,
+        host: &str,
+    ) -> Result<NodeCertificate, CertificateError> {
+        let name = get_certificate_name(node_id);
+        let mut parameters = CertificateParams::new([name.clone(), host.to_owned()])?;
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::ClientAuth,
+        ];
+        let issuer = Issuer::new(
+            build_authority_parameters(),
+            KeyPair::from_pem(&self.private_key_pem)?,
+        );
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &issuer)?;
+        Ok(NodeCertificate {
+            certificate_pem: certificate.pem(),
+            private_key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+fn build_authority_parameters() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, "Zinc Flux cluster authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
+
+/// The TLS settings that result from one reading of a node's PEM files.
+#[derive(Clone)]
+pub(crate) struct Credentials {
+    pub peer_client: Arc<ClientConfig>,
+    pub peer_server: Arc<ServerConfig>,
+    pub https_server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Reads the files of `config`, and refuses a certificate that peers would refuse.
+    pub fn load(config: &crate::TlsConfig, node_id: NodeId) -> Result<Self, CertificateError> {
+        let ca_file = PemFile {
+            key: "ca_file",
+            path: &config.ca_file,
+        };
+        let chain_file = PemFile {
+            key: "certificate_file",
+            path: &config.certificate_file,
+        };
+        let key_file = PemFile {
+            key: "private_key_file",
+            path: &config.private_key_file,
+        };
+
+        let mut roots = RootCertStore::empty();
+        for certificate in ca_file.read_certificates()? {
+            ca_file.annotate_error(roots.add(certificate))?;
+        }
+        let roots = Arc::new(roots);
+        let chain = chain_file.read_certificates()?;
+        let key = key_file.annotate_error(PrivateKeyDer::from_pem_file(key_file.path))?;
+
+        let provider = Arc::new(build_crypto_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = ca_file.annotate_error(verifier.build())?;
+        chain_file.annotate_error(verifier.verify_client_cert(
+            &chain[0],
+            &chain[1..],
+            UnixTime::now(),
+        ))?;
+        chain_file.annotate_error(verify_node_name(&chain[0], node_id))?;
+
+        let build_configs = || -> Result<Self, rustls::Error> {
+            let versions = [&rustls::version::TLS13];
+            let server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&versions)?;
+            let https_server = server
+                .clone()
+                .with_no_client_auth()
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            let mut peer_server = server
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain.clone(), key.clone_key())?;
+            let mut peer_client = ClientConfig::builder_with_provider(provider)
+                .with_protocol_versions(&versions)?
+                .with_root_certificates(roots)
+                .with_client_auth_cert(chain, key)?;
+            // A resumed session would skip the verification of a certificate that has since expired.
+            peer_server.send_tls13_tickets = 0;
+            peer_client.resumption = Resumption::disabled();
+            Ok(Self {
+                peer_client: peer_client.into(),
+                peer_server: peer_server.into(),
+                https_server: https_server.into(),
+            })
+        };
+        key_file.annotate_error(build_configs())
+    }
+}
+
+/// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
+)]
+fn build_crypto_provider() -> CryptoProvider {
+    let mut provider = ring::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|&suite| suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider
+}
+
+struct PemFile<'a> {
+    key: &'static str,
+    path: &'a Path,
+}
+
+impl PemFile<'_> {
+    /// Returns at least one certificate.
+    fn read_certificates(&self) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
+        let sections = self.annotate_error(CertificateDer::pem_file_iter(self.path))?;
+        let certificates: Vec<_> = self.annotate_error(sections.collect())?;
+        if certificates.is_empty() {
+            return self.annotate_error(Err("it contains no PEM certificate"));
+        }
+        Ok(certificates)
+    }
+
+    fn annotate_error<T>(&self, result: Result<T, impl Display>) -> Result<T, CertificateError> {
+        result.map_err(|cause| CertificateError::InvalidFile {
+            key: self.key,
+            path: self.path.to_owned(),
+            cause: cause.to_string(),
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! Creates a world from a host process.
+//!
+//! Invariant: every step is idempotent, so an interrupted creation resumes and a completed one is
+//! left unchanged.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use zinc_flux_cluster::control::{
+    ControlError, ControlRequest, ControlResponse, CreationProgress, WorldPlan,
+};
+use zinc_flux_cluster::{Request, RequestError, Response};
+use zinc_flux_ledger::{RegionContents, RegionDefinition, RegionId, RegionState};
+
+use crate::NodeHandle;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a submitted region may stay missing before it is submitted again.
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_PENDING_REGION_COUNT: usize = 16;
+
+/// Why a world was not created.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum CreateWorldError {
+    #[error("the contents of region {region} are invalid: {cause}")]
+    InvalidContents { region: RegionId, cause: String },
+    #[error("the cluster refused the world: {0}")]
+    Refused(#[from] RequestError),
+    #[error("the world is not running after timeout {timeout:?}: {cause}")]
+    Timeout { timeout: Duration, cause: String },
+    #[error("the node stopped")]
+    Stopped,
+}
+
+impl NodeHandle {
+    /// Creates the world of `plan`, and blocks until it runs. `build_contents` returns a region's
+    /// initial contents, and may be called more than once for it.
+    ///
+    /// It returns at once if the same plan already runs. Call it only on an operator's request:
+    /// a host that calls it on every start would replace a world whose disks are all missing.
+    pub fn create_world(
+        &self,
+        plan: WorldPlan,
+        mut build_contents: impl FnMut(&RegionDefinition) -> RegionContents,
+        timeout: Duration,
+    ) -> Result<(), CreateWorldError> {
+        let plan = Arc::new(plan);
+        let start_time = Instant::now();
+        let mut submit_time: Option<Instant> = None;
+        while !self.is_stopped() {
+            let request = match submit_time {
+                None => ControlRequest::BeginWorld(plan.clone()),
+                Some(_) => ControlRequest::GetCreationProgress,
+            };
+            let cause = match self.execute_request(Request::Control(request)) {
+                Ok(Response::Control(ControlResponse::Creation(progress)))
+                    if progress.is_running =>
+                {
+                    return Ok(());
+                }
+                Ok(Response::Control(ControlResponse::Creation(progress))) => {
+                    if submit_time.is_none_or(|time| time.elapsed() >= RESUBMIT_INTERVAL) {
+                        self.submit_regions(&plan, &progress, &mut build_contents)?;
+                        submit_time = Some(Instant::now());
+                    }
+                    format!("{} regions lack replicas", progress.missing_regions.len())
+                }
+                Ok(response) => format!("unexpected response {response:?}"),
+                Err(error) => require_retryable(error)?.to_string(),
+            };
+            if start_time.elapsed() >= timeout {
+                return Err(CreateWorldError::Timeout { timeout, cause });
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Err(CreateWorldError::Stopped)
+    }
+
+    /// Submits the missing regions, and returns early if one must be retried.
+    fn submit_regions(
+        &self,
+        plan: &WorldPlan,
+        progress: &CreationProgress,
+        build_contents: &mut impl FnMut(&RegionDefinition) -> RegionContents,
+    ) -> Result<(), CreateWorldError> {
+        let missing_regions: BTreeSet<_> = progress.missing_regions.iter().collect();
+        let definitions = plan.definition.iter_region_definitions();
+        let (sender, receiver) = mpsc::channel();
+        for (index, definition) in definitions
+            .filter(|definition| missing_regions.contains(&definition.id))
+            .enumerate()
+        {
+            if index >= MAX_PENDING_REGION_COUNT
+                && let Ok(Some(error)) = receiver.recv()
+            {
+                return require_retryable(error).map(drop);
+            }
+            let region = definition.id;
+            let state =
+                RegionState::new(&definition, build_contents(&definition)).map_err(|error| {
+                    CreateWorldError::InvalidContents {
+                        region,
+                        cause: error.to_string(),
+                    }
+                })?;
+            let request = ControlRequest::CreateRegion {
+                region,
+                snapshot: state.encode_snapshot().into(),
+            };
+            let sender = sender.clone();
+            self.submit_request(Request::Control(request), move |result| {
+                drop(sender.send(result.err()))
+            });
+        }
+        drop(sender);
+        receiver
+            .into_iter()
+            .flatten()
+            .try_for_each(|error| require_retryable(error).map(drop))
+    }
+}
+
+fn require_retryable(error: RequestError) -> Result<RequestError, CreateWorldError> {
+    match error {
+        RequestError::Timeout
+        | RequestError::Overloaded
+        | RequestError::Control(ControlError::Unavailable(_)) => Ok(error),
+        _ => Err(error.into()),
+    }
+}

@@ -1,0 +1,385 @@
+//! Connects the sans-IO node to sockets, the disk, the clock and the host.
+//!
+//! Invariant: the thread that has an input runs the node and writes the sockets itself, under one
+//! lock, because waking another thread costs more than most inputs do. Disk writes, physics and
+//! callbacks run outside the lock. Either of two I/O threads writes the log while the other serves
+//! the network, so a stalled disk never silences the node.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_cluster::{FatalError, NodeCore, Now, RequestError, RequestId, RequestResult};
+use zinc_flux_storage::{WalWriter, WriteBatch};
+
+use crate::Clock;
+use crate::event_queue::EventQueue;
+use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
+use crate::transport::{Transport, TransportEvent};
+
+pub(crate) const IO_THREAD_COUNT: usize = 2;
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
+
+pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
+type StateGuard<'a> = MutexGuard<'a, DriverState>;
+
+/// Why a node stopped by itself. It acknowledged nothing that is not durable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum NodeFailure {
+    #[error("a write to the data directory failed: {0}")]
+    Storage(String),
+    #[error("polling the sockets failed: {0}")]
+    Poll(String),
+    #[error(transparent)]
+    Fatal(#[from] FatalError),
+    #[error("the node panicked")]
+    Panic,
+}
+
+impl From<io::Error> for NodeFailure {
+    fn from(error: io::Error) -> Self {
+        Self::Poll(error.to_string())
+    }
+}
+
+/// A node's I/O since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IoMetrics {
+    /// Bytes written to peer sockets, TLS overhead included.
+    pub sent_byte_count: u64,
+    /// Packets written to peer connections.
+    pub sent_packet_count: u64,
+    /// Bytes read from peer sockets.
+    pub received_byte_count: u64,
+    /// Packets received from peers.
+    pub received_packet_count: u64,
+    /// Packets dropped because a peer's queue was full.
+    pub dropped_packet_count: u64,
+    /// Peer connections that are open now.
+    pub connection_count: u64,
+    /// Peer connections that either side refused, for example for a certificate or a world ID.
+    pub refused_connection_count: u64,
+    /// Bytes of synced log batches.
+    pub disk_byte_count: u64,
+    /// Synced log batches.
+    pub sync_count: u64,
+    /// The total time spent in synced writes.
+    pub sync_duration: Duration,
+    /// Informational host events dropped because the host did not poll.
+    pub dropped_event_count: u64,
+}
+
+pub(crate) struct Driver {
+    pub clock: Arc<dyn Clock>,
+    poller: Poller,
+    state: Mutex<DriverState>,
+    /// Signals a stop, a lifecycle event, or any event while `event_waiter_count` is positive.
+    state_changed: Condvar,
+}
+
+pub(crate) struct DriverState {
+    pub core: NodeCore,
+    /// `None` without peers, and after the node has stopped.
+    pub transport: Option<Transport>,
+    pub callbacks: FxHashMap<RequestId, ResponseCallback>,
+    pub events: EventQueue,
+    pub event_waiter_count: usize,
+    /// Set once, when the node stops. The core gets no input afterwards.
+    pub exit_result: Option<Result<(), NodeFailure>>,
+    /// `None` during a write, and after the node has stopped.
+    writer: Option<WalWriter>,
+    pending_batch: Option<WriteBatch>,
+    timer_deadline: Duration,
+    disk_metrics: IoMetrics,
+}
+
+impl Driver {
+    pub fn new(
+        clock: Arc<dyn Clock>,
+        poller: Poller,
+        core: NodeCore,
+        writer: WalWriter,
+        transport: Option<Transport>,
+    ) -> Self {
+        let state = DriverState {
+            core,
+            transport,
+            callbacks: FxHashMap::default(),
+            events: EventQueue::default(),
+            event_waiter_count: 0,
+            exit_result: None,
+            writer: Some(writer),
+            pending_batch: None,
+            timer_deadline: Duration::MAX,
+            disk_metrics: IoMetrics::default(),
+        };
+        Self {
+            clock,
+            poller,
+            state: Mutex::new(state),
+            state_changed: Condvar::new(),
+        }
+    }
+
+    pub fn lock_state(&self) -> StateGuard<'_> {
+        self.stop_if_poisoned(self.state.lock())
+    }
+
+    /// Locks the state and reads the clock, unless the node has stopped.
+    ///
+    /// The clock is read under the lock, so that the core's time never decreases.
+    pub fn lock_running_state(&self) -> Option<(StateGuard<'_>, Now)> {
+        let state = self.lock_state();
+        state
+            .exit_result
+            .is_none()
+            .then(|| (state, self.clock.get_time()))
+    }
+
+    /// A panic under the lock means that an invariant is broken, so the node must not continue.
+    fn stop_if_poisoned<'a>(&self, result: LockResult<StateGuard<'a>>) -> StateGuard<'a> {
+        result.unwrap_or_else(|error| {
+            let mut state = error.into_inner();
+            self.stop_node(&mut state, Err(NodeFailure::Panic));
+            state
+        })
+    }
+
+    /// Closes the sockets and the log. The I/O threads then fail the pending requests and exit.
+    pub fn stop_node(&self, state: &mut DriverState, result: Result<(), NodeFailure>) {
+        if state.exit_result.is_some() {
+            return;
+        }
+        if let Err(error) = &result {
+            tracing::error!(%error, "the node stopped");
+        }
+        (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
+        self.state_changed.notify_all();
+        self.wake_exiting_thread();
+    }
+
+    fn wake_exiting_thread(&self) {
+        if let Err(error) = self.poller.wake() {
+            tracing::error!(%error, "cannot wake an I/O thread");
+        }
+    }
+
+    /// Blocks until `is_satisfied` holds, the node stops or `timeout` passes in real time.
+    pub fn wait_until<'a>(
+        &self,
+        state: StateGuard<'a>,
+        timeout: Duration,
+        is_satisfied: impl Fn(&DriverState) -> bool,
+    ) -> StateGuard<'a> {
+        let result = self
+            .state_changed
+            .wait_timeout_while(state, timeout, |state| {
+                state.exit_result.is_none() && !is_satisfied(state)
+            });
+        self.stop_if_poisoned(match result {
+            Ok((state, _)) => Ok(state),
+            Err(error) => Err(std::sync::PoisonError::new(error.into_inner().0)),
+        })
+    }
+
+    /// Runs the node on a host thread, and leaves any disk write to an I/O thread.
+    pub fn process_host_input(&self, mut state: StateGuard<'_>, now: Now) {
+        let had_batch = state.pending_batch.is_some();
+        let mut result = self.process_inputs(&mut state, now);
+        let requires_wake = !had_batch && state.pending_batch.is_some();
+        let responses = state.take_responses();
+        drop(state);
+        if requires_wake {
+            result = result.and(self.poller.wake());
+        }
+        if let Err(error) = result {
+            self.stop_node(&mut self.lock_state(), Err(error.into()));
+        }
+        run_callbacks(responses);
+    }
+
+    /// Runs the core, sends its packets, and collects its batch and its events.
+    fn process_inputs(&self, state: &mut DriverState, now: Now) -> io::Result<()> {
+        state.exchange_packets(now);
+        if state.pending_batch.is_none() {
+            state.pending_batch = state.core.take_write_batch(now);
+        }
+        let had_lifecycle_event = state.events.has_lifecycle_event;
+        while let Some(event) = state.core.poll_event() {
+            state.events.push(event);
+        }
+        let has_awaited_event = state.event_waiter_count > 0 && !state.events.is_empty();
+        if has_awaited_event || state.events.has_lifecycle_event != had_lifecycle_event {
+            self.state_changed.notify_all();
+        }
+        if let Some(error) = state.core.get_fatal_error().cloned() {
+            self.stop_node(state, Err(error.into()));
+        } else if state.core.is_shutdown_complete() {
+            self.stop_node(state, Ok(()));
+        }
+        self.update_timer(state, now.monotonic)
+    }
+
+    fn update_timer(&self, state: &mut DriverState, processed_time: Duration) -> io::Result<()> {
+        let transport_deadline = state
+            .transport
+            .as_ref()
+            .map_or(Duration::MAX, Transport::get_next_timeout);
+        let deadline =
+            transport_deadline.min(state.core.get_next_timeout().unwrap_or(Duration::MAX));
+        if deadline == state.timer_deadline && deadline > processed_time {
+            return Ok(());
+        }
+        state.timer_deadline = deadline;
+        let delay = deadline
+            .saturating_sub(self.clock.get_time().monotonic)
+            .min(MAX_TIMER_DELAY);
+        self.poller.set_timer(delay.div_f64(self.clock.get_rate()))
+    }
+
+    /// The body of an I/O thread. It returns when the node has stopped.
+    pub fn run_io_thread(&self) {
+        let result = catch_unwind(AssertUnwindSafe(|| self.run_io_loop()));
+        let mut state = self.lock_state();
+        self.stop_node(&mut state, result.unwrap_or(Err(NodeFailure::Panic)));
+        let callbacks = std::mem::take(&mut state.callbacks);
+        drop(state);
+        self.wake_exiting_thread();
+        run_callbacks(
+            callbacks
+                .into_values()
+                .map(|callback| (callback, Err(RequestError::Timeout))),
+        );
+    }
+
+    fn run_io_loop(&self) -> Result<(), NodeFailure> {
+        let mut socket_events = Vec::new();
+        let mut completed_write = None;
+        while let Some((mut state, now)) = self.lock_running_state() {
+            match completed_write.take() {
+                Some((writer, batch, duration)) => {
+                    state.handle_batch_synced(now, writer, batch, duration)
+                }
+                None => state.handle_poll_result(now, &mut socket_events),
+            }
+            self.process_inputs(&mut state, now)?;
+            let write = state
+                .pending_batch
+                .take()
+                .and_then(|batch| Some((state.writer.take()?, batch)));
+            let responses = state.take_responses();
+            drop(state);
+            run_callbacks(responses);
+            if let Some((mut writer, mut batch)) = write {
+                let start_time = std::time::Instant::now();
+                writer
+                    .write_batch(&mut batch)
+                    .map_err(|error| NodeFailure::Storage(error.to_string()))?;
+                completed_write = Some((writer, batch, start_time.elapsed()));
+            } else {
+                self.poller.wait(&mut socket_events)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl DriverState {
+    pub fn get_metrics(&self) -> IoMetrics {
+        let IoMetrics {
+            disk_byte_count,
+            sync_count,
+            sync_duration,
+            ..
+        } = self.disk_metrics;
+        IoMetrics {
+            disk_byte_count,
+            sync_count,
+            sync_duration,
+            dropped_event_count: self.events.dropped_event_count,
+            ..self
+                .transport
+                .as_ref()
+                .map(Transport::get_metrics)
+                .unwrap_or_default()
+        }
+    }
+
+    fn handle_batch_synced(
+        &mut self,
+        now: Now,
+        writer: WalWriter,
+        batch: WriteBatch,
+        duration: Duration,
+    ) {
+        self.disk_metrics.disk_byte_count += batch.get_byte_count() as u64;
+        self.disk_metrics.sync_count += 1;
+        self.disk_metrics.sync_duration += duration;
+        self.writer = Some(writer);
+        self.core.handle_batch_synced(now, batch);
+    }
+
+    fn handle_poll_result(&mut self, now: Now, socket_events: &mut Vec<SocketEvent>) {
+        for event in socket_events.drain(..) {
+            if event.token == TIMER_TOKEN {
+                // An injected clock may not have reached the deadline yet.
+                self.timer_deadline = Duration::ZERO;
+            } else if let Some(transport) = &mut self.transport {
+                transport.handle_socket_event(now.monotonic, event);
+            }
+        }
+    }
+
+    /// Passes received packets to the core and its packets to the sockets.
+    fn exchange_packets(&mut self, now: Now) {
+        let core = &mut self.core;
+        let Some(transport) = &mut self.transport else {
+            core.process(now);
+            while core.poll_transmit().is_some() {}
+            return;
+        };
+        loop {
+            while let Some(event) = transport.poll_event() {
+                deliver_transport_event(core, now, event);
+            }
+            core.process(now);
+            while let Some((peer_id, packet)) = core.poll_transmit() {
+                transport.send_packet(now.monotonic, peer_id, packet);
+            }
+            transport.flush(now.monotonic, |peer_id| core.get_peer_address(peer_id));
+            if !transport.has_events() {
+                return;
+            }
+        }
+    }
+
+    fn take_responses(&mut self) -> Vec<(ResponseCallback, RequestResult)> {
+        std::iter::from_fn(|| self.core.poll_response())
+            .filter_map(|(request_id, result)| Some((self.callbacks.remove(&request_id)?, result)))
+            .collect()
+    }
+}
+
+fn deliver_transport_event(core: &mut NodeCore, now: Now, event: TransportEvent) {
+    match event {
+        TransportEvent::Packet(peer_id, packet) => {
+            if let Err(error) = core.handle_packet(now, peer_id, packet) {
+                tracing::warn!(peer = peer_id.0, %error, "discarded a malformed packet");
+            }
+        }
+        TransportEvent::Activity(peer_id) => core.handle_peer_activity(now, peer_id),
+        TransportEvent::Disconnected(peer_id) => core.handle_peer_disconnected(now, peer_id),
+    }
+}
+
+/// Runs each callback. A callback's panic is the host's defect and does not stop the node.
+fn run_callbacks(responses: impl IntoIterator<Item = (ResponseCallback, RequestResult)>) {
+    for (callback, result) in responses {
+        if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
+            tracing::error!("a response callback panicked");
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The thread-safe interface to a running node.
+//!
+//! Invariant: no method waits for the disk or the network unless its documentation says so. After
+//! the node has stopped, ticks fail with `NotLeader` and requests with `Timeout`.
+
+use std::sync::{Arc, PoisonError, RwLock, mpsc};
+use std::time::Duration;
+
+use zinc_flux_cluster::control::ClusterView;
+use zinc_flux_cluster::{
+    HostEvent, NodeCore, Now, Request, RequestError, RequestResult, TickError,
+};
+use zinc_flux_ledger::{CommandKey, RegionId};
+
+use crate::certificates::Credentials;
+use crate::driver::{Driver, DriverState, ResponseCallback};
+use crate::{Batch, CertificateError, IoMetrics, NodeConfig, NodeFailure, Tick};
+
+/// When the node acts on an input from the host.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FlushMode {
+    Immediate,
+    /// At the latest when the enclosing [`Batch`] is dropped.
+    Deferred,
+}
+
+/// A reference to a [`Node`](crate::Node). It is cheap to clone and does not keep the node running.
+#[derive(Clone)]
+pub struct NodeHandle {
+    shared: Arc<SharedNode>,
+}
+
+struct SharedNode {
+    config: NodeConfig,
+    driver: Driver,
+    https_config: RwLock<Option<Arc<rustls::ServerConfig>>>,
+}
+
+impl NodeHandle {
+    pub(crate) fn new(
+        config: NodeConfig,
+        driver: Driver,
+        credentials: Option<Credentials>,
+    ) -> Self {
+        let https_config = RwLock::new(credentials.map(|credentials| credentials.https_server));
+        Self {
+            shared: Arc::new(SharedNode {
+                config,
+                driver,
+                https_config,
+            }),
+        }
+    }
+
+    pub(crate) fn get_driver(&self) -> &Driver {
+        &self.shared.driver
+    }
+
+    /// Runs `input` under the node's lock, or returns `None` if the node has stopped.
+    pub(crate) fn apply_input<T>(
+        &self,
+        flush_mode: FlushMode,
+        input: impl FnOnce(&mut DriverState, Now) -> T,
+    ) -> Option<T> {
+        let (mut state, now) = self.get_driver().lock_running_state()?;
+        let output = input(&mut state, now);
+        if flush_mode == FlushMode::Immediate {
+            self.get_driver().process_host_input(state, now);
+        }
+        Some(output)
+    }
+
+    /// Returns the configuration that the node started with.
+    pub fn get_config(&self) -> &NodeConfig {
+        &self.shared.config
+    }
+
+    /// Reads the node's clock, which also timestamps its events.
+    pub fn get_time(&self) -> Now {
+        self.get_driver().clock.get_time()
+    }
+
+    /// Returns a new idempotency key, dated by the node's clock.
+    pub fn generate_command_key(&self) -> CommandKey {
+        CommandKey::new(
+            self.get_time().unix.as_millis() as u64,
+            uuid::Uuid::new_v4().as_u128(),
+        )
+    }
+
+    /// Appends the events since the previous call to `events`.
+    ///
+    /// While 262,144 events are pending, further commit outcomes, account arrivals and link events
+    /// are dropped and counted in [`IoMetrics::dropped_event_count`].
+    pub fn poll_events(&self, events: &mut Vec<HostEvent>) {
+        self.get_driver().lock_state().events.drain_into(events);
+    }
+
+    /// Blocks until an event is pending, the node stops or `timeout` passes.
+    /// Returns whether an event is pending.
+    pub fn wait_for_events(&self, timeout: Duration) -> bool {
+        let mut state = self.get_driver().lock_state();
+        state.event_waiter_count += 1;
+        state = self
+            .get_driver()
+            .wait_until(state, timeout, |state| !state.events.is_empty());
+        state.event_waiter_count -= 1;
+        !state.events.is_empty()
+    }
+
+    /// Like [`NodeHandle::wait_for_events`], but commit outcomes, account arrivals and link events
+    /// do not end the wait. A tick loop can sleep in it without waking for each commit.
+    pub fn wait_for_lifecycle_events(&self, timeout: Duration) -> bool {
+        let driver = self.get_driver();
+        let has_event = |state: &DriverState| state.events.has_lifecycle_event;
+        has_event(&driver.wait_until(driver.lock_state(), timeout, has_event))
+    }
+
+    /// Applies the inbound transfers of `region` and opens its next tick.
+    ///
+    /// To tick several regions at once, use [`NodeHandle::begin_batch`], which is cheaper.
+    pub fn begin_tick(&self, region: RegionId) -> Result<Tick, TickError> {
+        Tick::begin(self, region, std::sync::Weak::new())
+    }
+
+    /// Begins a group of ticks and requests that share one sync and one write per peer.
+    pub fn begin_batch(&self) -> Batch {
+        Batch::new(self.clone())
+    }
+
+    /// Declares whether the host could tick `region` now, for example with its terrain loaded.
+    pub fn set_region_ready(&self, region: RegionId, is_ready: bool) {
+        self.apply_input(FlushMode::Immediate, |state, now| {
+            state.core.set_region_ready(now, region, is_ready)
+        });
+    }
+
+    /// Hands the leadership of `region` to another replica, if this node has it.
+    pub fn resign_region(&self, region: RegionId) {
+        self.apply_input(FlushMode::Immediate, |state, now| {
+            state.core.resign_region(now, region)
+        });
+    }
+
+    /// Sends `request` to the node that serves it, and calls `callback` exactly once.
+    ///
+    /// The callback may run on any thread that uses the node, and must not block.
+    pub fn submit_request(
+        &self,
+        request: Request,
+        callback: impl FnOnce(RequestResult) + Send + 'static,
+    ) {
+        self.enqueue_request(FlushMode::Immediate, request, Box::new(callback));
+    }
+
+    pub(crate) fn enqueue_request(
+        &self,
+        flush_mode: FlushMode,
+        request: Request,
+        callback: ResponseCallback,
+    ) {
+        let mut callback = Some(callback);
+        self.apply_input(flush_mode, |state, now| {
+            let request_id = state.core.submit_request(now, request);
+            state
+                .callbacks
+                .extend(callback.take().map(|callback| (request_id, callback)));
+        });
+        if let Some(callback) = callback {
+            callback(Err(RequestError::Timeout));
+        }
+    }
+
+    /// Submits `request` and awaits its result. It works with any executor.
+    pub async fn send_request(&self, request: Request) -> RequestResult {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.submit_request(request, move |result| drop(sender.send(result)));
+        receiver.await.unwrap_or(Err(RequestError::Timeout))
+    }
+
+    /// Submits `request` and blocks until its result.
+    ///
+    /// A region serves no command while its tick is open, so do not call this inside that tick.
+    pub fn execute_request(&self, request: Request) -> RequestResult {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.submit_request(request, move |result| drop(sender.send(result)));
+        receiver.recv().unwrap_or(Err(RequestError::Timeout))
+    }
+
+    /// Calls `inspect` under the node's lock. It must return quickly and must not call the node.
+    pub fn inspect_core<T>(&self, inspect: impl FnOnce(&NodeCore) -> T) -> T {
+        inspect(&self.get_driver().lock_state().core)
+    }
+
+    /// Returns this node's copy of the world settings, membership and placement. It may lag.
+    pub fn get_cluster_view(&self) -> Arc<ClusterView> {
+        self.inspect_core(|core| core.get_cluster_view().clone())
+    }
+
+    /// Returns the node's network and disk counters.
+    pub fn get_io_metrics(&self) -> IoMetrics {
+        self.get_driver().lock_state().get_metrics()
+    }
+
+    /// Reads the files of the `[tls]` table again, for future connections.
+    /// On an error the node keeps its previous certificates.
+    pub fn reload_certificates(&self) -> Result<(), CertificateError> {
+        let Some(tls) = &self.get_config().tls else {
+            return Ok(());
+        };
+        let credentials = Credentials::load(tls, self.get_config().node_id)?;
+        let mut https_config = self
+            .shared
+            .https_config
+            .write()
+            .unwrap_or_else(PoisonError::into_inner);
+        *https_config = Some(credentials.https_server.clone());
+        if let Some(transport) = &mut self.get_driver().lock_state().transport {
+            transport.credentials = credentials;
+        }
+        Ok(())
+    }
+
+    /// Returns the TLS settings for the next HTTPS connection, if the node has certificates.
+    pub fn get_https_config(&self) -> Option<Arc<rustls::ServerConfig>> {
+        self.shared
+            .https_config
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
+
+    /// Begins to checkpoint the node's regions and hand them over. The node then stops.
+    pub fn request_shutdown(&self) {
+        self.apply_input(FlushMode::Immediate, |state, now| {
+            state.core.begin_shutdown(now)
+        });
+    }
+
+    /// Returns whether the node has stopped, on request or after a failure.
+    pub fn is_stopped(&self) -> bool {
+        self.get_driver().lock_state().exit_result.is_some()
+    }
+
+    /// Blocks until the node stops or `timeout` passes. Returns whether it has stopped.
+    pub fn wait_until_stopped(&self, timeout: Duration) -> bool {
+        let driver = self.get_driver();
+        driver
+            .wait_until(driver.lock_state(), timeout, |_| false)
+            .exit_result
+            .is_some()
+    }
+
+    /// Returns why the node stopped by itself, if it did.
+    pub fn get_failure(&self) -> Option<NodeFailure> {
+        self.get_driver().lock_state().exit_result.clone()?.err()
+    }
+}

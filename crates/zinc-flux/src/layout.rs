@@ -1,0 +1,397 @@
+//! Writes the configuration files and certificates of a whole cluster.
+//!
+//! ```text
+//! DIR/config/ca.pem, ca-key.pem    The certificate authority; no node needs its key
+//! DIR/config/node-N/               node.toml, ca.pem, certificate.pem, private-key.pem
+//! DIR/node-N/                      The data directory, which the node creates
+//! ```
+//!
+//! Invariant: `DIR/config` appears atomically and is never overwritten, because a world's data is
+//! unusable without its identity. Its files are readable only by their owner.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use uuid::Uuid;
+use zinc_flux_ledger::WorldId;
+use zinc_flux_replication::NodeId;
+
+use crate::environment::generate_seed;
+use crate::{
+    CertificateAuthority, CertificateError, ConfigError, HttpConfig, NodeConfig, PeerConfig,
+    SeedPeer, TlsConfig,
+};
+
+const CONFIG_DIRECTORY: &str = "config";
+const CONFIG_FILE: &str = "node.toml";
+const CA_FILE: &str = "ca.pem";
+const CA_KEY_FILE: &str = "ca-key.pem";
+const CERTIFICATE_FILE: &str = "certificate.pem";
+const PRIVATE_KEY_FILE: &str = "private-key.pem";
+const SEED_COUNT: usize = 3;
+/// Below the ephemeral range, so that no outbound connection takes a stopped node's port.
+const LOOPBACK_PORTS: Range<u16> = 16_384..32_768;
+
+/// Why a cluster's files cannot be written.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum LayoutError {
+    #[error("node_count is {0}; expected 1, or at least 3")]
+    InvalidNodeCount(usize),
+    #[error("fewer than {0} loopback ports in {LOOPBACK_PORTS:?} are free")]
+    NoFreePorts(usize),
+    #[error("{directory} has node_count {node_count}; only a replicated cluster can gain nodes")]
+    NotExtensible {
+        directory: PathBuf,
+        node_count: usize,
+    },
+    #[error("{0} already exists; it holds the identity of another cluster")]
+    AlreadyExists(PathBuf),
+    #[error("cannot write {path}: {cause}")]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("cannot encode a node configuration: {0}")]
+    Encode(#[from] toml::ser::Error),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+}
+
+/// Where one node runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeLayout {
+    /// The IP address or DNS name at which peers and clients reach the node. Unless it is a
+    /// loopback address, the node listens on every interface and serves HTTPS.
+    pub host: String,
+    /// The port for peers.
+    pub peer_port: u16,
+    /// The port of the HTTP API.
+    pub http_port: u16,
+    /// The node's [`machine`](NodeConfig::machine).
+    pub machine: Option<String>,
+    /// The node's [`rack`](NodeConfig::rack).
+    pub rack: Option<String>,
+}
+
+/// The identity, secrets and nodes of a new cluster.
+#[derive(Clone)]
+pub struct ClusterLayout {
+    /// The ID of the world.
+    pub world_id: WorldId,
+    /// The bootstrap token of every node.
+    pub token: String,
+    /// The issuer of the node certificates.
+    pub authority: CertificateAuthority,
+    /// The nodes, indexed by node ID.
+    pub nodes: Vec<NodeLayout>,
+}
+
+/// Returns a random ID for a new or restored world.
+pub fn generate_world_id() -> WorldId {
+    WorldId(Uuid::new_v4().as_u128())
+}
+
+impl ClusterLayout {
+    /// Generates a world ID, a token and a certificate authority for `nodes`.
+    pub fn new(nodes: Vec<NodeLayout>) -> Result<Self, LayoutError> {
+        if matches!(nodes.len(), 0 | 2) {
+            return Err(LayoutError::InvalidNodeCount(nodes.len()));
+        }
+        let token = [(); 4]
+            .map(|()| format!("{:016x}", generate_seed()))
+            .concat();
+        Ok(Self {
+            world_id: generate_world_id(),
+            token,
+            authority: CertificateAuthority::generate()?,
+            nodes,
+        })
+    }
+
+    /// Lays out `node_count` nodes on loopback ports that are free now.
+    pub fn for_loopback(node_count: usize) -> Result<Self, LayoutError> {
+        Self::new(NodeLayout::find_loopback_layouts(node_count)?)
+    }
+
+    /// Writes `directory/config`, after `edit_config` has adjusted each node's settings.
+    /// Returns the configurations as [`load_node_configs`] does.
+    pub fn write(
+        &self,
+        directory: &Path,
+        mut edit_config: impl FnMut(&mut NodeConfig),
+    ) -> Result<Vec<NodeConfig>, LayoutError> {
+        // `NodeLayout::build_config` replaces the ID, the paths and the addresses.
+        let listen_address = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+        let template = NodeConfig {
+            peer: Some(PeerConfig {
+                listen_address,
+                advertised_address: None,
+                seeds: self.select_seeds(),
+            }),
+            http: Some(HttpConfig {
+                bootstrap_token: Some(self.token.clone()),
+                ..HttpConfig::new(listen_address, String::new())
+            }),
+            ..NodeConfig::new(self.world_id, NodeId(0), "")
+        };
+        create_directory_atomically(directory, CONFIG_DIRECTORY, |path| {
+            let authority = &self.authority;
+            let mut paths = write_private_files(
+                path,
+                &[
+                    (CA_FILE, &authority.certificate_pem),
+                    (CA_KEY_FILE, &authority.private_key_pem),
+                ],
+            )?;
+            for (node_id, node) in self.iter_nodes() {
+                let mut config = node.build_config(node_id, &template);
+                edit_config(&mut config);
+                paths.extend(write_node_files(
+                    &path.join(format_node_directory(node_id)),
+                    &config,
+                    &node.host,
+                    authority,
+                )?);
+            }
+            Ok(paths)
+        })?;
+        Ok(load_node_configs(directory)?)
+    }
+
+    fn iter_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeLayout)> {
+        (0..).map(NodeId).zip(&self.nodes)
+    }
+
+    /// Returns three nodes, on distinct machines if possible, or none for a one-node world.
+    fn select_seeds(&self) -> Vec<SeedPeer> {
+        let mut candidates: Vec<_> = self.iter_nodes().filter(|_| self.nodes.len() > 1).collect();
+        candidates.sort_by_cached_key(|&(node_id, node)| {
+            let earlier_nodes = &self.nodes[..node_id.0 as usize];
+            node.machine.is_some()
+                && earlier_nodes
+                    .iter()
+                    .any(|earlier| earlier.machine == node.machine)
+        });
+        let seeds = candidates.into_iter().take(SEED_COUNT);
+        seeds
+            .map(|(node_id, node)| SeedPeer {
+                node_id,
+                address: node.format_address(node.peer_port),
+            })
+            .collect()
+    }
+}
+
+impl NodeLayout {
+    /// Returns `node_count` layouts with distinct loopback ports that are free now.
+    pub fn find_loopback_layouts(node_count: usize) -> Result<Vec<Self>, LayoutError> {
+        let port_count = node_count.saturating_mul(2);
+        let mut candidates: Vec<u16> = LOOPBACK_PORTS.collect();
+        fastrand::Rng::with_seed(generate_seed()).shuffle(&mut candidates);
+        let is_free = |port: &u16| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok();
+        let ports: Vec<u16> = candidates
+            .into_iter()
+            .filter(is_free)
+            .take(port_count)
+            .collect();
+        if ports.len() < port_count {
+            return Err(LayoutError::NoFreePorts(port_count));
+        }
+        let build_node = |ports: &[u16]| NodeLayout {
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            peer_port: ports[0],
+            http_port: ports[1],
+            machine: None,
+            rack: None,
+        };
+        Ok(ports.chunks(2).map(build_node).collect())
+    }
+
+    /// Returns `template` with this node's ID, paths, addresses and failure domains.
+    fn build_config(&self, node_id: NodeId, template: &NodeConfig) -> NodeConfig {
+        let listen_ip = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let scheme = if listen_ip.is_loopback() {
+            "http"
+        } else {
+            "https"
+        };
+        let url = format!("{scheme}://{}", self.format_address(self.http_port));
+        NodeConfig {
+            machine: self.machine.clone(),
+            rack: self.rack.clone(),
+            peer: template.peer.as_ref().map(|peer| PeerConfig {
+                listen_address: SocketAddr::new(listen_ip, self.peer_port),
+                advertised_address: Some(self.format_address(self.peer_port)),
+                seeds: peer.seeds.clone(),
+            }),
+            tls: Some(TlsConfig {
+                ca_file: CA_FILE.into(),
+                certificate_file: CERTIFICATE_FILE.into(),
+                private_key_file: PRIVATE_KEY_FILE.into(),
+            }),
+            http: template.http.clone().map(|http| HttpConfig {
+                listen_address: SocketAddr::new(listen_ip, self.http_port),
+                url,
+                ..http
+            }),
+            node_id,
+            data_dir: Path::new("../..").join(format_node_directory(node_id)),
+            ..template.clone()
+        }
+    }
+
+    fn format_address(&self, port: u16) -> String {
+        match self.host.parse() {
+            Ok(ip) => SocketAddr::new(ip, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        }
+    }
+}
+
+/// Returns the path of the configuration file that [`ClusterLayout::write`] gives `node_id`.
+pub fn get_node_config_path(directory: &Path, node_id: NodeId) -> PathBuf {
+    directory
+        .join(CONFIG_DIRECTORY)
+        .join(format_node_directory(node_id))
+        .join(CONFIG_FILE)
+}
+
+/// Loads the configurations of the cluster in `directory`, ordered by node ID.
+/// The result is empty if no cluster has been written there.
+pub fn load_node_configs(directory: &Path) -> Result<Vec<NodeConfig>, ConfigError> {
+    let path = directory.join(CONFIG_DIRECTORY);
+    let entries = match fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result.map_err(|cause| ConfigError::Read { path, cause })?,
+    };
+    let node_entries = entries
+        .iter()
+        .filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"node-"));
+    let configs = node_entries.map(|entry| NodeConfig::load(entry.path().join(CONFIG_FILE)));
+    let mut configs = configs.collect::<Result<Vec<_>, _>>()?;
+    configs.sort_by_key(|config| config.node_id);
+    Ok(configs)
+}
+
+/// Adds `node` to the cluster in `directory`, with the next free ID and the first node's settings.
+pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig, LayoutError> {
+    let configs = load_node_configs(directory)?;
+    let [first_config, .., last_config] = &configs[..] else {
+        return Err(LayoutError::NotExtensible {
+            directory: directory.to_owned(),
+            node_count: configs.len(),
+        });
+    };
+    let config_directory = directory.join(CONFIG_DIRECTORY);
+    let [certificate_pem, private_key_pem] = [CA_FILE, CA_KEY_FILE].map(|name| {
+        let path = config_directory.join(name);
+        annotate_error(&path, fs::read_to_string(&path))
+    });
+    let authority = CertificateAuthority {
+        certificate_pem: certificate_pem?,
+        private_key_pem: private_key_pem?,
+    };
+    let node_id = NodeId(last_config.node_id.0.saturating_add(1));
+    let config = node.build_config(node_id, first_config);
+    create_directory_atomically(&config_directory, &format_node_directory(node_id), |path| {
+        write_node_files(path, &config, &node.host, &authority)
+    })?;
+    Ok(NodeConfig::load(get_node_config_path(directory, node_id))?)
+}
+
+/// Creates `parent/name` with the contents of `write_files`, which returns the paths to sync.
+fn create_directory_atomically(
+    parent: &Path,
+    name: &str,
+    write_files: impl FnOnce(&Path) -> Result<Vec<PathBuf>, LayoutError>,
+) -> Result<(), LayoutError> {
+    let path = parent.join(name);
+    if path.exists() {
+        return Err(LayoutError::AlreadyExists(path));
+    }
+    annotate_error(parent, fs::create_dir_all(parent))?;
+    let staging_directory = annotate_error(parent, tempfile::tempdir_in(parent))?;
+    write_files(staging_directory.path())?
+        .iter()
+        .try_for_each(|path| sync_path(path))?;
+    annotate_error(&path, fs::rename(staging_directory.path(), &path))?;
+    sync_path(parent)
+}
+
+fn write_node_files(
+    directory: &Path,
+    config: &NodeConfig,
+    host: &str,
+    authority: &CertificateAuthority,
+) -> Result<Vec<PathBuf>, LayoutError> {
+    config.validate()?;
+    let certificate = authority.issue_certificate(config.node_id, host)?;
+    write_private_files(
+        directory,
+        &[
+            (CONFIG_FILE, &format_config(config)?),
+            (CA_FILE, &authority.certificate_pem),
+            (CERTIFICATE_FILE, &certificate.certificate_pem),
+            (PRIVATE_KEY_FILE, &certificate.private_key_pem),
+        ],
+    )
+}
+
+fn format_node_directory(node_id: NodeId) -> String {
+    format!("node-{node_id}")
+}
+
+/// Omits default tuning, so that the node follows the defaults of later releases.
+fn format_config(config: &NodeConfig) -> Result<String, toml::ser::Error> {
+    let mut table = toml::Table::try_from(config)?;
+    if config.tuning == Default::default() {
+        table.remove("tuning");
+    }
+    toml::to_string(&table)
+}
+
+/// Creates `directory` and `files` in it, and returns the paths to sync.
+fn write_private_files(
+    directory: &Path,
+    files: &[(&str, &String)],
+) -> Result<Vec<PathBuf>, LayoutError> {
+    annotate_error(directory, fs::create_dir_all(directory))?;
+    let mut options = File::options();
+    options.write(true).create_new(true);
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    let mut paths = vec![directory.to_owned()];
+    for (name, contents) in files {
+        let path = directory.join(name);
+        annotate_error(
+            &path,
+            options
+                .open(&path)
+                .and_then(|mut file| file.write_all(contents.as_bytes())),
+        )?;
+        paths.push(path);
+    }
+    Ok(paths)
+}
+
+fn sync_path(path: &Path) -> Result<(), LayoutError> {
+    // Other systems cannot sync through a read-only handle.
+    if cfg!(unix) {
+        annotate_error(path, File::open(path).and_then(|file| file.sync_all()))?;
+    }
+    Ok(())
+}
+
+fn annotate_error<T>(path: &Path, result: io::Result<T>) -> Result<T, LayoutError> {
+    result.map_err(|cause| LayoutError::Write {
+        path: path.to_owned(),
+        cause,
+    })
+}

@@ -1,0 +1,54 @@
+//! A replicated runtime that keeps a sharded game world exactly conserved.
+//!
+//! The host owns physics and may own the tick loop. The runtime owns every conserved integer: each
+//! write is a move, a send, or a source or sink with a reason.
+//!
+//! 1. [`Node::start`] runs a node from a [`NodeConfig`]. [`ClusterLayout`] writes the
+//!    configurations and certificates of a whole cluster.
+//! 2. [`NodeHandle::create_world`] creates the world, once.
+//! 3. [`run_scheduler`] calls a [`Kernel`] for each tick. A host with its own loop calls
+//!    [`NodeHandle::poll_events`] and [`NodeHandle::begin_batch`] instead.
+
+mod certificates;
+mod config;
+mod creation;
+mod driver;
+mod environment;
+mod event_queue;
+mod handle;
+mod layout;
+mod node;
+mod poller;
+mod quantizer;
+mod scheduler;
+mod tick;
+mod transport;
+
+pub use certificates::{
+    CertificateAuthority, CertificateError, NodeCertificate, get_certificate_name,
+};
+pub use config::{ConfigError, HttpConfig, NodeConfig, PeerConfig, SeedPeer, TlsConfig};
+pub use creation::CreateWorldError;
+pub use driver::{IoMetrics, NodeFailure};
+pub use environment::{Clock, Environment, PacketFilter, SystemClock};
+pub use handle::NodeHandle;
+pub use layout::{
+    ClusterLayout, LayoutError, NodeLayout, add_node_config, generate_world_id,
+    get_node_config_path, load_node_configs,
+};
+pub use node::{Node, StartError};
+pub use quantizer::{QuantizeError, Quantizer};
+pub use scheduler::{Kernel, KernelError, SchedulerOptions, TickContext, run_scheduler};
+pub use tick::{Batch, Tick};
+pub use zinc_flux_cluster::control::WorldPlan;
+pub use zinc_flux_cluster::{
+    self as cluster, CommitId, CommitOutcome, HostEvent, HostEventKind, Now, RegionRequest,
+    RegionResponse, Request, RequestError, RequestResult, Response, TickError, Tuning,
+};
+pub use zinc_flux_ledger::*;
+pub use zinc_flux_replication::NodeId;
+pub use zinc_flux_storage as storage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/host-integration.md")]
+mod manual {}

@@ -1,0 +1,212 @@
+//! Starts and stops a node.
+//!
+//! Invariant: the configuration, certificates and ports are checked before the data directory is
+//! opened, so a start that fails on one of them changes nothing.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+use zinc_flux_cluster::{NodeCore, RecoveryError};
+use zinc_flux_storage::{FileSystem, OpenError, Recovered, StorageConfig, Wal, WalWriter};
+
+use crate::certificates::Credentials;
+use crate::driver::{Driver, IO_THREAD_COUNT};
+use crate::environment::generate_seed;
+use crate::poller::Poller;
+use crate::transport::Transport;
+use crate::{CertificateError, ConfigError, Environment, NodeConfig, NodeFailure, NodeHandle};
+
+/// Every node may connect to a new directory leader at once.
+const LISTEN_BACKLOG: i32 = 4096;
+/// The directory's leader has one connection per node, besides its HTTP clients.
+const OPEN_FILE_LIMIT: u64 = 65_536;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a node did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum StartError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("cannot listen on {key} {address}: {cause}")]
+    Listen {
+        key: &'static str,
+        address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error("cannot open data_dir {data_dir}: {cause}")]
+    Storage { data_dir: PathBuf, cause: OpenError },
+    #[error("cannot recover data_dir {data_dir}: {cause}")]
+    Recovery {
+        data_dir: PathBuf,
+        cause: RecoveryError,
+    },
+    #[error("cannot create the node's threads and descriptors: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A running node. It dereferences to its [`NodeHandle`], which has the host API.
+///
+/// Dropping it stops the node as a crash would; [`Node::shut_down`] first hands its regions over.
+pub struct Node {
+    handle: NodeHandle,
+    io_threads: Vec<JoinHandle<()>>,
+}
+
+impl Node {
+    /// Recovers the data directory and starts the node's threads.
+    pub fn start(config: NodeConfig) -> Result<Self, StartError> {
+        let environment = Environment::new(&config.data_dir);
+        Self::start_with_environment(config, environment)
+    }
+
+    /// Starts a node with an injected clock, file system or packet filter.
+    pub fn start_with_environment(
+        config: NodeConfig,
+        environment: Environment,
+    ) -> Result<Self, StartError> {
+        config.validate()?;
+        if let Err(error) = rlimit::increase_nofile_limit(OPEN_FILE_LIMIT) {
+            tracing::warn!(%error, "cannot raise the open file limit to {OPEN_FILE_LIMIT}");
+        }
+        let Environment {
+            clock,
+            file_system,
+            packet_filter,
+        } = environment;
+        let NodeConfig {
+            world_id, node_id, ..
+        } = config;
+        let credentials = config
+            .tls
+            .as_ref()
+            .map(|tls| Credentials::load(tls, node_id))
+            .transpose()?;
+        let poller = Poller::new()?;
+        let mut transport = None;
+        if let Some((peer, credentials)) = config.peer.as_ref().zip(credentials.clone()) {
+            let listener = bind_listener("peer.listen_address", peer.listen_address)?;
+            let registry = poller.get_registry();
+            transport = Some(Transport::new(
+                world_id,
+                node_id,
+                credentials,
+                listener,
+                registry,
+                packet_filter,
+            )?);
+        }
+        let http_address = config.http.as_ref().map(|http| http.listen_address);
+        let _http_listener = http_address
+            .map(|address| bind_listener("http.listen_address", address))
+            .transpose()?;
+
+        let (wal, writer, recovered) = open_storage(&config, file_system)?;
+        let core = NodeCore::new(
+            config.to_core_config(generate_seed()),
+            wal,
+            recovered,
+            clock.get_time(),
+        )
+        .map_err(|cause| StartError::Recovery {
+            data_dir: config.data_dir.clone(),
+            cause,
+        })?;
+        let driver = Driver::new(clock, poller, core, writer, transport);
+        let mut node = Self {
+            handle: NodeHandle::new(config, driver, credentials),
+            io_threads: Vec::new(),
+        };
+        for index in 0..IO_THREAD_COUNT {
+            let handle = node.get_handle();
+            let builder = thread::Builder::new().name(format!("flux-io-{index}"));
+            node.io_threads
+                .push(builder.spawn(move || handle.get_driver().run_io_thread())?);
+        }
+        Ok(node)
+    }
+
+    /// Returns a handle for use on other threads.
+    pub fn get_handle(&self) -> NodeHandle {
+        self.handle.clone()
+    }
+
+    /// Checkpoints the node's regions, hands them to other nodes, and stops.
+    ///
+    /// It returns an error if the node had already stopped by itself.
+    pub fn shut_down(self) -> Result<(), NodeFailure> {
+        self.request_shutdown();
+        if !self.wait_until_stopped(SHUTDOWN_TIMEOUT) {
+            tracing::warn!("stopping without a complete hand-over after {SHUTDOWN_TIMEOUT:?}");
+        }
+        self.get_failure().map_or(Ok(()), Err)
+    }
+}
+
+impl Deref for Node {
+    type Target = NodeHandle;
+
+    fn deref(&self) -> &NodeHandle {
+        &self.handle
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let driver = self.handle.get_driver();
+        driver.stop_node(&mut driver.lock_state(), Ok(()));
+        for thread in self.io_threads.drain(..) {
+            // The thread catches its own panics and records them as the node's failure.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Returns a non-blocking listener.
+fn bind_listener(key: &'static str, address: SocketAddr) -> Result<TcpListener, StartError> {
+    let bind_socket = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        // On Windows the option would let two processes share the port.
+        socket.set_reuse_address(cfg!(unix))?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(socket.into())
+    };
+    bind_socket().map_err(|cause| StartError::Listen {
+        key,
+        address,
+        cause,
+    })
+}
+
+fn open_storage(
+    config: &NodeConfig,
+    file_system: Arc<dyn FileSystem>,
+) -> Result<(Wal, WalWriter, Recovered), StartError> {
+    let mut storage_config = StorageConfig::new(config.world_id.0, config.node_id.0);
+    storage_config.refuse_corruption = config
+        .peer
+        .as_ref()
+        .is_none_or(|peer| peer.seeds.is_empty());
+    storage_config.wal_max_bytes = config.wal_max_bytes.unwrap_or(storage_config.wal_max_bytes);
+    let (wal, writer, recovered) =
+        zinc_flux_storage::open(file_system, storage_config).map_err(|cause| {
+            StartError::Storage {
+                data_dir: config.data_dir.clone(),
+                cause,
+            }
+        })?;
+    if let Some(corruption) = &recovered.corruption {
+        tracing::warn!(%corruption, "the log was corrupt; the node catches up from its peers");
+    }
+    Ok((wal, writer, recovered))
+}

@@ -1,0 +1,81 @@
+//! Lets several threads wait for sockets, a timer and explicit wake-ups.
+//!
+//! Invariant: each event wakes one waiting thread, so a thread can block in a disk write while
+//! another serves the network, without a hand-off between them. Events are edge-triggered and may
+//! be spurious.
+
+#[cfg(target_os = "linux")]
+mod linux;
+#[cfg(any(test, not(target_os = "linux")))]
+mod portable;
+
+#[cfg(target_os = "linux")]
+pub(crate) use linux::Poller;
+use mio::Token;
+#[cfg(not(target_os = "linux"))]
+pub(crate) use portable::Poller;
+
+/// The token with which `wait` reports that the timer expired.
+pub(crate) const TIMER_TOKEN: Token = Token(usize::MAX - 1);
+/// The token of wake-ups, which `wait` does not report.
+const WAKER_TOKEN: Token = Token(usize::MAX);
+/// The most events that one `wait` returns. The others stay queued.
+const MAX_EVENT_COUNT: usize = 64;
+
+/// A change in the readiness of a socket.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SocketEvent {
+    pub token: Token,
+    pub is_readable: bool,
+    /// Whether to read until `WouldBlock`. Otherwise a short read proves that the socket is empty.
+    pub requires_drain: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    macro_rules! define_poller_tests {
+        ($module:ident, $poller:ty) => {
+            mod $module {
+                use std::time::{Duration, Instant};
+
+                #[test]
+                fn timer_set_by_another_thread_ends_wait() {
+                    let poller = <$poller>::new().unwrap();
+                    let start_time = Instant::now();
+                    let delay = Duration::from_millis(30);
+                    std::thread::scope(|scope| {
+                        scope.spawn(|| poller.set_timer(delay).unwrap());
+                        poller.wait(&mut Vec::new()).unwrap();
+                    });
+                    assert!(start_time.elapsed() >= delay);
+                }
+
+                #[test]
+                fn reports_sockets_but_not_wake_ups() {
+                    let poller = <$poller>::new().unwrap();
+                    let mut events = Vec::new();
+                    poller.wake().unwrap();
+                    poller.wait(&mut events).unwrap();
+                    assert!(events.is_empty());
+
+                    let mut listener =
+                        mio::net::TcpListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+                    poller
+                        .get_registry()
+                        .register(&mut listener, mio::Token(7), mio::Interest::READABLE)
+                        .unwrap();
+                    let _stream =
+                        std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+                    poller.wait(&mut events).unwrap();
+                    assert_eq!(
+                        (events[0].token, events[0].is_readable),
+                        (mio::Token(7), true)
+                    );
+                }
+            }
+        };
+    }
+
+    define_poller_tests!(native, crate::poller::Poller);
+    define_poller_tests!(portable, crate::poller::portable::Poller);
+}

@@ -1,0 +1,210 @@
+//! Decides when each region ticks.
+//!
+//! Invariant: ticks are due on a fixed grid, so lateness does not accumulate, and missed ticks are
+//! skipped, not run in a burst. Slow regions are due at the start of a 60 Hz frame, where they
+//! share a wake-up and a sync with faster ones, and are spread over the frames of their period.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zinc_flux_ledger::{RegionId, TickRate};
+
+use super::TickContext;
+
+const FRAME_HZ: f64 = 60.0;
+/// The number of slow regions that share a frame before another frame is used.
+const REGIONS_PER_PHASE: usize = 4;
+/// Its multiples modulo 1 are evenly spread for any count.
+const INVERSE_GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
+pub(super) struct Timetable {
+    /// The monotonic time of frame 0 in seconds, possibly negative.
+    origin_s: f64,
+    clock_rate: f64,
+    regions: BTreeMap<RegionId, RegionTiming>,
+    /// The regions that are not ticking now, by due time.
+    queue: BTreeSet<(Duration, RegionId)>,
+}
+
+struct RegionTiming {
+    tick_rate: TickRate,
+    /// The region is due at `origin_s + n * period_s` for each integer n.
+    origin_s: f64,
+    period_s: f64,
+    due_time: Duration,
+    skipped_tick_count: u64,
+}
+
+impl Timetable {
+    pub fn new(origin_s: f64, clock_rate: f64) -> Self {
+        Self {
+            origin_s,
+            clock_rate,
+            regions: BTreeMap::new(),
+            queue: BTreeSet::new(),
+        }
+    }
+
+    /// Schedules `region` at `tick_rate`. A new region first ticks in the next frame.
+    pub fn set_tick_rate(&mut self, now: Duration, region: RegionId, tick_rate: TickRate) {
+        let previous = self.regions.remove(&region);
+        let is_ticking = previous
+            .as_ref()
+            .is_some_and(|timing| !self.queue.remove(&(timing.due_time, region)));
+        let period_s = (tick_rate.get_hz() * self.clock_rate).recip();
+        let same_rate_count = self
+            .regions
+            .values()
+            .filter(|timing| timing.tick_rate == tick_rate)
+            .count();
+        let phase = ((same_rate_count / REGIONS_PER_PHASE) as f64 * INVERSE_GOLDEN_RATIO).fract();
+        let origin_s = self.origin_s + (phase * period_s * FRAME_HZ).floor() / FRAME_HZ;
+        let mut due_time = compute_next_grid_time(now, origin_s, period_s);
+        if previous.is_none() {
+            due_time = due_time.min(self.compute_next_frame_time(now));
+        }
+        self.regions.insert(
+            region,
+            RegionTiming {
+                tick_rate,
+                origin_s,
+                period_s,
+                due_time,
+                skipped_tick_count: 0,
+            },
+        );
+        if !is_ticking {
+            self.queue.insert((due_time, region));
+        }
+    }
+
+    pub fn remove_region(&mut self, region: RegionId) {
+        if let Some(timing) = self.regions.remove(&region) {
+            self.queue.remove(&(timing.due_time, region));
+        }
+    }
+
+    pub fn get_next_due_time(&self) -> Option<Duration> {
+        self.queue.first().map(|&(due_time, _)| due_time)
+    }
+
+    /// Takes the earliest due tick. Its region is not due again before `finish_tick`.
+    pub fn take_due_tick(&mut self, now: Duration) -> Option<TickContext> {
+        self.get_next_due_time()
+            .filter(|&due_time| due_time <= now)?;
+        let (due_time, region) = self.queue.pop_first()?;
+        let timing = self.regions.get_mut(&region)?;
+        let late_tick_count = ((now - due_time).as_secs_f64() / timing.period_s).floor();
+        let scheduled_time =
+            now.min(due_time + Duration::from_secs_f64(late_tick_count * timing.period_s));
+        timing.due_time = compute_next_grid_time(scheduled_time, timing.origin_s, timing.period_s);
+        Some(TickContext {
+            region,
+            scheduled_time,
+            start_time: now,
+            period: timing.tick_rate.get_period(),
+            skipped_tick_count: std::mem::take(&mut timing.skipped_tick_count)
+                + late_tick_count as u64,
+        })
+    }
+
+    /// Queues the next tick. A tick that could not begin is tried again in the next frame.
+    pub fn finish_tick(&mut self, context: &TickContext, has_begun: bool) {
+        let retry_time = self.compute_next_frame_time(context.start_time);
+        let Some(timing) = self.regions.get_mut(&context.region) else {
+            return;
+        };
+        if !has_begun {
+            timing.skipped_tick_count =
+                context.skipped_tick_count + u64::from(timing.due_time <= retry_time);
+            timing.due_time = timing.due_time.min(retry_time);
+        }
+        self.queue.insert((timing.due_time, context.region));
+    }
+
+    fn compute_next_frame_time(&self, now: Duration) -> Duration {
+        compute_next_grid_time(now, self.origin_s, FRAME_HZ.recip())
+    }
+}
+
+/// Returns the first grid point after `time`, in whole microseconds so that grids coincide.
+fn compute_next_grid_time(time: Duration, origin_s: f64, period_s: f64) -> Duration {
+    let index = ((time.as_secs_f64() + 2e-6 - origin_s) / period_s).ceil();
+    Duration::from_micros(((origin_s + index * period_s) * 1e6).round() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_timetable(clock_rate: f64, rates_hz: &[f64]) -> Timetable {
+        let mut timetable = Timetable::new(-0.25, clock_rate);
+        for (region, &tick_hz) in (0..).map(RegionId).zip(rates_hz) {
+            timetable.set_tick_rate(Duration::ZERO, region, TickRate::from_hz(tick_hz).unwrap());
+        }
+        timetable
+    }
+
+    /// Runs every tick on time until `end_s`.
+    fn collect_ticks(timetable: &mut Timetable, end_s: u64) -> Vec<TickContext> {
+        std::iter::from_fn(|| {
+            let due_time = timetable.get_next_due_time()?;
+            let context = timetable.take_due_tick(due_time.min(Duration::from_secs(end_s)))?;
+            timetable.finish_tick(&context, true);
+            Some(context)
+        })
+        .collect()
+    }
+
+    #[test]
+    fn keeps_each_rate_without_drift() {
+        let mut timetable = build_timetable(2.0, &[60.0, 7.3, 0.1]);
+        collect_ticks(&mut timetable, 1);
+        let ticks = collect_ticks(&mut timetable, 101);
+        let count_ticks = |index| {
+            ticks
+                .iter()
+                .filter(|tick| tick.region == RegionId(index))
+                .count()
+        };
+        assert_eq!([0, 1, 2].map(count_ticks), [12_000, 1_460, 20]);
+    }
+
+    #[test]
+    fn spreads_slow_regions_over_frames_of_fast_region() {
+        let mut timetable = build_timetable(1.0, &[[60.0].as_slice(), &[1.0; 120]].concat());
+        collect_ticks(&mut timetable, 1);
+        let ticks = collect_ticks(&mut timetable, 2);
+        let frames = ticks.chunk_by(|left, right| left.scheduled_time == right.scheduled_time);
+        assert_eq!((ticks.len(), frames.clone().count()), (180, 60));
+        assert_eq!(frames.map(<[_]>::len).max(), Some(1 + REGIONS_PER_PHASE));
+    }
+
+    #[test]
+    fn skips_and_counts_missed_ticks() {
+        let mut timetable = build_timetable(1.0, &[60.0]);
+        let now = Duration::from_millis(1_001);
+        let context = timetable.take_due_tick(now).unwrap();
+        assert_eq!(context.skipped_tick_count, 59);
+        timetable.finish_tick(&context, false);
+        assert_eq!(timetable.take_due_tick(now), None);
+        assert_eq!(
+            timetable
+                .take_due_tick(Duration::from_millis(1_017))
+                .unwrap()
+                .skipped_tick_count,
+            60
+        );
+    }
+
+    #[test]
+    fn rate_change_during_tick_takes_effect_after_it() {
+        let mut timetable = build_timetable(1.0, &[0.1]);
+        let now = Duration::from_secs(1);
+        let context = timetable.take_due_tick(now).unwrap();
+        timetable.set_tick_rate(now, RegionId(0), TickRate::from_hz(60.0).unwrap());
+        assert_eq!(timetable.get_next_due_time(), None);
+        timetable.finish_tick(&context, true);
+        assert_eq!(collect_ticks(&mut timetable, 2).len(), 60);
+    }
+}

@@ -1,0 +1,264 @@
+//! Opens, times out and closes connections.
+//!
+//! Invariant: `Disconnected` is reported only on evidence that the peer's process is gone, because
+//! it starts elections. A connection that was idle or replaced closes unreported.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+use rustls::{ClientConnection, ServerConnection};
+use zinc_flux_replication::NodeId;
+
+use super::connection::{Connection, Phase};
+use super::error::ConnectionError;
+use super::message::Control;
+use super::stream::{MessageStream, convert_would_block};
+use super::{Transport, TransportEvent};
+use crate::certificates::get_server_name;
+use crate::poller::SocketEvent;
+
+/// At this many unauthenticated connections, each new one replaces the oldest.
+const MAX_UNAUTHENTICATED_COUNT: usize = 2048;
+const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Transport {
+    pub(super) fn accept_connections(&mut self, now: Duration) {
+        while let Some(result) = convert_would_block(self.listener.accept()).transpose() {
+            self.limit_unauthenticated_connections(now);
+            if let Err(error) =
+                result.and_then(|(socket, address)| self.add_connection(now, socket, address, None))
+            {
+                if self.acquire_warning_permit(now) {
+                    tracing::warn!(%error, "cannot accept a peer connection");
+                }
+                return self.schedule_sweep(now + ACCEPT_RETRY_DELAY);
+            }
+        }
+    }
+
+    fn limit_unauthenticated_connections(&mut self, now: Duration) {
+        if self.connections.len() < MAX_UNAUTHENTICATED_COUNT {
+            return;
+        }
+        let connections = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| connection.peer_id.is_none());
+        let tokens = connections.map(|(&token, _)| token);
+        if tokens.clone().count() >= MAX_UNAUTHENTICATED_COUNT
+            && let Some(oldest_token) = tokens.min()
+        {
+            self.close_connection(now, oldest_token, &ConnectionError::Timeout);
+        }
+    }
+
+    /// Connects to `peer_id`, or schedules the attempt if it is not yet due.
+    pub(super) fn dial_peer(&mut self, now: Duration, peer_id: NodeId, address: Option<&str>) {
+        let next_dial_time = self.peers.entry(peer_id).or_default().next_dial_time;
+        if now < next_dial_time {
+            return self.schedule_sweep(next_dial_time);
+        }
+        let result = address
+            .ok_or_else(|| io::Error::other("the peer's address is unknown"))
+            .and_then(|address| self.connect_socket(now, peer_id, address));
+        if let Err(error) = result {
+            tracing::debug!(peer = peer_id.0, address, %error, "cannot connect to a peer");
+            self.handle_dial_failure(now, peer_id, &error.into());
+        }
+    }
+
+    fn connect_socket(&mut self, now: Duration, peer_id: NodeId, address: &str) -> io::Result<()> {
+        let Some(address) = self
+            .peers
+            .entry(peer_id)
+            .or_default()
+            .poll_socket_address(address)?
+        else {
+            self.schedule_sweep(now + RESOLVER_POLL_INTERVAL);
+            return Ok(());
+        };
+        let token =
+            self.add_connection(now, TcpStream::connect(address)?, address, Some(peer_id))?;
+        self.peers.entry(peer_id).or_default().dial_token = Some(token);
+        self.send_introduction(token);
+        Ok(())
+    }
+
+    fn add_connection(
+        &mut self,
+        now: Duration,
+        mut socket: TcpStream,
+        remote_address: SocketAddr,
+        dialed_peer: Option<NodeId>,
+    ) -> io::Result<Token> {
+        let credentials = &self.credentials;
+        let tls = match dialed_peer {
+            Some(peer_id) => {
+                ClientConnection::new(credentials.peer_client.clone(), get_server_name(peer_id))
+                    .map(Into::into)
+            }
+            None => ServerConnection::new(credentials.peer_server.clone()).map(Into::into),
+        };
+        self.last_token.0 += 1;
+        let token = self.last_token;
+        self.registry
+            .register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let stream = MessageStream::new(socket, tls.map_err(io::Error::other)?);
+        let connection = Connection::new(now, stream, remote_address, dialed_peer);
+        self.schedule_sweep(connection.get_deadline());
+        self.connections.insert(token, Box::new(connection));
+        Ok(token)
+    }
+
+    /// Handles every expired deadline and computes the next one.
+    pub(super) fn sweep_timeouts(&mut self, now: Duration) {
+        let connections = self.connections.iter();
+        let expired = connections.filter(|(_, connection)| connection.get_deadline() <= now);
+        for token in expired.map(|(&token, _)| token).collect::<Vec<_>>() {
+            // After a pause of this process, the socket may have progressed without being polled.
+            self.handle_socket_event(
+                now,
+                SocketEvent {
+                    token,
+                    is_readable: true,
+                    requires_drain: true,
+                },
+            );
+            self.handle_connection_timeout(now, token);
+        }
+        let deadlines = self
+            .connections
+            .values()
+            .map(|connection| connection.get_deadline());
+        self.next_sweep_time = deadlines.min().unwrap_or(Duration::MAX);
+        let waiting_peers = self.peers.iter().filter(|(_, peer)| !peer.queue.is_empty());
+        self.dirty_peers
+            .extend(waiting_peers.map(|(&peer_id, _)| peer_id));
+        self.accept_connections(now);
+    }
+
+    fn handle_connection_timeout(&mut self, now: Duration, token: Token) {
+        let connection = self.connections.get(&token);
+        let Some(connection) = connection.filter(|connection| connection.get_deadline() <= now)
+        else {
+            return;
+        };
+        match connection.phase {
+            Phase::Contending => self.resolve_contention(now, token),
+            Phase::Active => {
+                self.send_control(token, &Control::Retire);
+                self.retire_connection(now, token);
+            }
+            Phase::Connecting | Phase::Handshaking | Phase::Retired => {
+                self.close_connection(now, token, &ConnectionError::Timeout);
+            }
+        }
+    }
+
+    pub(super) fn retire_connection(&mut self, now: Duration, token: Token) {
+        self.set_phase(now, token, Phase::Retired);
+        if let Some(peer_id) = self.get_connection(token).peer_id {
+            self.peers
+                .entry(peer_id)
+                .or_default()
+                .active_token
+                .take_if(|active_token| *active_token == token);
+            self.dirty_peers.push(peer_id);
+        }
+    }
+
+    pub(super) fn close_connection(
+        &mut self,
+        now: Duration,
+        token: Token,
+        error: &ConnectionError,
+    ) {
+        let Some(mut connection) = self.connections.remove(&token) else {
+            return;
+        };
+        if error.is_network_failure() {
+            tracing::debug!(address = %connection.remote_address, %error, "closed a peer connection");
+        } else {
+            self.report_refusal(now, &mut connection, error);
+        }
+        // Closing the socket releases the registration even if this fails.
+        let _ = self.registry.deregister(&mut connection.stream.socket);
+        let Some(peer_id) = connection.peer_id else {
+            return;
+        };
+        let peer = self.peers.entry(peer_id).or_default();
+        if peer
+            .active_token
+            .take_if(|active_token| *active_token == token)
+            .is_some()
+        {
+            peer.handle_dial_failure(now, !error.is_network_failure(), &mut self.random);
+            self.report_disconnect(peer_id);
+        } else if peer
+            .dial_token
+            .take_if(|dial_token| *dial_token == token)
+            .is_some()
+        {
+            self.handle_dial_failure(now, peer_id, error);
+        }
+    }
+
+    /// Logs `error` and sends it to the peer, so that both operators see the cause.
+    fn report_refusal(
+        &mut self,
+        now: Duration,
+        connection: &mut Connection,
+        error: &ConnectionError,
+    ) {
+        self.metrics.refused_connection_count += 1;
+        if self.acquire_warning_permit(now) {
+            tracing::warn!(address = %connection.remote_address, %error, "a peer connection was refused");
+        }
+        if !matches!(error, ConnectionError::Refused(_)) {
+            connection
+                .stream
+                .push_control(&Control::Refusal(error.to_string()));
+            // The connection closes whether or not the explanation is delivered.
+            let _ = connection.stream.write_messages(|| None);
+        }
+    }
+
+    fn handle_dial_failure(&mut self, now: Duration, peer_id: NodeId, error: &ConnectionError) {
+        let peer = self.peers.entry(peer_id).or_default();
+        if peer
+            .active_token
+            .is_some_and(|token| !self.connections[&token].is_silent(now))
+        {
+            return;
+        }
+        peer.handle_dial_failure(now, !error.is_network_failure(), &mut self.random);
+        if matches!(error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+        {
+            self.report_disconnect(peer_id);
+        }
+    }
+
+    fn report_disconnect(&mut self, peer_id: NodeId) {
+        if !self
+            .delay_queue
+            .as_mut()
+            .is_some_and(|queue| queue.filter.is_silent(peer_id))
+        {
+            self.events.push_back(TransportEvent::Disconnected(peer_id));
+        }
+    }
+
+    /// Limits the rate of warnings that a remote party can cause.
+    fn acquire_warning_permit(&mut self, now: Duration) -> bool {
+        let is_permitted = now >= self.next_warning_time;
+        if is_permitted {
+            self.next_warning_time = now + MIN_WARNING_INTERVAL;
+        }
+        is_permitted
+    }
+}

@@ -1,0 +1,361 @@
+//! Carries packets between nodes over one mutual-TLS connection per peer.
+//!
+//! Invariant: a packet is attributed to a node only after that node's certificate, world and wire
+//! versions were checked. Delivery is best effort: connections open on demand, and packets are
+//! dropped when a peer is unreachable or its queue is full. No method blocks.
+
+mod connection;
+mod error;
+mod filter;
+mod handshake;
+mod lifecycle;
+mod message;
+mod peer;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::WorldId;
+use zinc_flux_replication::NodeId;
+
+use self::connection::{Connection, Phase};
+use self::error::ConnectionError;
+use self::filter::DelayQueue;
+use self::message::{Control, Hello, Message, WIRE_VERSIONS};
+use self::peer::Peer;
+use crate::certificates::Credentials;
+use crate::environment::generate_seed;
+use crate::poller::SocketEvent;
+use crate::{IoMetrics, PacketFilter};
+
+const LISTENER_TOKEN: Token = Token(0);
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// The reads per socket event, after which other sockets and the host get the node's lock.
+const MAX_READ_COUNT: usize = 8;
+
+/// What the transport reports to the node.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum TransportEvent {
+    Packet(NodeId, Bytes),
+    /// A part of a large packet arrived.
+    Activity(NodeId),
+    /// The peer closed or refused its connection.
+    Disconnected(NodeId),
+}
+
+pub(crate) struct Transport {
+    /// This node's hello, with the latest generation that it assigned.
+    hello: Hello,
+    /// The credentials of future connections.
+    pub credentials: Credentials,
+    registry: Registry,
+    listener: TcpListener,
+    /// Tokens are never reused, so a stale event cannot reach a newer connection.
+    last_token: Token,
+    connections: FxHashMap<Token, Box<Connection>>,
+    peers: FxHashMap<NodeId, Peer>,
+    /// The peers whose queues the next flush serves.
+    dirty_peers: Vec<NodeId>,
+    /// The connections that the next flush writes.
+    dirty_tokens: Vec<Token>,
+    /// No connection times out, and no connection attempt is due, before this time.
+    next_sweep_time: Duration,
+    next_warning_time: Duration,
+    delay_queue: Option<DelayQueue>,
+    events: VecDeque<TransportEvent>,
+    read_buffer: Vec<u8>,
+    messages: Vec<Message>,
+    random: fastrand::Rng,
+    metrics: IoMetrics,
+}
+
+impl Transport {
+    /// Starts to accept connections on the non-blocking `listener`.
+    pub fn new(
+        world_id: WorldId,
+        node_id: NodeId,
+        credentials: Credentials,
+        listener: std::net::TcpListener,
+        registry: &Registry,
+        packet_filter: Option<Box<dyn PacketFilter>>,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        let boot_id = generate_seed();
+        Ok(Self {
+            hello: Hello {
+                versions: WIRE_VERSIONS,
+                world_id,
+                node_id,
+                boot_id,
+                generation: 0,
+            },
+            credentials,
+            registry: registry.try_clone()?,
+            listener,
+            last_token: LISTENER_TOKEN,
+            connections: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            dirty_peers: Vec::new(),
+            dirty_tokens: Vec::new(),
+            next_sweep_time: Duration::MAX,
+            next_warning_time: Duration::ZERO,
+            delay_queue: packet_filter.map(DelayQueue::new),
+            events: VecDeque::new(),
+            read_buffer: vec![0; READ_BUFFER_BYTES],
+            messages: Vec::new(),
+            random: fastrand::Rng::with_seed(boot_id),
+            metrics: IoMetrics::default(),
+        })
+    }
+
+    /// Returns the network counters; the other fields are zero.
+    pub fn get_metrics(&self) -> IoMetrics {
+        IoMetrics {
+            connection_count: self.connections.len() as u64,
+            ..self.metrics
+        }
+    }
+
+    /// Returns when `flush` must run next, or `Duration::MAX`.
+    pub fn get_next_timeout(&self) -> Duration {
+        let due_time = self
+            .delay_queue
+            .as_ref()
+            .and_then(DelayQueue::get_next_timeout);
+        self.next_sweep_time.min(due_time.unwrap_or(Duration::MAX))
+    }
+
+    pub fn poll_event(&mut self) -> Option<TransportEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Queues `packet` for the next `flush`.
+    pub fn send_packet(&mut self, now: Duration, peer_id: NodeId, packet: Vec<u8>) {
+        match &mut self.delay_queue {
+            Some(delay_queue) => delay_queue.push(now, peer_id, packet),
+            None => self.enqueue_packet(peer_id, packet),
+        }
+    }
+
+    fn enqueue_packet(&mut self, peer_id: NodeId, packet: Vec<u8>) {
+        if !self.peers.entry(peer_id).or_default().queue.push(packet) {
+            self.metrics.dropped_packet_count += 1;
+        }
+        self.dirty_peers.push(peer_id);
+    }
+
+    /// Runs due timers, connects to peers that have packets, and writes each socket once.
+    pub fn flush<'a>(&mut self, now: Duration, get_address: impl Fn(NodeId) -> Option<&'a str>) {
+        while let Some((peer_id, packet)) = self
+            .delay_queue
+            .as_mut()
+            .and_then(|queue| queue.pop_due(now))
+        {
+            self.enqueue_packet(peer_id, packet);
+        }
+        if now >= self.next_sweep_time {
+            self.sweep_timeouts(now);
+        }
+        loop {
+            if let Some(peer_id) = self.dirty_peers.pop() {
+                self.route_packets(now, peer_id, &get_address);
+            } else if let Some(token) = self.dirty_tokens.pop() {
+                if let Err(error) = self.write_connection(now, token) {
+                    self.close_connection(now, token, &error.into());
+                }
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn route_packets<'a>(
+        &mut self,
+        now: Duration,
+        peer_id: NodeId,
+        get_address: impl Fn(NodeId) -> Option<&'a str>,
+    ) {
+        let Some(peer) = self
+            .peers
+            .get(&peer_id)
+            .filter(|peer| !peer.queue.is_empty())
+        else {
+            return;
+        };
+        if let Some(token) = peer.active_token
+            && let Some(connection) = self.connections.get_mut(&token)
+            && !connection.is_silent(now)
+        {
+            connection.record_packet(now);
+            self.dirty_tokens.push(token);
+        } else if peer.dial_token.is_none() {
+            self.dial_peer(now, peer_id, get_address(peer_id));
+        }
+    }
+
+    fn write_connection(&mut self, now: Duration, token: Token) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(&token) else {
+            return Ok(());
+        };
+        let carries_packets = connection.phase == Phase::Active && !connection.is_silent(now);
+        let peer_id = connection.peer_id.filter(|_| carries_packets);
+        let mut peer = peer_id.and_then(|peer_id| self.peers.get_mut(&peer_id));
+        let byte_count = connection.stream.write_messages(|| {
+            peer.as_mut()?
+                .queue
+                .pop()
+                .inspect(|_| self.metrics.sent_packet_count += 1)
+        })?;
+        if byte_count > 0 {
+            connection.record_write(now);
+            self.metrics.sent_byte_count += byte_count as u64;
+        }
+        Ok(())
+    }
+
+    /// Accepts or reads what `event` announces. The next `flush` writes.
+    pub fn handle_socket_event(&mut self, now: Duration, event: SocketEvent) {
+        if event.token == LISTENER_TOKEN {
+            self.accept_connections(now);
+        } else if let Err(error) = self.handle_connection_event(now, event) {
+            self.close_connection(now, event.token, &error);
+        }
+    }
+
+    fn handle_connection_event(
+        &mut self,
+        now: Duration,
+        event: SocketEvent,
+    ) -> Result<(), ConnectionError> {
+        let Some(connection) = self.connections.get_mut(&event.token) else {
+            return Ok(());
+        };
+        if connection.phase == Phase::Connecting {
+            connection.poll_connect(now)?;
+            if connection.phase == Phase::Connecting {
+                return Ok(());
+            }
+        }
+        connection.stream.is_write_blocked = false;
+        self.dirty_tokens.push(event.token);
+        if event.is_readable {
+            self.read_connection(now, event)?;
+        }
+        Ok(())
+    }
+
+    fn read_connection(
+        &mut self,
+        now: Duration,
+        event: SocketEvent,
+    ) -> Result<(), ConnectionError> {
+        for _ in 0..MAX_READ_COUNT {
+            let byte_count = self.read_messages(now, event.token)?;
+            if byte_count == 0 || (byte_count < READ_BUFFER_BYTES && !event.requires_drain) {
+                return Ok(());
+            }
+        }
+        // Registering again queues another event for the unread bytes.
+        let connection = self
+            .connections
+            .get_mut(&event.token)
+            .expect("the connection is open");
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        Ok(self
+            .registry
+            .reregister(&mut connection.stream.socket, event.token, interest)?)
+    }
+
+    /// Reads the open connection `token` once, and returns the number of bytes read.
+    fn read_messages(&mut self, now: Duration, token: Token) -> Result<usize, ConnectionError> {
+        let connection = self
+            .connections
+            .get_mut(&token)
+            .expect("the connection is open");
+        let mut messages = std::mem::take(&mut self.messages);
+        let byte_count = connection
+            .stream
+            .read_messages(&mut self.read_buffer, &mut messages)?;
+        if byte_count > 0 {
+            connection.record_read(now);
+            self.metrics.received_byte_count += byte_count as u64;
+            if connection.phase == Phase::Active && connection.stream.has_partial_message() {
+                self.events
+                    .extend(connection.peer_id.map(TransportEvent::Activity));
+            }
+        }
+        for message in messages.drain(..) {
+            self.handle_message(now, token, message)?;
+        }
+        self.messages = messages;
+        Ok(byte_count)
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Duration,
+        token: Token,
+        message: Message,
+    ) -> Result<(), ConnectionError> {
+        let connection = self.get_connection(token);
+        match (connection.phase, message) {
+            (_, Message::Control(Control::Refusal(reason))) => {
+                return Err(ConnectionError::Refused(reason));
+            }
+            (Phase::Handshaking, Message::Control(Control::Hello(hello))) => {
+                self.handle_hello(now, token, &hello)?
+            }
+            (Phase::Connecting | Phase::Handshaking, _)
+            | (_, Message::Control(Control::Hello(_))) => {
+                return Err(ConnectionError::UnexpectedMessage);
+            }
+            (Phase::Contending, _) | (_, Message::Control(Control::Pong)) => {}
+            (_, Message::Control(Control::Ping)) => connection.stream.push_control(&Control::Pong),
+            (_, Message::Control(Control::Retire)) => self.retire_connection(now, token),
+            (_, Message::Packet(packet)) => {
+                let peer_id = connection
+                    .peer_id
+                    .expect("an established connection has a peer");
+                self.metrics.received_packet_count += 1;
+                self.events
+                    .push_back(TransportEvent::Packet(peer_id, packet));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_connection(&mut self, token: Token) -> &mut Connection {
+        self.connections
+            .get_mut(&token)
+            .expect("the connection is open")
+    }
+
+    fn send_control(&mut self, token: Token, control: &Control) {
+        self.get_connection(token).stream.push_control(control);
+        self.dirty_tokens.push(token);
+    }
+
+    fn set_phase(&mut self, now: Duration, token: Token, phase: Phase) {
+        let connection = self.get_connection(token);
+        connection.set_phase(now, phase);
+        let deadline = connection.get_deadline();
+        self.schedule_sweep(deadline);
+    }
+
+    fn schedule_sweep(&mut self, time: Duration) {
+        self.next_sweep_time = self.next_sweep_time.min(time);
+    }
+}

@@ -1,0 +1,101 @@
+//! What the transport keeps about a peer across its connections.
+//!
+//! Invariant: the packet queue is bounded, and no method blocks, name resolution included.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use mio::Token;
+use zinc_flux_replication::MAX_PACKET_BYTES;
+
+use super::message::HEADER_BYTES;
+
+/// A queue that holds this many bytes drops further packets. The protocols retransmit.
+pub(super) const MAX_QUEUED_BYTES: usize = 16 << 20;
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// The delay after a refusal, which only an operator can resolve.
+const REFUSAL_RECONNECT_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// The connection that carries packets.
+    pub active_token: Option<Token>,
+    /// The outbound connection that is not yet established.
+    pub dial_token: Option<Token>,
+    /// The earliest time of the next connection attempt.
+    pub next_dial_time: Duration,
+    pub failed_dial_count: u32,
+    pub queue: PacketQueue,
+    resolver: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+}
+
+impl Peer {
+    /// Returns the next socket address to try for `address`, or `None` while a lookup runs.
+    pub fn poll_socket_address(&mut self, address: &str) -> io::Result<Option<SocketAddr>> {
+        if let Ok(socket_address) = address.parse() {
+            return Ok(Some(socket_address));
+        }
+        if let Some(resolver) = self.resolver.take_if(|resolver| resolver.is_finished()) {
+            let addresses = resolver
+                .join()
+                .map_err(|_| io::Error::other("the resolver panicked"))??;
+            let index = (self.failed_dial_count as usize).checked_rem(addresses.len());
+            return Ok(Some(addresses[index.ok_or(io::ErrorKind::NotFound)?]));
+        }
+        if self.resolver.is_none() {
+            let address = address.to_owned();
+            let builder = thread::Builder::new().name("flux-resolver".into());
+            self.resolver = Some(builder.spawn(move || Ok(address.to_socket_addrs()?.collect()))?);
+        }
+        Ok(None)
+    }
+
+    /// Discards the queued packets and delays the next attempt, with exponential backoff and jitter.
+    pub fn handle_dial_failure(
+        &mut self,
+        now: Duration,
+        is_refusal: bool,
+        random: &mut fastrand::Rng,
+    ) {
+        let delay = if is_refusal {
+            REFUSAL_RECONNECT_DELAY
+        } else {
+            MAX_RECONNECT_DELAY.min(MIN_RECONNECT_DELAY * (1 << self.failed_dial_count.min(8)))
+        };
+        self.next_dial_time = now + delay.mul_f64(0.5 + random.f64() / 2.0);
+        self.failed_dial_count = self.failed_dial_count.wrapping_add(1);
+        self.queue = PacketQueue::default();
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PacketQueue {
+    packets: VecDeque<Vec<u8>>,
+    byte_count: usize,
+}
+
+impl PacketQueue {
+    /// Appends `packet`, or returns `false` if the queue is full or the packet is oversized.
+    pub fn push(&mut self, packet: Vec<u8>) -> bool {
+        let has_capacity = self.byte_count < MAX_QUEUED_BYTES && packet.len() <= MAX_PACKET_BYTES;
+        if has_capacity {
+            self.byte_count += HEADER_BYTES + packet.capacity();
+            self.packets.push_back(packet);
+        }
+        has_capacity
+    }
+
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
+        self.packets
+            .pop_front()
+            .inspect(|packet| self.byte_count -= HEADER_BYTES + packet.capacity())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.packets.is_empty()
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests nodes in one process, with real sockets, TLS and disks.
+
+mod configuration;
+mod failures;
+mod host_loop;
+mod scheduler;
+mod support;
