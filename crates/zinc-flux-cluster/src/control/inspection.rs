@@ -14,7 +14,7 @@ use super::operation::{Continuation, SurveyPurpose, SurveyResult};
 use super::protocol::{ControlResult, PeerRequest, PeerResponse};
 use super::{Control, ControlResponse, DIRECTORY_LEADER, Outcome};
 use crate::context::Context;
-use crate::request::{Destination, ReplyTo};
+use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 

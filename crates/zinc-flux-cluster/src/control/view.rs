@@ -5,6 +5,7 @@
 //! of the cluster.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,8 @@ const PAGE_LENGTH: u32 = 32;
 /// The number of directory terms from which a view can be updated incrementally.
 const RETAINED_TERM_COUNT: usize = 16;
 
-/// Node values from this key on hold view pages.
-pub(super) const FIRST_PAGE_VALUE_KEY: u32 = 1 << 28;
+/// The keys of the node values that hold view pages.
+pub(super) const PAGE_VALUE_KEYS: Range<u32> = 1 << 28..4 << 28;
 
 /// The nodes of one group, preferred leader first.
 pub type ReplicaNodes = SmallVec<[NodeId; 3]>;
@@ -149,7 +150,7 @@ impl PageKey {
             Self::Members(page_index) => (2, page_index),
             Self::Regions(page_index) => (3, page_index),
         };
-        kind * FIRST_PAGE_VALUE_KEY + page_index
+        kind * PAGE_VALUE_KEYS.start + page_index
     }
 }
 

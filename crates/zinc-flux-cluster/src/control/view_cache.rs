@@ -10,7 +10,7 @@ use bytes::Bytes;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::ClusterView;
-use super::view::{FIRST_PAGE_VALUE_KEY, ViewPage, ViewUpdate, encode_value};
+use super::view::{PAGE_VALUE_KEYS, ViewPage, ViewUpdate, encode_value};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -23,7 +23,7 @@ pub(super) struct ViewCache {
 impl ViewCache {
     pub fn new(context: &mut Context, node_values: &BTreeMap<u32, Bytes>) -> Self {
         let mut view = ClusterView::default();
-        let mut values = node_values.range(FIRST_PAGE_VALUE_KEY..);
+        let mut values = node_values.range(PAGE_VALUE_KEYS);
         let result = values
             .try_for_each(|(_, value)| view.apply_page(&postcard::from_bytes::<ViewPage>(value)?));
         if let Err(error) = result {

@@ -1,0 +1,138 @@
+//! Audits, exports, backups and restores of a running world.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_ledger::audit::{AuditVerdict, Violation};
+use zinc_flux_ledger::{RegionId, RegionState};
+
+use crate::harness::TestCluster;
+use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan, build_snapshots, start_world};
+
+/// Returns each region's state at a new cut, prepared for a restore.
+fn take_backup(cluster: &mut TestCluster) -> Vec<Bytes> {
+    let result = cluster.run_audit(0, true).result;
+    let snapshots = (0..result.region_count).map(|region| {
+        let request = Request::Region(
+            RegionId(region),
+            RegionRequest::ReadCutSnapshot {
+                epoch: result.epoch,
+            },
+        );
+        let Ok(Response::Region(RegionResponse::Snapshot(snapshot))) =
+            cluster.execute_request(0, request)
+        else {
+            panic!("region {region} returned no snapshot");
+        };
+        let mut state = RegionState::decode_snapshot(&snapshot).unwrap();
+        state.reset_for_restore();
+        state.encode_snapshot().into()
+    });
+    snapshots.collect()
+}
+
+#[test]
+fn concurrent_callers_share_a_cut_that_includes_escrow() {
+    let mut cluster = start_world(3, 70);
+    let request = Request::Control(ControlRequest::Audit {
+        retains_state: false,
+    });
+    let ids = [(); 3].map(|()| cluster.submit_request(1, request.clone()));
+    for id in ids {
+        let Ok(Response::Control(ControlResponse::Audit(record))) = cluster.wait_for_response(id)
+        else {
+            panic!("request {id:?} returned no audit");
+        };
+        let ore = &record.result.quantities[0];
+        assert_eq!(
+            (record.result.epoch, record.result.verdict),
+            (1, AuditVerdict::Balanced)
+        );
+        assert!(ore.escrow_total > 0);
+        assert_eq!(
+            ore.cell_total + ore.escrow_total,
+            u128::from(70 * CELL_COUNT) * u128::from(INITIAL_CELL_VALUE)
+        );
+    }
+}
+
+#[test]
+fn an_unreachable_region_makes_the_audit_incomplete() {
+    let mut cluster = start_world(6, 6);
+    for node in 3..6 {
+        cluster.nodes[node].partition_index = 1;
+    }
+    let result = cluster.run_audit(0, false).result;
+    assert_eq!(result.verdict, AuditVerdict::Incomplete);
+    assert_eq!(result.missing_regions, [3, 4, 5].map(RegionId));
+    for node in 3..6 {
+        cluster.nodes[node].partition_index = 0;
+    }
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn scheduled_audits_are_bounded_and_survive_a_failover() {
+    let mut cluster = TestCluster::new(3, |config| {
+        config.audit_interval = Some(Duration::from_millis(100))
+    });
+    let plan = build_plan(3, 3, 10.0);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    cluster.run_for(Duration::from_secs(9));
+    cluster.kill_node(0);
+    cluster.run_for(Duration::from_secs(2));
+    let Ok(ControlResponse::Audits(records)) =
+        cluster.execute_control(1, ControlRequest::ListAudits { max_count: 1000 })
+    else {
+        panic!("the directory returned no audits");
+    };
+    assert_eq!((records.len(), records[0].result.epoch), (65, 1));
+    assert!(records.is_sorted_by(|first, second| first.result.epoch < second.result.epoch));
+    assert!(
+        records
+            .iter()
+            .all(|record| record.result.verdict == AuditVerdict::Balanced)
+    );
+    assert!(records[64].result.epoch > 95);
+}
+
+#[test]
+fn restores_a_backup_on_another_number_of_nodes() {
+    let mut original = start_world(1, 5);
+    original.run_for(Duration::from_secs(30));
+    let snapshots = take_backup(&mut original);
+    let mut restored = TestCluster::new(4, |_| {});
+    restored.create_world(&build_plan(4, 5, 10.0), &snapshots);
+    restored.assert_balanced(3);
+    assert!(
+        restored
+            .get_core(0)
+            .get_region_state(RegionId(0))
+            .unwrap()
+            .get_tick()
+            > 290
+    );
+}
+
+#[test]
+fn fails_for_a_sender_that_is_restored_from_an_older_backup() {
+    let mut original = start_world(1, 2);
+    let old_snapshots = take_backup(&mut original);
+    original.run_for(Duration::from_secs(30));
+    let mut snapshots = take_backup(&mut original);
+    snapshots[0] = old_snapshots[0].clone();
+    let mut restored = TestCluster::new(1, |_| {});
+    restored.create_world(&build_plan(1, 2, 10.0), &snapshots);
+    let result = restored.run_audit(0, false).result;
+    assert_eq!(result.verdict, AuditVerdict::Violation);
+    assert!(result.violations.iter().any(|violation| matches!(
+        violation,
+        Violation::NegativeEscrow {
+            from: RegionId(0),
+            ..
+        }
+    )));
+    assert!(result.quantities[0].drift > Some(0));
+}

@@ -1,0 +1,130 @@
+//! Creating a world, and never creating a second one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinc_flux_cluster::NodeId;
+use zinc_flux_cluster::control::{ControlError, ControlRequest};
+use zinc_flux_ledger::RegionId;
+
+use crate::harness::TestCluster;
+use crate::operator::{build_plan, build_snapshots, start_world};
+
+#[test]
+fn creates_a_balanced_world() {
+    for node_count in [1, 3, 5] {
+        start_world(node_count, 10).assert_balanced(node_count - 1);
+    }
+}
+
+#[test]
+fn uses_the_given_leaders_and_distinct_machines() {
+    let mut cluster = TestCluster::new(6, |config| {
+        config.machine = (config.node_id.0 / 2).to_string()
+    });
+    let mut plan = build_plan(6, 4, 10.0);
+    Arc::make_mut(&mut plan).initial_leaders = [5, 0, 3, 1].map(NodeId).to_vec();
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    for (region, &leader) in cluster
+        .get_status(0)
+        .regions
+        .iter()
+        .zip(&plan.initial_leaders)
+    {
+        assert_eq!(region.group.leader, Some(leader));
+        assert!(
+            region
+                .group
+                .replica_nodes
+                .iter()
+                .map(|node| node.0 / 2)
+                .eq(0..3)
+        );
+    }
+}
+
+#[test]
+fn refuses_too_few_nodes_or_machines() {
+    let mut cluster = TestCluster::new(3, |config| {
+        config.machine = (config.node_id.0 / 2).to_string()
+    });
+    let error = cluster.expect_refusal(0, ControlRequest::BeginWorld(build_plan(2, 4, 10.0)));
+    assert!(error.to_string().contains("node_count is 2"), "{error}");
+    cluster.wait_until(10, |cluster| {
+        let error = cluster.expect_refusal(0, ControlRequest::BeginWorld(build_plan(3, 4, 10.0)));
+        matches!(error, ControlError::Invalid(message) if message.contains("span 2 machines"))
+    });
+}
+
+#[test]
+fn refuses_a_snapshot_of_another_region_or_a_malformed_one() {
+    let mut cluster = TestCluster::new(3, |_| {});
+    let plan = build_plan(3, 3, 10.0);
+    let snapshots = build_snapshots(&plan);
+    cluster.begin_world(&plan);
+    for snapshot in [snapshots[1].clone(), snapshots[0].slice(..20)] {
+        let error = cluster.expect_refusal(
+            0,
+            ControlRequest::CreateRegion {
+                region: RegionId(0),
+                snapshot,
+            },
+        );
+        assert!(matches!(error, ControlError::Invalid(_)), "{error}");
+    }
+    cluster.create_world(&plan, &snapshots);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn resumes_an_interrupted_creation() {
+    let mut cluster = TestCluster::new(3, |_| {});
+    let plan = build_plan(3, 6, 10.0);
+    let snapshots = build_snapshots(&plan);
+    cluster.begin_world(&plan);
+    for region in 0..5 {
+        cluster.create_region(region, &snapshots[region as usize]);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    assert!(
+        cluster.commit_times.is_empty(),
+        "a region ticked in an incomplete world"
+    );
+    cluster.wipe_node(0);
+    cluster.start_node(0);
+    let error = cluster.expect_refusal(1, ControlRequest::BeginWorld(build_plan(3, 7, 10.0)));
+    assert!(matches!(error, ControlError::Conflict(_)), "{error}");
+    cluster.create_world(&plan, &snapshots);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn repeating_the_creation_on_an_emptied_node_changes_nothing() {
+    let mut cluster = start_world(3, 3);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.wipe_node(0);
+    cluster.start_node(0);
+    let plan = build_plan(3, 3, 10.0);
+
+    cluster.nodes[0].partition_index = 1;
+    let error = cluster.expect_refusal(0, ControlRequest::BeginWorld(plan.clone()));
+    assert_eq!(
+        error,
+        ControlError::Unavailable("nodes [1, 2] are unreachable".into())
+    );
+
+    cluster.nodes[0].partition_index = 0;
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    cluster.wait_until(10, |cluster| {
+        cluster.get_core(0).get_region_ids().len() == 3
+    });
+    cluster.assert_balanced(0);
+    assert!(
+        cluster
+            .get_core(0)
+            .get_region_state(RegionId(0))
+            .unwrap()
+            .get_tick()
+            > 90
+    );
+}

@@ -1,0 +1,254 @@
+//! Drives nodes in virtual time. Each step delivers the previous step's packets and syncs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinc_flux_cluster::{
+    CommitOutcome, CoreConfig, HostEventKind, NodeCore, NodeId, Now, Request, RequestId,
+    RequestResult,
+};
+use zinc_flux_ledger::{QuantityId, RegionId, WorldId};
+use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, WalWriter};
+
+const STEP_DURATION: Duration = Duration::from_millis(1);
+const WORLD_ID: u128 = 7;
+const SEED_COUNT: u32 = 3;
+
+/// The quantity that the test host sends over every link in every tick.
+pub const ORE: QuantityId = QuantityId(0);
+
+struct Process {
+    core: NodeCore,
+    writer: WalWriter,
+    has_input: bool,
+    next_tick_times: BTreeMap<RegionId, Duration>,
+}
+
+#[derive(Default)]
+pub struct TestNode {
+    process: Option<Process>,
+    pub disk: SimulatedFileSystem,
+    /// Nodes exchange packets only if they have the same value.
+    pub partition_index: u32,
+}
+
+pub struct TestCluster {
+    pub time: Duration,
+    pub nodes: Vec<TestNode>,
+    /// Adjusts the settings of each node that starts.
+    pub configure_node: fn(&mut CoreConfig),
+    /// The cost that the host reports for each tick of a region; zero if absent.
+    pub tick_costs: BTreeMap<RegionId, Duration>,
+    /// The time of each region's latest committed tick.
+    pub commit_times: BTreeMap<RegionId, Duration>,
+    seed_count: u32,
+    start_count: u64,
+    packets: Vec<(u32, u32, Vec<u8>)>,
+    responses: BTreeMap<RequestId, RequestResult>,
+}
+
+impl TestCluster {
+    /// Starts `node_count` nodes with empty disks.
+    pub fn new(node_count: u32, configure_node: fn(&mut CoreConfig)) -> Self {
+        let mut cluster = Self {
+            time: Duration::ZERO,
+            nodes: Vec::new(),
+            configure_node,
+            tick_costs: BTreeMap::new(),
+            commit_times: BTreeMap::new(),
+            seed_count: if node_count == 1 {
+                0
+            } else {
+                SEED_COUNT.min(node_count)
+            },
+            start_count: 0,
+            packets: Vec::new(),
+            responses: BTreeMap::new(),
+        };
+        for _ in 0..node_count {
+            cluster.add_node();
+        }
+        cluster
+    }
+
+    pub fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.time,
+            unix: Duration::from_secs(1_800_000_000) + self.time,
+        }
+    }
+
+    pub fn get_core(&mut self, node: u32) -> &mut NodeCore {
+        let process = self.nodes[node as usize]
+            .process
+            .as_mut()
+            .expect("the node is running");
+        process.has_input = true;
+        &mut process.core
+    }
+
+    pub fn add_node(&mut self) -> u32 {
+        let node = self.nodes.len() as u32;
+        self.nodes.push(TestNode::default());
+        self.start_node(node);
+        node
+    }
+
+    pub fn start_node(&mut self, node: u32) {
+        self.start_count += 1;
+        let mut config = CoreConfig::new(WorldId(WORLD_ID), NodeId(node), self.start_count);
+        config.peer_address = format!("node-{node}");
+        config.seed_peers = (0..self.seed_count)
+            .map(|seed| (NodeId(seed), format!("node-{seed}")))
+            .collect();
+        (self.configure_node)(&mut config);
+        let disk = Arc::new(self.nodes[node as usize].disk.clone());
+        let (wal, writer, recovered) =
+            zinc_flux_storage::open(disk, StorageConfig::new(WORLD_ID, node)).unwrap();
+        let core = NodeCore::new(config, wal, recovered, self.get_now()).unwrap();
+        self.nodes[node as usize].process = Some(Process {
+            core,
+            writer,
+            has_input: true,
+            next_tick_times: BTreeMap::new(),
+        });
+    }
+
+    /// Stops `node` without closing its connections.
+    pub fn kill_node(&mut self, node: u32) {
+        self.nodes[node as usize].process = None;
+    }
+
+    /// Stops `node` and empties its disk.
+    pub fn wipe_node(&mut self, node: u32) {
+        self.nodes[node as usize] = TestNode::default();
+    }
+
+    pub fn submit_request(&mut self, node: u32, request: Request) -> RequestId {
+        let now = self.get_now();
+        self.get_core(node).submit_request(now, request)
+    }
+
+    pub fn wait_for_response(&mut self, id: RequestId) -> RequestResult {
+        let deadline = self.time + Duration::from_secs(60);
+        loop {
+            if let Some(result) = self.responses.remove(&id) {
+                return result;
+            }
+            assert!(self.time < deadline, "request {id:?} got no response");
+            self.run_step();
+        }
+    }
+
+    pub fn execute_request(&mut self, node: u32, request: Request) -> RequestResult {
+        let id = self.submit_request(node, request);
+        self.wait_for_response(id)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.time + duration;
+        while self.time < deadline {
+            self.run_step();
+        }
+    }
+
+    /// Runs until `condition` holds, and fails if that takes more than `timeout_s` of virtual time.
+    #[track_caller]
+    pub fn wait_until(&mut self, timeout_s: u64, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.time + Duration::from_secs(timeout_s);
+        while !condition(self) {
+            assert!(
+                self.time < deadline,
+                "the condition is false after timeout_s {timeout_s}"
+            );
+            self.run_for(Duration::from_millis(50));
+        }
+    }
+
+    pub fn run_step(&mut self) {
+        self.time += STEP_DURATION;
+        let now = self.get_now();
+        for (sender, receiver, packet) in std::mem::take(&mut self.packets) {
+            let (source, destination) =
+                (&self.nodes[sender as usize], &self.nodes[receiver as usize]);
+            if destination.process.is_some()
+                && source.partition_index == destination.partition_index
+            {
+                self.get_core(receiver)
+                    .handle_packet(now, NodeId(sender), packet.into())
+                    .unwrap();
+            }
+        }
+        for node in 0..self.nodes.len() {
+            self.run_node(node as u32, now);
+        }
+    }
+
+    fn run_node(&mut self, node: u32, now: Now) {
+        let Some(process) = &mut self.nodes[node as usize].process else {
+            return;
+        };
+        process.run_due_ticks(now, &self.tick_costs);
+        let core = &mut process.core;
+        if !std::mem::take(&mut process.has_input)
+            && core
+                .get_next_timeout()
+                .is_none_or(|time| time > now.monotonic)
+        {
+            return;
+        }
+        core.process(now);
+        assert!(
+            core.get_fatal_error().is_none(),
+            "node {node}: {:?}",
+            core.get_fatal_error()
+        );
+        while let Some((peer, packet)) = core.poll_transmit() {
+            self.packets.push((node, peer.0, packet));
+        }
+        self.responses
+            .extend(std::iter::from_fn(|| core.poll_response()));
+        while let Some(event) = core.poll_event() {
+            match event.kind {
+                HostEventKind::RegionAcquired { .. } => {
+                    process.next_tick_times.insert(event.region, event.time)
+                }
+                HostEventKind::RegionReleased => process.next_tick_times.remove(&event.region),
+                HostEventKind::CommitResolved {
+                    outcome: CommitOutcome::Committed,
+                    ..
+                } => self.commit_times.insert(event.region, event.time),
+                _ => None,
+            };
+        }
+        if let Some(mut batch) = core.take_write_batch(now) {
+            process.writer.write_batch(&mut batch).unwrap();
+            core.handle_batch_synced(now, batch);
+            process.has_input = true;
+        }
+    }
+}
+
+impl Process {
+    fn run_due_ticks(&mut self, now: Now, tick_costs: &BTreeMap<RegionId, Duration>) {
+        for (&region, tick_time) in self
+            .next_tick_times
+            .iter_mut()
+            .filter(|(_, time)| **time <= now.monotonic)
+        {
+            let Ok(mut tick) = self.core.begin_tick(now, region) else {
+                continue;
+            };
+            *tick_time = now.monotonic + tick.get_tick_rate().get_period();
+            for link in tick.list_links() {
+                let amounts = vec![u64::from(region.0 % 7) + 1; tick.get_border_cells(link).len()];
+                tick.send(link, ORE, &amounts, &mut amounts.clone())
+                    .unwrap();
+            }
+            let cost = tick_costs.get(&region).copied().unwrap_or_default();
+            self.core.commit_tick(now, tick.seal(cost)).unwrap();
+            self.has_input = true;
+        }
+    }
+}

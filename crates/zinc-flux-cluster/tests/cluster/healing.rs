@@ -1,0 +1,139 @@
+//! What the cluster repairs and balances without an operator.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::NodeId;
+use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_ledger::RegionId;
+
+use crate::harness::TestCluster;
+use crate::operator::start_world;
+
+fn count_leaders(cluster: &mut TestCluster, node: u32) -> u32 {
+    let status = cluster.get_status(node);
+    status
+        .nodes
+        .iter()
+        .find(|overview| overview.id == NodeId(node))
+        .map_or(0, |overview| overview.leader_count)
+}
+
+#[test]
+fn replaces_each_of_three_lost_seeds_within_30_seconds() {
+    let mut cluster = start_world(6, 12);
+    for node in 0..3 {
+        cluster.wipe_node(node);
+        cluster.run_for(Duration::from_secs(5));
+        cluster.wait_for_full_replication(5, 25);
+    }
+    cluster.assert_balanced(5);
+
+    // No seed holds the directory or a view now, so the directory has to announce itself.
+    cluster.start_node(0);
+    cluster.wait_until(60, |cluster| count_leaders(cluster, 0) >= 2);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn a_restarted_node_regains_its_regions_without_a_placement_change() {
+    let mut cluster = start_world(4, 8);
+    let placements = cluster.get_core(0).get_cluster_view().regions.clone();
+    cluster.kill_node(2);
+    cluster.run_for(Duration::from_secs(4));
+    cluster.start_node(2);
+    assert!(
+        !cluster
+            .list_obstacles(2, ControlRequest::CheckReadiness)
+            .is_empty()
+    );
+    cluster.wait_until(5, |cluster| {
+        cluster
+            .list_obstacles(2, ControlRequest::CheckReadiness)
+            .is_empty()
+    });
+    cluster.wait_until(15, |cluster| count_leaders(cluster, 2) == 2);
+    assert_eq!(cluster.get_core(0).get_cluster_view().regions, placements);
+}
+
+#[test]
+fn a_replaced_node_that_returns_with_its_disk_becomes_useful_again() {
+    let mut cluster = start_world(5, 15);
+    cluster.kill_node(1);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.wait_for_full_replication(0, 25);
+    cluster.start_node(1);
+    cluster.wait_until(10, |cluster| {
+        cluster
+            .list_obstacles(1, ControlRequest::CheckReadiness)
+            .is_empty()
+    });
+    cluster.wait_until(60, |cluster| count_leaders(cluster, 1) >= 2);
+    cluster.wait_until(30, |cluster| {
+        let core = cluster.get_core(1);
+        let regions = &core.get_cluster_view().regions;
+        core.get_region_ids()
+            .iter()
+            .all(|region| regions[region.0 as usize].nodes.contains(&NodeId(1)))
+    });
+    cluster.assert_balanced(1);
+}
+
+#[test]
+fn an_added_node_receives_regions() {
+    let mut cluster = start_world(3, 12);
+    let node = cluster.add_node();
+    cluster.wait_until(15, |cluster| count_leaders(cluster, node) == 3);
+    cluster.assert_balanced(node);
+}
+
+#[test]
+fn spreads_expensive_regions_and_then_stops_moving() {
+    let mut cluster = start_world(3, 9);
+    cluster.tick_costs = (0..3)
+        .map(|region| (RegionId(region), Duration::from_millis(30)))
+        .collect();
+    cluster.run_for(Duration::from_secs(45));
+    let status = cluster.get_status(0);
+    assert!(
+        status
+            .nodes
+            .iter()
+            .all(|node| (0.25..0.35).contains(&node.tick_load)),
+        "{:?}",
+        status.nodes
+    );
+    let version = cluster.get_core(0).get_cluster_view().version;
+    cluster.run_for(Duration::from_secs(70));
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+}
+
+#[test]
+fn regions_fail_over_and_restart_while_the_directory_is_stopped() {
+    let mut cluster = start_world(9, 9);
+    (0..3).for_each(|node| cluster.kill_node(node));
+    cluster.run_for(Duration::from_secs(20));
+    cluster.kill_node(5);
+    cluster.run_for(Duration::from_secs(20));
+    cluster.start_node(5);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.kill_node(4);
+    cluster.run_for(Duration::from_secs(18));
+
+    let status = cluster.get_status(8);
+    assert!(
+        status
+            .directory
+            .blocked_cause
+            .as_ref()
+            .unwrap()
+            .contains("region recover directory")
+    );
+    for region in &status.regions[3..] {
+        assert_eq!(region.group.blocked_cause, None);
+        assert!(region.status.as_ref().unwrap().tick > 570, "{region:?}");
+    }
+    [0, 1, 2, 4]
+        .into_iter()
+        .for_each(|node| cluster.start_node(node));
+    cluster.assert_balanced(8);
+}
