@@ -1,0 +1,218 @@
+//! Changes of leader, planned and unplanned. Durations are in virtual time.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::{CommitOutcome, GroupId, HostEventKind, NodeId, TickError};
+use zinc_flux_ledger::{Direction, RegionId};
+
+use crate::cluster::TestCluster;
+use crate::test_node::spread_ore;
+use crate::world::{INITIAL_CELL_VALUE, ORE, REGION_0, REGION_1, mine_ore};
+
+/// Asserts that the leader of region 0 has the interior flow of every committed tick.
+fn assert_nothing_rewound(cluster: &mut TestCluster, leader: NodeId) {
+    let state = cluster.get_core(leader).get_region_state(REGION_0).unwrap();
+    assert_eq!(
+        state.get_cells(ORE).unwrap()[6],
+        INITIAL_CELL_VALUE + state.get_tick()
+    );
+}
+
+fn wait_for_successor(
+    cluster: &mut TestCluster,
+    region: RegionId,
+    previous_leader: NodeId,
+) -> NodeId {
+    cluster.wait_for(|cluster| {
+        cluster
+            .find_leader(region)
+            .filter(|&leader| leader != previous_leader)
+    })
+}
+
+fn get_sequence(
+    cluster: &mut TestCluster,
+    region: RegionId,
+    peer: RegionId,
+    direction: Direction,
+) -> u64 {
+    let leader = cluster.wait_for_leader(region);
+    let state = cluster.get_core(leader).get_region_state(region).unwrap();
+    state
+        .get_link_counters(state.find_link(peer).unwrap(), direction)
+        .get_sequence()
+}
+
+/// Waits until `to` has applied a transfer that `from` has not sent yet.
+fn wait_for_transfer(cluster: &mut TestCluster, from: RegionId, to: RegionId) -> Duration {
+    let sent_sequence = get_sequence(cluster, from, to, Direction::Outbound);
+    cluster
+        .wait_until(|cluster| get_sequence(cluster, to, from, Direction::Inbound) > sent_sequence)
+}
+
+#[test]
+fn resignation_is_brief_and_rewinds_nothing() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    let now = cluster.now;
+    cluster.get_core(NodeId(0)).resign_region(now, REGION_0);
+    let leader = wait_for_successor(&mut cluster, REGION_0, NodeId(0));
+    assert!(cluster.now.monotonic - now.monotonic <= Duration::from_millis(20));
+    assert_nothing_rewound(&mut cluster, leader);
+    cluster.assert_balanced();
+}
+
+#[test]
+fn shutdown_waits_for_the_open_tick_and_rewinds_nothing() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    let now = cluster.now;
+    let mut tick = cluster
+        .get_core(NodeId(0))
+        .begin_tick(now, REGION_0)
+        .unwrap();
+    cluster.get_core(NodeId(0)).begin_shutdown(now);
+    cluster.run_for(Duration::from_millis(200));
+    assert!(!cluster.get_core(NodeId(0)).is_shutdown_complete());
+    spread_ore(&mut tick);
+    cluster
+        .get_core(NodeId(0))
+        .commit_tick(now, tick.seal(Duration::ZERO))
+        .unwrap();
+    cluster.is_ticking = false;
+    let duration = cluster.wait_until(|cluster| cluster.get_core(NodeId(0)).is_shutdown_complete());
+    assert!(duration <= Duration::from_millis(20), "{duration:?}");
+    cluster.kill_node(NodeId(0));
+    let leader = cluster.wait_for_leader(REGION_0);
+    assert_nothing_rewound(&mut cluster, leader);
+}
+
+#[test]
+fn shutdown_of_one_node_world_logs_deferred_flow() {
+    let mut cluster = TestCluster::with_world(1, 2, 60.0);
+    let now = cluster.now;
+    cluster.get_core(NodeId(0)).begin_shutdown(now);
+    cluster.wait_until(|cluster| cluster.get_core(NodeId(0)).is_shutdown_complete());
+    let image = cluster.kill_node(NodeId(0));
+    cluster.start_node(NodeId(0), image);
+    let leader = cluster.wait_for_leader(REGION_0);
+    assert_nothing_rewound(&mut cluster, leader);
+}
+
+#[test]
+fn links_resume_after_a_kill() {
+    let mut cluster = TestCluster::with_world(6, 6, 60.0);
+    let start = cluster.now.monotonic;
+    cluster.kill_node(NodeId(2));
+    wait_for_transfer(&mut cluster, RegionId(2), RegionId(3));
+    wait_for_transfer(&mut cluster, RegionId(3), RegionId(2));
+    assert!(cluster.now.monotonic - start <= Duration::from_millis(150));
+    cluster.assert_balanced();
+}
+
+#[test]
+fn isolated_leader_learns_that_its_ticks_were_not_committed() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    cluster.isolated_nodes.insert(NodeId(0));
+    let now = cluster.now;
+    let tick = cluster
+        .get_core(NodeId(0))
+        .begin_tick(now, REGION_0)
+        .unwrap();
+    let expected_id = cluster
+        .get_core(NodeId(0))
+        .commit_tick(now, tick.seal(Duration::ZERO))
+        .unwrap();
+    wait_for_transfer(&mut cluster, REGION_0, REGION_1);
+    assert!(cluster.now.monotonic - now.monotonic <= Duration::from_millis(500));
+    cluster.isolated_nodes.clear();
+    let outcome = cluster.wait_for(|cluster| {
+        cluster.nodes[&NodeId(0)]
+            .events
+            .iter()
+            .find_map(|event| match event.kind {
+                HostEventKind::CommitResolved { commit_id, outcome }
+                    if commit_id == expected_id =>
+                {
+                    Some(outcome)
+                }
+                _ => None,
+            })
+    });
+    assert_ne!(outcome, CommitOutcome::Committed);
+    cluster.assert_balanced();
+}
+
+#[test]
+fn ticks_get_backpressure_while_no_quorum_syncs() {
+    let mut cluster = TestCluster::with_world(3, 1, 500.0);
+    cluster
+        .nodes
+        .values_mut()
+        .for_each(|node| node.is_disk_stalled = true);
+    cluster.run_for(Duration::from_millis(200));
+    let now = cluster.now;
+    let error = cluster.get_core(NodeId(0)).begin_tick(now, REGION_0).err();
+    assert_eq!(
+        error,
+        Some(TickError::Backpressure {
+            region: REGION_0,
+            record_count: 64
+        })
+    );
+    let stalled_tick = cluster.read_status(REGION_0).tick;
+    cluster
+        .nodes
+        .values_mut()
+        .for_each(|node| node.is_disk_stalled = false);
+    cluster.wait_until(|cluster| cluster.read_status(REGION_0).tick > stalled_tick + 64);
+}
+
+#[test]
+fn neighbors_fail_over_together_without_the_directory() {
+    let mut cluster = TestCluster::with_world(9, 9, 60.0);
+    let (west, east) = (RegionId(5), RegionId(6));
+    let directory_nodes = cluster
+        .get_core(NodeId(0))
+        .get_replication()
+        .get_route(GroupId::DIRECTORY)
+        .unwrap()
+        .voters;
+    assert_eq!(directory_nodes, [0, 1, 2].map(NodeId));
+    for node in directory_nodes.into_iter().chain([NodeId(5), NodeId(6)]) {
+        cluster.kill_node(node);
+    }
+    assert!(wait_for_transfer(&mut cluster, west, east) <= Duration::from_secs(1));
+    assert!(wait_for_transfer(&mut cluster, east, west) <= Duration::from_millis(100));
+    let gateway = cluster.get_gateway();
+    assert!(cluster.get_core(gateway).get_region_state(west).is_none());
+    cluster.execute_operation(west, mine_ore(5));
+    assert_eq!(cluster.read_player_balance(west), 5);
+}
+
+#[test]
+fn handover_waits_for_a_ready_host() {
+    let mut cluster = TestCluster::with_world(3, 1, 60.0);
+    cluster.requires_region_ready = true;
+    for node in [NodeId(1), NodeId(2)] {
+        let image = cluster.kill_node(node);
+        cluster.start_node(node, image);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    let now = cluster.now;
+    cluster.get_core(NodeId(0)).resign_region(now, REGION_0);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(
+        cluster.nodes[&NodeId(0)]
+            .events
+            .iter()
+            .all(|event| event.kind != HostEventKind::RegionReleased)
+    );
+    cluster
+        .get_core(NodeId(2))
+        .set_region_ready(now, REGION_0, true);
+    cluster.run_for(Duration::from_millis(100));
+    cluster.get_core(NodeId(0)).resign_region(now, REGION_0);
+    assert_eq!(
+        wait_for_successor(&mut cluster, REGION_0, NodeId(0)),
+        NodeId(2)
+    );
+}

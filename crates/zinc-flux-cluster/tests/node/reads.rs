@@ -1,0 +1,157 @@
+//! Linearizable reads, account lookup and the change stream.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::{
+    ChangeCursor, ChangeSet, NodeId, RegionRequest, RegionResponse, Request, RequestError, Response,
+};
+use zinc_flux_ledger::{AccountId, Operation, QuantityId, RegionId};
+
+use crate::cluster::TestCluster;
+use crate::world::{INITIAL_CELL_VALUE, ORE, PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
+
+/// Returns the region of `account` and the destination of its parcel.
+fn locate_account(
+    cluster: &mut TestCluster,
+    account: AccountId,
+    region_hint: Option<RegionId>,
+) -> Result<Option<(RegionId, Option<RegionId>)>, RequestError> {
+    let response = cluster.run_request(
+        cluster.get_gateway(),
+        Request::LocateAccount {
+            account,
+            region_hint,
+        },
+    )?;
+    Ok(expect_variant!(response, Response::AccountLocation)
+        .map(|location| (location.region, location.in_transit_to)))
+}
+
+fn carry_player(cluster: &mut TestCluster, from: RegionId, to_region: RegionId) {
+    cluster.execute_operation(
+        from,
+        Operation::Carry {
+            account: PLAYER,
+            to_region,
+        },
+    );
+    cluster.run_for(Duration::from_millis(100));
+}
+
+fn read_changes(cluster: &mut TestCluster, cursor: Option<ChangeCursor>) -> Box<ChangeSet> {
+    let response = cluster.ask_region(
+        REGION_0,
+        RegionRequest::ReadChanges {
+            cursor,
+            quantities: None,
+        },
+    );
+    expect_variant!(response.unwrap(), RegionResponse::Changes)
+}
+
+#[test]
+fn isolated_leader_does_not_answer_reads() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    cluster.isolated_nodes.insert(NodeId(0));
+    let result = cluster.run_request(
+        NodeId(0),
+        Request::Region(REGION_0, RegionRequest::ReadAccount(PLAYER)),
+    );
+    assert_eq!(result.unwrap_err(), RequestError::Timeout);
+}
+
+#[test]
+fn reads_cell_ranges_and_names_invalid_parameters() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    let mut read_cells = |quantities, first_cell, cell_count| {
+        cluster.ask_region(
+            REGION_0,
+            RegionRequest::ReadCells {
+                quantities,
+                first_cell,
+                cell_count,
+            },
+        )
+    };
+    let range = expect_variant!(read_cells(None, 9, Some(2)).unwrap(), RegionResponse::Cells);
+    assert_eq!(
+        range.columns,
+        [(ORE, vec![INITIAL_CELL_VALUE - 5, INITIAL_CELL_VALUE])]
+    );
+    assert_eq!(
+        read_cells(None, 1, Some(u32::MAX)).unwrap_err().to_string(),
+        "first_cell 1 plus cell_count 4294967295 exceeds the region's 16 cells"
+    );
+    assert_eq!(
+        read_cells(Some(vec![QuantityId(1)]), 0, None)
+            .unwrap_err()
+            .to_string(),
+        "quantity 1 is not registered in this region"
+    );
+}
+
+#[test]
+fn locates_account_with_any_hint() {
+    let mut cluster = TestCluster::with_world(12, 12, 1.0);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    carry_player(&mut cluster, REGION_0, REGION_1);
+    carry_player(&mut cluster, REGION_1, RegionId(2));
+    for region_hint in [None, Some(REGION_0), Some(RegionId(7))] {
+        assert_eq!(
+            locate_account(&mut cluster, PLAYER, region_hint),
+            Ok(Some((RegionId(2), None)))
+        );
+    }
+    assert_eq!(locate_account(&mut cluster, AccountId(1), None), Ok(None));
+}
+
+#[test]
+fn locates_parcel_and_denies_no_account_while_a_region_is_unreachable() {
+    let mut cluster = TestCluster::with_world(6, 6, 1.0);
+    cluster.execute_operation(RegionId(2), mine_ore(5));
+    cluster.isolated_nodes.extend([3, 4, 5].map(NodeId));
+    carry_player(&mut cluster, RegionId(2), RegionId(3));
+    assert_eq!(
+        locate_account(&mut cluster, PLAYER, None),
+        Ok(Some((RegionId(2), Some(RegionId(3)))))
+    );
+    assert_eq!(
+        locate_account(&mut cluster, AccountId(1), None),
+        Err(RequestError::Timeout)
+    );
+}
+
+#[test]
+fn change_stream_coalesces_cells_and_resumes_commands_after_failover() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    let snapshot = read_changes(&mut cluster, None);
+    assert!(snapshot.is_snapshot);
+    assert_eq!(snapshot.cells[0].1.len(), 16);
+
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    cluster.execute_operation(REGION_0, mine_ore(2));
+    let changes = read_changes(&mut cluster, Some(snapshot.cursor));
+    assert_eq!(changes.cells, [(ORE, vec![(9, INITIAL_CELL_VALUE - 7)])]);
+    assert_eq!(changes.commands.entries.len(), 2);
+
+    let idle = read_changes(&mut cluster, Some(changes.cursor));
+    assert_eq!(
+        (idle.cursor, idle.cells.len(), idle.commands.entries.len()),
+        (changes.cursor, 0, 0)
+    );
+
+    cluster.execute_operation(REGION_0, mine_ore(1));
+    cluster.kill_node(NodeId(0));
+    let resumed = read_changes(&mut cluster, Some(idle.cursor));
+    assert!(resumed.is_snapshot);
+    assert_eq!(
+        resumed
+            .commands
+            .entries
+            .iter()
+            .map(|entry| entry.sequence)
+            .collect::<Vec<_>>(),
+        [3]
+    );
+}

@@ -1,0 +1,80 @@
+//! Halted links, after all replicas of a region were rolled back.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::{NodeId, ReconciliationReport, RegionRequest, RegionResponse};
+use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::audit::AuditVerdict;
+
+use crate::cluster::TestCluster;
+use crate::world::{REGION_0, expect_variant};
+
+const INTACT_REGION: RegionId = RegionId(2);
+const ROLLED_BACK_REGION: RegionId = RegionId(3);
+
+fn reconcile_border(cluster: &mut TestCluster, is_dry_run: bool) -> ReconciliationReport {
+    let request = RegionRequest::ReconcileLink {
+        peer: ROLLED_BACK_REGION,
+        is_dry_run,
+    };
+    expect_variant!(
+        cluster.ask_region(INTACT_REGION, request).unwrap(),
+        RegionResponse::Reconciliation
+    )
+}
+
+#[test]
+fn logs_duplicated_units_and_resumes_the_border() {
+    let mut cluster = TestCluster::with_world(6, 4, 60.0);
+    assert_eq!(
+        reconcile_border(&mut cluster, false),
+        ReconciliationReport::default()
+    );
+    let old_images = [3, 4, 5]
+        .map(NodeId)
+        .map(|node| (node, cluster.nodes[&node].disk.capture_image()));
+    cluster.run_for(Duration::from_secs(2));
+    for (node, image) in old_images {
+        cluster.kill_node(node);
+        cluster.start_node(node, image);
+    }
+    cluster.wait_until(|cluster| {
+        cluster
+            .read_status(ROLLED_BACK_REGION)
+            .degraded_links
+            .iter()
+            .any(|link| link.is_halted)
+    });
+
+    let plan = reconcile_border(&mut cluster, true);
+    assert!(plan.was_halted && !plan.is_applied);
+    assert_eq!(cluster.run_audit().verdict, AuditVerdict::Violation);
+
+    let report = reconcile_border(&mut cluster, false);
+    assert!(report.is_applied);
+    assert_eq!(report.discrepancies, plan.discrepancies);
+    cluster.run_for(Duration::from_secs(1));
+    let audit = cluster.run_audit();
+    assert_eq!(audit.verdict, AuditVerdict::Balanced, "{audit:?}");
+    assert_eq!(report.discrepancies[0].from, ROLLED_BACK_REGION);
+    assert_eq!(
+        audit.quantities[0].source_total,
+        report.discrepancies[0].source_total
+    );
+}
+
+#[test]
+fn refuses_regions_without_a_common_border() {
+    let mut cluster = TestCluster::with_world(3, 3, 1.0);
+    let result = cluster.ask_region(
+        REGION_0,
+        RegionRequest::ReconcileLink {
+            peer: RegionId(2),
+            is_dry_run: false,
+        },
+    );
+    assert_eq!(
+        result.unwrap_err().to_string(),
+        "region 2 is not a neighbor of region 0"
+    );
+}
