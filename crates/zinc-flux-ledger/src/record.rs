@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{DecodeError, PackedVector, Reader, check_field, write_index, write_value};
 use crate::state::Parcel;
 use crate::{
-    CutMarker, Direction, FeedEntry, HaltCause, LinkCounters, LinkId, QuantityDefinition,
-    QuantityId, RegionState, TickRate,
+    CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
+    ReceiverState, RegionState, TickRate,
 };
 
 const TAG_SEND: u8 = 0;
@@ -126,7 +126,7 @@ pub(crate) enum Event {
     },
     ReconcileOutbound {
         link: LinkId,
-        applied: LinkCounters,
+        receiver: ReceiverState,
     },
     ReconcileInbound {
         link: LinkId,

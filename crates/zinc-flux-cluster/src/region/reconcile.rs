@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{
-    Direction, HaltCause, LinkCounters, LinkExchange, LinkId, QuantityId, Reconciliation, RegionId,
-    RegionLeader, RegionState,
+    Direction, HaltCause, LinkExchange, LinkId, QuantityId, ReceiverState, Reconciliation,
+    RegionId, RegionLeader, RegionState,
 };
 
 use super::leadership::DeferredResponse;
@@ -51,9 +51,9 @@ pub enum ReconcileStep {
     /// Halts the receiving end, so that its counters stop changing. Returns `Border`.
     HaltInbound,
     /// Compares the sending end with the receiver's counters. Returns `Plan`.
-    PlanOutbound(Box<LinkCounters>),
+    PlanOutbound(Box<ReceiverState>),
     /// Like `PlanOutbound`, and logs the result.
-    ResumeOutbound(Box<LinkCounters>),
+    ResumeOutbound(Box<ReceiverState>),
     /// Resumes the receiving end. Returns `Resumed`.
     ResumeInbound(Box<Reconciliation>),
 }
@@ -64,7 +64,7 @@ pub enum ReconcileStep {
 pub enum ReconcileReply {
     /// The receiving end's `applied` counters, and which of this region's ends are halted.
     Border {
-        applied: LinkCounters,
+        applied: ReceiverState,
         is_inbound_halted: bool,
         is_outbound_halted: bool,
     },
@@ -102,7 +102,7 @@ impl ReconcileStep {
         }
         let status = exchange.get_link_status(state, link);
         Ok(ReconcileReply::Border {
-            applied: state.get_link_counters(link, Direction::Inbound).clone(),
+            applied: state.get_receiver_state(link),
             is_inbound_halted: status.inbound_halt.is_some(),
             is_outbound_halted: status.outbound_halt.is_some(),
         })

@@ -8,7 +8,7 @@ use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Event, write_event};
 use crate::state::Undo;
 use crate::{
-    CutMarker, Direction, HaltCause, LinkCounters, LinkId, QuantityDefinition, QuantityId,
+    CutMarker, Direction, HaltCause, LinkId, QuantityDefinition, QuantityId, ReceiverState,
     Reconciliation, TickRate, WriteError,
 };
 
@@ -78,20 +78,29 @@ impl RegionLeader {
                 });
             }
         }
-        let quantity_count = registry.len();
-        self.logged
-            .check_quantity_count(quantity_count)
-            .map_err(|error| WriteError::TooManyQuantities {
-                quantity_count,
-                cause: error.to_string(),
-            })?;
+        self.check_quantity_count(registry.len())?;
         for definition in registry.iter().skip(self.logged.quantities.len()) {
             self.append_quantity(definition.clone(), bound);
         }
         Ok(())
     }
 
-    pub(super) fn append_quantity(&mut self, definition: QuantityDefinition, bound: u64) {
+    fn check_quantity_count(&self, quantity_count: usize) -> Result<(), WriteError> {
+        let result = self.logged.check_quantity_count(quantity_count);
+        result.map_err(|error| WriteError::TooManyQuantities {
+            quantity_count,
+            cause: error.to_string(),
+        })
+    }
+
+    /// Adds the quantities of a neighbor's `registry` that this region lacks, with their bounds.
+    pub(super) fn append_registry(&mut self, registry: &[(QuantityDefinition, u64)]) {
+        for (definition, bound) in registry.iter().skip(self.logged.quantities.len()) {
+            self.append_quantity(definition.clone(), *bound);
+        }
+    }
+
+    fn append_quantity(&mut self, definition: QuantityDefinition, bound: u64) {
         self.append_event(&Event::AddQuantity { definition, bound });
         self.live_columns
             .push(vec![0; self.logged.cell_count as usize]);
@@ -133,18 +142,20 @@ impl RegionLeader {
         }
     }
 
-    /// Reconciles and resumes the sending end of `link`. `applied` holds the receiver's committed
-    /// inbound counters, read after its inbound halt committed.
+    /// Reconciles and resumes the sending end of `link`. `receiver` is committed state, read after
+    /// the receiver's inbound halt committed.
     pub fn reconcile_outbound(
         &mut self,
         link: LinkId,
-        applied: &LinkCounters,
+        receiver: &ReceiverState,
     ) -> Result<Reconciliation, WriteError> {
         self.check_link(link)?;
-        let reconciliation = self.logged.plan_reconciliation(link, applied)?;
+        let reconciliation = self.logged.plan_reconciliation(link, receiver)?;
+        self.check_quantity_count(receiver.registry.len())?;
+        self.append_registry(&receiver.registry);
         self.append_event(&Event::ReconcileOutbound {
             link,
-            applied: applied.clone(),
+            receiver: receiver.clone(),
         });
         Ok(reconciliation)
     }

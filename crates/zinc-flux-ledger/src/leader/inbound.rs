@@ -53,13 +53,7 @@ impl RegionLeader {
     /// Logs the epoch, new quantities, halts and acknowledgements. None of them is ever rolled back.
     pub(crate) fn apply_control_input(&mut self, exchange: &LinkExchange) {
         self.append_marker(exchange.marker);
-        for (definition, bound) in exchange
-            .peer_registry
-            .iter()
-            .skip(self.logged.quantities.len())
-        {
-            self.append_quantity(definition.clone(), *bound);
-        }
+        self.append_registry(&exchange.peer_registry);
         let mut escrow = Vec::new();
         for (link, session) in exchange.links.iter().enumerate() {
             if session.generation != self.logged.links[link].generation {

@@ -291,8 +291,8 @@ impl RegionState {
                     .0
                     .halt_cause = Some(cause);
             }
-            Event::ReconcileOutbound { link, applied } => {
-                self.reconcile_outbound(check_link(link)?, &applied)?;
+            Event::ReconcileOutbound { link, receiver } => {
+                self.reconcile_outbound(check_link(link)?, &receiver)?;
             }
             Event::ReconcileInbound {
                 link,

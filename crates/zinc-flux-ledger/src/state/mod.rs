@@ -28,7 +28,7 @@ pub use cut::{Cut, CutError, CutMarker};
 pub(crate) use execution::Execution;
 pub use link::{Direction, HaltCause, LinkCounters};
 pub(crate) use link::{Link, Parcel};
-pub use reconcile::{ReconcileError, Reconciliation};
+pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
 use serde::{Deserialize, Serialize};
 pub(crate) use undo::Undo;
 

@@ -15,10 +15,18 @@ use super::link::adjust_total;
 use super::{LinkCounters, Parcel, RegionState};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::Sign;
-use crate::{AccountId, LinkId, QuantityId};
+use crate::{AccountId, LinkId, QuantityDefinition, QuantityId};
 
 /// The reason under which discrepancies are logged.
 const RECONCILIATION_REASON: &str = "link_reconciliation";
+
+/// The receiving end of a link, as its sender needs it for a reconciliation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiverState {
+    applied: LinkCounters,
+    /// The receiver's quantities and their bounds. A rolled-back sender may lack some.
+    pub(crate) registry: Vec<(QuantityDefinition, u64)>,
+}
 
 /// What reconciling a link logs. Totals are indexed by quantity ID.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +58,39 @@ struct OutboundPlan {
     delivered_sequence: u64,
 }
 
+fn check_lanes(
+    applied: &LinkCounters,
+    quantity_count: usize,
+    pair_count: usize,
+) -> Result<(), ReconcileError> {
+    if applied.has_shape(quantity_count, pair_count) {
+        return Ok(());
+    }
+    Err(ReconcileError {
+        sent_lane_count: quantity_count * pair_count,
+        applied_lane_count: applied.lanes.len(),
+    })
+}
+
 impl RegionState {
+    /// Returns the inbound end of `link`, for its sender's reconciliation.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the region has no such link.
+    pub fn get_receiver_state(&self, link: LinkId) -> ReceiverState {
+        let link = &self.links[usize::from(link.0)];
+        let registry = self
+            .quantities
+            .iter()
+            .cloned()
+            .zip(link.bounds.iter().copied());
+        ReceiverState {
+            applied: link.inbound.counters.clone(),
+            registry: registry.collect(),
+        }
+    }
+
     /// Returns what reconciling the outbound `link` with the receiver's `applied` counters would
     /// log, without changing anything.
     ///
@@ -60,28 +100,24 @@ impl RegionState {
     pub fn plan_reconciliation(
         &self,
         link: LinkId,
-        applied: &LinkCounters,
+        receiver: &ReceiverState,
     ) -> Result<Reconciliation, ReconcileError> {
         Ok(self
-            .plan_outbound(usize::from(link.0), applied)?
+            .plan_outbound(usize::from(link.0), receiver)?
             .reconciliation)
     }
 
     fn plan_outbound(
         &self,
         link: usize,
-        applied: &LinkCounters,
+        receiver: &ReceiverState,
     ) -> Result<OutboundPlan, ReconcileError> {
         let link = &self.links[link];
-        let (quantity_count, pair_count) = (self.quantities.len(), link.get_pair_count());
-        let (mut sent, mut applied) = (link.outbound.counters.clone(), applied.clone());
-        if !applied.has_shape(applied.lane_totals.len().min(quantity_count), pair_count) {
-            let (sent_lane_count, applied_lane_count) = (sent.lanes.len(), applied.lanes.len());
-            return Err(ReconcileError {
-                sent_lane_count,
-                applied_lane_count,
-            });
-        }
+        let (mut sent, mut applied) = (link.outbound.counters.clone(), receiver.applied.clone());
+        let pair_count = link.get_pair_count();
+        check_lanes(&applied, receiver.registry.len(), pair_count)?;
+        let quantity_count = self.quantities.len().max(receiver.registry.len());
+        sent.resize(quantity_count, pair_count);
         applied.resize(quantity_count, pair_count);
 
         let mut source_totals = vec![0; quantity_count];
@@ -106,7 +142,7 @@ impl RegionState {
                 .filter(move |parcel| parcel.sequence > sequence)
         };
         let count_delivered = |sequence| {
-            let mut counters = link.outbound.counters.clone();
+            let mut counters = sent.clone();
             list_pending(sequence).for_each(|parcel| counters.count_parcel(parcel, Sign::Debit));
             (counters.parcel_digest, counters.parcel_totals)
         };
@@ -154,9 +190,14 @@ impl RegionState {
     pub(super) fn reconcile_outbound(
         &mut self,
         link: usize,
-        applied: &LinkCounters,
+        receiver: &ReceiverState,
     ) -> Result<(), ReconcileError> {
-        let plan = self.plan_outbound(link, applied)?;
+        let plan = self.plan_outbound(link, receiver)?;
+        check_lanes(
+            &plan.sent,
+            self.quantities.len(),
+            self.links[link].get_pair_count(),
+        )?;
         self.log_discrepancies(Sign::Credit, &plan.reconciliation.source_totals);
         let link = &mut self.links[link];
         link.acknowledge_sequence(plan.delivered_sequence);

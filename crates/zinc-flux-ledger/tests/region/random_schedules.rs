@@ -328,9 +328,6 @@ fn reconciliation_repairs_any_rollback() {
         (0..200).for_each(|_| schedule.run_step());
         schedule.world.regions[0].restore_snapshot(&snapshot);
         (0..200).for_each(|_| schedule.run_step());
-        // A region that lost a quantity in the rollback learns it again from a neighbor's frame.
-        schedule.world.advance_time(Duration::from_secs(1));
-        schedule.world.exchange_until_idle();
         for (from, to) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
             let reconciliation = reconcile_link(&mut schedule.world, from, to);
             discrepancy_count += usize::from(reconciliation.source_totals[0] > 0);

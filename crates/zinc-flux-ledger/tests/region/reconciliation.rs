@@ -16,9 +16,7 @@ pub fn reconcile_link(world: &mut World, from: usize, to: usize) -> Reconciliati
         .unwrap();
     receiver.commit_all();
     sender.commit_all();
-    let applied = receiver
-        .state
-        .get_link_counters(inbound, Direction::Inbound);
+    let applied = &receiver.state.get_receiver_state(inbound);
     let plan = sender.state.plan_reconciliation(outbound, applied).unwrap();
     assert_eq!(
         sender
