@@ -60,6 +60,22 @@ pub enum FaultAction {
     SetConditions(Conditions),
 }
 
+impl FaultAction {
+    /// Returns the node that the action concerns, unless it concerns all or none.
+    pub fn get_node(&self) -> Option<u32> {
+        match *self {
+            Self::StopNode(node, _)
+            | Self::StartNode(node)
+            | Self::PauseNode(node)
+            | Self::ResumeNode(node)
+            | Self::CreateRestorePoint(node, _)
+            | Self::DeleteRestorePoint(node, _)
+            | Self::DamageDisk(node, _) => Some(node),
+            Self::Record(_) | Self::SetConditions(_) => None,
+        }
+    }
+}
+
 enum Step {
     CreateRestorePoints { fault_index: usize },
     Begin { fault_index: usize },

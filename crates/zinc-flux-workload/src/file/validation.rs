@@ -108,6 +108,11 @@ impl Workload {
     fn validate_deployment(&self) -> Validation {
         let deployment = &self.deployment;
         let node_count = deployment.node_count;
+        require_within(
+            "round_trip_ms",
+            deployment.round_trip_ms.unwrap_or(0.0),
+            TIME_RANGE,
+        )?;
         require_within("node_count", node_count, 1..=100_000)?;
         require(node_count != 2, "node_count", node_count, "1 or at least 3")?;
         require_within(

@@ -71,6 +71,16 @@ fn is_negative(value: i128) -> bool {
 }
 
 impl CutObservation {
+    /// Returns whether every vector of amounts has `quantity_count` elements, as the checker requires.
+    pub fn has_quantity_count(&self, quantity_count: usize) -> bool {
+        let links = self.outbound.values().chain(self.inbound.values());
+        (links.flat_map(|link| [&link.totals, &link.lane_totals]))
+            .chain(self.outbound.values().map(|link| &link.bounds))
+            .chain(self.accounts.iter().map(|(_, balances)| balances))
+            .chain([&self.cell_totals, &self.net_sources])
+            .all(|amounts| amounts.len() == quantity_count)
+    }
+
     /// Summarizes `line` for the quantities of `plan`.
     pub fn from_export(
         plan: &Plan,

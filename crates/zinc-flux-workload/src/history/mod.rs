@@ -43,6 +43,7 @@ pub struct History {
     pub(crate) restoration_times_us: BTreeMap<usize, u64>,
     /// Pairs of host index and host count.
     pub(crate) truncated_hosts: BTreeSet<(u32, u32)>,
+    pub(crate) startup_duration_us: Option<u64>,
     pub(crate) errors: Vec<String>,
 }
 
@@ -88,6 +89,7 @@ impl History {
             } => {
                 self.truncated_hosts.insert((host_index, host_count));
             }
+            Observation::Started { duration_us } => self.startup_duration_us = Some(duration_us),
             Observation::Error(message) => self.errors.push(message),
         }
     }

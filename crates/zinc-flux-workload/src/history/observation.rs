@@ -1,6 +1,7 @@
 //! The record types of a history.
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_cluster::{CommitOutcome, HostEventKind};
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{
     AccountId, CommandError, CommandKey, CommandOutcome, CommandReply, QuantityId, RegionId,
@@ -33,6 +34,11 @@ pub enum Observation {
     Fault(FaultObservation),
     /// The resource use of one node process.
     Sample(ResourceSample),
+    /// Every region has its first leader.
+    Started {
+        /// The time since the first node process was started.
+        duration_us: u64,
+    },
     /// Every region has all its replicas again after a fault that destroyed some.
     ReplicasRestored {
         /// The index of the fault in the workload.
@@ -80,7 +86,7 @@ impl Observation {
             | Self::Reply(ReplyObservation { time_us, .. })
             | Self::Sample(ResourceSample { time_us, .. })
             | Self::ReplicasRestored { time_us, .. } => *time_us = convert(*time_us),
-            Self::Cut(_) | Self::Truncated { .. } | Self::Error(_) => {}
+            Self::Cut(_) | Self::Started { .. } | Self::Truncated { .. } | Self::Error(_) => {}
         }
     }
 }
@@ -183,6 +189,33 @@ pub enum RegionEvent {
     Held { sender: RegionId, sequence: u64 },
     /// A committed record credited `account` from a parcel.
     AccountArrived { account: AccountId },
+}
+
+impl RegionEvent {
+    /// Converts the host events that a history contains, and returns `None` for the others.
+    pub fn from_host_event(kind: HostEventKind) -> Option<Self> {
+        Some(match kind {
+            HostEventKind::RegionAcquired { term, tick, .. } => Self::Acquired {
+                term,
+                tick_number: tick,
+            },
+            HostEventKind::RegionReleased => Self::Released,
+            HostEventKind::CommitResolved { commit_id, outcome } => Self::Resolved {
+                term: commit_id.term,
+                is_committed: (outcome != CommitOutcome::Unknown)
+                    .then_some(outcome == CommitOutcome::Committed),
+            },
+            HostEventKind::InboundSequenceHeld {
+                from_region,
+                sequence,
+            } => Self::Held {
+                sender: from_region,
+                sequence,
+            },
+            HostEventKind::AccountArrived { account, .. } => Self::AccountArrived { account },
+            _ => return None,
+        })
+    }
 }
 
 /// A command that a player issued.

@@ -51,6 +51,8 @@ pub struct Report {
     pub performance: Performance,
     /// Performance during the whole load.
     pub whole_run: Performance,
+    /// The time from the start of the first node process until every region had a leader.
+    pub startup_ms: Option<f64>,
     /// The highest resident set size of a node.
     pub max_node_rss_bytes: u64,
     /// The peak resident set size of the median node.
@@ -98,6 +100,7 @@ pub fn build_report(plan: &Plan, history: &History) -> Report {
         scale: plan.workload.run.scale.clone(),
         seed: plan.workload.run.seed,
         node_count: plan.workload.deployment.node_count,
+        startup_ms: history.startup_duration_us.map(to_milliseconds),
         failures: history.errors.clone(),
         correctness: check_timelines(&timelines),
         nominal_transfers_per_s: plan.calculate_nominal_transfers_per_s(),
