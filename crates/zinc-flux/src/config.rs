@@ -38,7 +38,7 @@ pub struct NodeConfig {
     /// The interval of scheduled audits; 0 disables them.
     #[serde(default = "get_default_audit_interval_s")]
     pub audit_interval_s: f64,
-    /// How long a tick may stay open before its region moves to another node.
+    /// How long a tick may stay open before the node hands its regions over.
     #[serde(default = "get_default_open_tick_timeout_ms")]
     pub open_tick_timeout_ms: u64,
     /// The log size above which regions are snapshotted so that old segments can be recycled.

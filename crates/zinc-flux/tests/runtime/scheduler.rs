@@ -2,42 +2,74 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use zinc_flux::storage::SimulatedFileSystem;
 use zinc_flux::*;
 
 use crate::support::*;
 
-/// Calls `inject_fault` in the first tick, and checks that every region ticks afterwards.
-fn check_recovery(inject_fault: impl Fn(&mut Tick) + Send + Sync + 'static) {
-    let node = start_embedded_world(Arc::new(SimulatedFileSystem::new()), Duration::from_secs(1));
+/// Starts a cluster whose kernel calls `inject_fault` in the first tick of region 0.
+fn start_cluster(
+    node_count: u32,
+    inject_fault: impl Fn(&mut Tick) + Send + Sync + 'static,
+) -> (tempfile::TempDir, Vec<Node>, Arc<ExchangeKernel>) {
     let has_failed = AtomicBool::new(false);
     let kernel = ExchangeKernel::new(move |tick| {
-        if !has_failed.swap(true, Ordering::Relaxed) {
-            // The audit's total would include this source if the tick were not rolled back.
-            tick.apply_sources(ORE, "uncommitted", 0, &[1]).unwrap();
+        if tick.get_region_id() == RegionId(0) && !has_failed.swap(true, Ordering::Relaxed) {
             inject_fault(tick);
         }
     });
-    let scheduler = kernel.spawn_scheduler(&node, 1);
-    kernel.wait_for_progress();
-    check_conservation(&node);
-    node.shut_down().unwrap();
-    wait_until(|| scheduler.is_finished());
+    let (directory, configs) = write_configs(node_count as usize);
+    let start_node = |config| {
+        let node = Node::start(NodeConfig {
+            open_tick_timeout_ms: 1_000,
+            ..config
+        })
+        .unwrap();
+        kernel.spawn_scheduler(&node, 1);
+        node
+    };
+    let nodes: Vec<_> = configs.into_iter().map(start_node).collect();
+    create_world(&nodes[0], node_count);
+    (directory, nodes, kernel)
+}
+
+/// Makes `check_conservation` fail if `tick` commits.
+fn add_unexpected_source(tick: &mut Tick) {
+    tick.apply_sources(ORE, "uncommitted", 0, &[1]).unwrap();
 }
 
 #[test]
 fn panicking_tick_is_rolled_back() {
-    check_recovery(|_| panic!("injected panic"));
+    let (_directory, nodes, kernel) = start_cluster(1, |tick| {
+        add_unexpected_source(tick);
+        panic!("injected panic");
+    });
+    kernel.wait_for_progress();
+    check_conservation(&nodes[0]);
 }
 
 #[test]
-fn hung_tick_is_replaced() {
-    let release = Arc::new(OnceLock::new());
-    let kernel_release = release.clone();
-    check_recovery(move |_| *kernel_release.wait());
-    release.set(()).unwrap();
+fn hung_tick_loses_its_region_and_is_discarded() {
+    static RELEASE: OnceLock<()> = OnceLock::new();
+    let (_directory, nodes, kernel) = start_cluster(3, |tick| {
+        add_unexpected_source(tick);
+        RELEASE.wait();
+    });
+    kernel.wait_for_progress();
+    RELEASE.set(()).unwrap();
+    kernel.wait_for_progress();
+    check_conservation(&nodes[0]);
+}
+
+#[test]
+fn hung_tick_of_one_node_world_blocks_only_its_region() {
+    static RELEASE: OnceLock<()> = OnceLock::new();
+    let (_directory, nodes, kernel) = start_cluster(1, |_| *RELEASE.wait());
+    kernel.wait_for_regions(1..REGION_COUNT);
+    RELEASE.set(()).unwrap();
+    kernel.wait_for_progress();
+    check_conservation(&nodes[0]);
 }
 
 #[test]
@@ -48,7 +80,9 @@ fn regions_tick_concurrently_on_several_threads() {
         tick_count.fetch_add(1, Ordering::Relaxed);
         wait_until(|| tick_count.load(Ordering::Relaxed) >= 3);
     });
-    kernel.spawn_scheduler(&node, 3);
+    let scheduler = kernel.spawn_scheduler(&node, 3);
     kernel.wait_for_progress();
     check_conservation(&node);
+    node.shut_down().unwrap();
+    wait_until(|| scheduler.is_finished());
 }

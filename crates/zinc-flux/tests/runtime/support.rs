@@ -145,12 +145,19 @@ impl ExchangeKernel {
     /// Waits until every region has committed 20 more ticks.
     #[track_caller]
     pub fn wait_for_progress(&self) {
+        self.wait_for_regions(0..REGION_COUNT);
+    }
+
+    #[track_caller]
+    pub fn wait_for_regions(&self, region_indexes: std::ops::Range<usize>) {
         let initial_counts = self
             .commit_counts
             .each_ref()
             .map(|count| count.load(Ordering::Relaxed));
-        for (count, initial_count) in self.commit_counts.iter().zip(initial_counts) {
-            wait_until(|| count.load(Ordering::Relaxed) >= initial_count + 20);
+        for index in region_indexes {
+            wait_until(|| {
+                self.commit_counts[index].load(Ordering::Relaxed) >= initial_counts[index] + 20
+            });
         }
     }
 }
