@@ -89,6 +89,11 @@ impl WriteBatch {
         self.header.get_padded_bytes()
     }
 
+    /// Returns the encoded records.
+    pub fn get_payload(&self) -> &[u8] {
+        &self.buffer.as_slice()[HEADER_BYTES..][..self.header.payload_bytes]
+    }
+
     /// Fills in the header and returns the bytes to write. Runs on the writer's thread.
     pub(crate) fn seal(&mut self, previous_checksum: u32, checksum_seed: u32) -> &[u8] {
         self.buffer.pad_to_sectors();

@@ -94,6 +94,11 @@ impl History {
         }
     }
 
+    /// Returns the recorded failures of the run.
+    pub fn get_errors(&self) -> &[String] {
+        &self.errors
+    }
+
     /// Returns the node that most recently acquired `region`.
     pub fn find_leader(&self, region: RegionId) -> Option<u32> {
         self.get_region(region).leader.map(|(_, node)| node)

@@ -1,0 +1,86 @@
+//! Runs random scenarios on all cores. Exits 1 if a seed fails.
+
+use std::panic::catch_unwind;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use clap::Parser;
+use rayon::prelude::*;
+use zinc_flux_sim::{Coverage, Outcome, Scenario};
+
+const MAX_PRINTED_FAILURE_COUNT: usize = 8;
+const PROGRESS_INTERVAL: u64 = 10_000;
+
+/// Runs random fault schedules in virtual time. RUST_LOG=info prints the events of a run.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    first_seed: u32,
+    /// The number of consecutive seeds.
+    #[arg(default_value_t = 1)]
+    seed_count: u32,
+    /// Stop after this many seeds have failed.
+    #[arg(long, default_value_t = 20)]
+    max_failures: u64,
+}
+
+fn run_seed(seed: u64) -> Outcome {
+    let scenario = Scenario::generate(seed);
+    tracing::info!(?scenario);
+    let failure = match catch_unwind(|| scenario.run()) {
+        Ok(Ok(outcome)) => return outcome,
+        Ok(Err(error)) => format!("the generated workload is invalid: {error}"),
+        Err(payload) => {
+            let formatted_message = payload.downcast_ref::<String>().map(String::as_str);
+            format!(
+                "panic: {}",
+                formatted_message
+                    .or(payload.downcast_ref().copied())
+                    .unwrap_or_default()
+            )
+        }
+    };
+    Outcome {
+        failures: vec![failure],
+        ..Outcome::default()
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let filter =
+        tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .without_time()
+        .with_ansi(false)
+        .init();
+    let (run_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let seeds = (u64::from(arguments.first_seed)..).take(arguments.seed_count as usize);
+    let coverage = seeds
+        .take_while(|_| failure_count.load(Relaxed) < arguments.max_failures)
+        .par_bridge()
+        .map(|seed| {
+            let mut outcome = run_seed(seed);
+            if !outcome.failures.is_empty() {
+                failure_count.fetch_add(1, Relaxed);
+                outcome.failures.truncate(MAX_PRINTED_FAILURE_COUNT);
+                println!("seed {seed} failed: {}", outcome.failures.join("\n  "));
+            }
+            let finished_count = run_count.fetch_add(1, Relaxed) + 1;
+            if finished_count.is_multiple_of(PROGRESS_INTERVAL) {
+                eprintln!("{finished_count} of {} seeds", arguments.seed_count);
+            }
+            outcome.coverage
+        })
+        .reduce(Coverage::default, |mut total, coverage| {
+            total.merge(&coverage);
+            total
+        });
+    let failure_count = failure_count.into_inner();
+    println!(
+        "{coverage:?}\n{failure_count} of {} seeds failed",
+        run_count.into_inner()
+    );
+    ExitCode::from(u8::from(failure_count > 0))
+}

@@ -1,0 +1,171 @@
+//! All nodes of a simulation, and the advance of virtual time.
+//!
+//! Invariant: time advances in windows no longer than the minimum network latency. No node can
+//! affect another within a window, so nodes run it independently, and their outputs are merged in
+//! node order. The result is the same on any number of threads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rayon::prelude::*;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::NodeId;
+use zinc_flux_storage::SimulatedFileSystem;
+use zinc_flux_workload::history::{RegionEvent, RegionObservation};
+use zinc_flux_workload::{History, Observation};
+
+use crate::Coverage;
+use crate::node::{Environment, Input, MIN_NETWORK_LATENCY, Node, NodeContext};
+
+/// With fewer active nodes in a window, waking other threads costs more than it saves.
+const MIN_PARALLEL_NODE_COUNT: usize = 16;
+
+pub(crate) struct Cluster {
+    pub environment: Environment,
+    /// The true time since the start of the simulation.
+    pub time: Duration,
+    pub rng: Rng,
+    pub history: History,
+    pub coverage: Coverage,
+    /// If set, receives a copy of every delivered packet.
+    pub captured_packets: Option<Vec<Bytes>>,
+    /// Indexed by node ID. Processes with a duplicated identity follow the regular nodes.
+    nodes: Vec<Node>,
+    /// Indexed like `nodes`.
+    next_event_times: Vec<Duration>,
+    /// The index of the second process that has a node's identity.
+    pub duplicates: BTreeMap<NodeId, usize>,
+    /// The node that acquired each region in each term.
+    leaders: BTreeMap<(RegionId, u64), u32>,
+}
+
+impl Cluster {
+    pub fn new(environment: Environment) -> Self {
+        Self {
+            time: Duration::ZERO,
+            rng: Rng::with_seed(environment.plan.workload.run.seed).fork(),
+            environment,
+            history: History::default(),
+            coverage: Coverage::default(),
+            captured_packets: None,
+            nodes: Vec::new(),
+            next_event_times: Vec::new(),
+            duplicates: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+        }
+    }
+
+    /// Adds a stopped node and returns its index.
+    pub fn add_node(&mut self, id: NodeId, disk: SimulatedFileSystem) -> usize {
+        self.nodes.push(Node::new(
+            NodeContext::new(id, &self.environment.plan, self.rng.fork()),
+            disk,
+        ));
+        self.next_event_times.push(Duration::MAX);
+        self.nodes.len() - 1
+    }
+
+    pub fn get_nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Changes one node at the current time.
+    pub fn update_node(&mut self, index: usize, update: impl FnOnce(&mut Node, &Environment)) {
+        self.nodes[index].context.time = self.time;
+        update(&mut self.nodes[index], &self.environment);
+        self.merge_outputs(index);
+    }
+
+    /// Changes every node at the current time.
+    pub fn update_nodes(&mut self, mut update: impl FnMut(&mut Node, &Environment)) {
+        (0..self.nodes.len()).for_each(|index| self.update_node(index, &mut update));
+    }
+
+    /// Changes the environment and reschedules the nodes, whose timeouts depend on it.
+    pub fn update_environment(&mut self, update: impl FnOnce(&mut Environment)) {
+        update(&mut self.environment);
+        self.update_nodes(|_, _| {});
+    }
+
+    pub fn deliver_input(&mut self, arrival: Duration, destination: NodeId, input: Input) {
+        if let (Some(packets), Input::Packet(_, packet)) = (&mut self.captured_packets, &input) {
+            packets.push(packet.clone());
+        }
+        let duplicate = self
+            .duplicates
+            .get(&destination)
+            .filter(|_| self.rng.bool());
+        let index = duplicate.copied().unwrap_or(destination.0 as usize);
+        self.nodes[index].push_input(arrival, input);
+        self.next_event_times[index] = self.next_event_times[index].min(arrival);
+    }
+
+    /// Runs the next window, or advances to `limit` if no node has an event before it.
+    pub fn advance_time(&mut self, limit: Duration) {
+        let start = self
+            .next_event_times
+            .iter()
+            .copied()
+            .fold(limit, Duration::min)
+            .max(self.time);
+        assert!(start < Duration::MAX, "the simulation has no pending event");
+        if start >= limit {
+            self.time = start;
+            return;
+        }
+        self.time = start + MIN_NETWORK_LATENCY;
+        let (environment, end) = (&self.environment, self.time);
+        let indexed_nodes = self.nodes.iter_mut().enumerate();
+        let (indexes, nodes): (Vec<_>, Vec<_>) = indexed_nodes
+            .filter(|&(index, _)| self.next_event_times[index] < end)
+            .unzip();
+        if nodes.len() < MIN_PARALLEL_NODE_COUNT {
+            nodes
+                .into_iter()
+                .for_each(|node| node.run_until(environment, end));
+        } else {
+            nodes
+                .into_par_iter()
+                .for_each(|node| node.run_until(environment, end));
+        }
+        indexes
+            .into_iter()
+            .for_each(|index| self.merge_outputs(index));
+    }
+
+    fn merge_outputs(&mut self, index: usize) {
+        self.next_event_times[index] = self.nodes[index].get_next_event_time(&self.environment);
+        let mut outputs = std::mem::take(&mut self.nodes[index].context.outputs);
+        for (arrival, destination, input) in outputs.messages.drain(..) {
+            self.deliver_input(arrival, destination, input);
+        }
+        for (sender, result) in outputs.replies.drain(..) {
+            drop(sender.send(result));
+        }
+        for observation in outputs.observations.drain(..) {
+            self.check_single_leader(&observation);
+            self.history.record(observation);
+        }
+        self.nodes[index].context.outputs = outputs;
+    }
+
+    fn check_single_leader(&mut self, observation: &Observation) {
+        if let &Observation::Region(RegionObservation {
+            region,
+            node,
+            event: RegionEvent::Acquired { term, .. },
+            ..
+        }) = observation
+        {
+            let first_leader = *self.leaders.entry((region, term)).or_insert(node);
+            if first_leader != node {
+                let message = format!(
+                    "region {region}: nodes {first_leader} and {node} both led term {term}"
+                );
+                self.history.record(Observation::Error(message));
+            }
+        }
+    }
+}

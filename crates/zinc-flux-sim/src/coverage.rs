@@ -1,0 +1,96 @@
+//! Counts of the fault paths that ran, so that a passing run is known not to be vacuous.
+
+use std::collections::BTreeMap;
+
+use strum::{EnumIter, IntoEnumIterator};
+
+/// A condition that the random schedules must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+pub enum FaultPath {
+    /// The network dropped a packet.
+    PacketDropped,
+    /// The network delivered a packet more than once.
+    PacketDuplicated,
+    /// A power loss dropped or tore an unsynced sector.
+    SectorTorn,
+    /// A node stopped because a write failed.
+    WriteFailed,
+    /// A node started on a corrupt log.
+    LogCorrupt,
+    /// A disk was replaced with an earlier copy.
+    DiskRolledBack,
+    /// A disk was emptied.
+    DiskWiped,
+    /// A second process started from a copy of a node's disk.
+    IdentityDuplicated,
+    /// A node finished a graceful shutdown.
+    ShutdownCompleted,
+    /// A rejoin found a peer's log ahead of its own.
+    RejoinLagged,
+    /// A message from or to an earlier incarnation was discarded.
+    MessageFenced,
+    /// A replica received a snapshot after the world's creation.
+    SnapshotInstalled,
+    /// A group's membership changed after the world's creation.
+    MembershipChanged,
+    /// A group compacted its log.
+    LogCompacted,
+    /// A tick was refused because too many records were uncommitted.
+    TickBackpressure,
+    /// A host dropped a tick after writing to it.
+    TickRolledBack,
+    /// A deposed leader tried to commit a tick that it had begun earlier.
+    StaleTickRefused,
+    /// A proposed tick was overwritten by a later leader.
+    TickDiscarded,
+    /// A region refused a tick after repeated physics failures.
+    RegionPaused,
+    /// An escrow bound refused outflow.
+    LinkThrottled,
+    /// A repeated command received its original result.
+    CommandDeduplicated,
+    /// An audit could not reach every region.
+    AuditIncomplete,
+    /// A linearizable read was compared with the acknowledged writes.
+    ReadVerified,
+    /// A quantity was added to the running world.
+    QuantityAdded,
+    /// The operator released a blocked group.
+    GroupRecovered,
+}
+
+/// How often each fault path ran.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<FaultPath, u64>);
+
+impl Coverage {
+    /// Returns how often `path` ran.
+    pub fn get_count(&self, path: FaultPath) -> u64 {
+        self.0.get(&path).copied().unwrap_or(0)
+    }
+
+    /// Returns the paths that never ran.
+    pub fn list_missing_paths(&self) -> Vec<FaultPath> {
+        FaultPath::iter()
+            .filter(|&path| self.get_count(path) == 0)
+            .collect()
+    }
+
+    /// Adds the counts of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other
+            .0
+            .iter()
+            .for_each(|(&path, &count)| self.add_count(path, count));
+    }
+
+    pub(crate) fn add_count(&mut self, path: FaultPath, count: u64) {
+        if count > 0 {
+            *self.0.entry(path).or_default() += count;
+        }
+    }
+
+    pub(crate) fn mark_path(&mut self, path: FaultPath) {
+        self.add_count(path, 1);
+    }
+}

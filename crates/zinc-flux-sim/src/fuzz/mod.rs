@@ -1,0 +1,124 @@
+//! Fuzz targets for the wire, log and snapshot decoders.
+//!
+//! Invariant checked: no input makes a decoder panic. An input is a list of edits to a valid
+//! sample, so that a fuzzer reaches the inner fields without a stored corpus.
+
+mod samples;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinc_flux_cluster::{CoreConfig, NodeCore, Now};
+use zinc_flux_ledger::{
+    LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState, WorldId,
+};
+use zinc_flux_replication::NodeId;
+use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, decode_batch_payload};
+
+use samples::{LEDGER_SAMPLES, LOG_SAMPLE, PACKET_SAMPLES};
+
+/// Selects a sample with the first two bytes of `input`, and returns it with the remaining bytes.
+fn select_sample<'a, T>(samples: &'a [T], input: &'a [u8]) -> (&'a T, &'a [u8]) {
+    let (selector, edits) = input.split_first_chunk().unwrap_or((&[0; 2], &[]));
+    (
+        &samples[usize::from(u16::from_le_bytes(*selector)) % samples.len()],
+        edits,
+    )
+}
+
+/// Applies four-byte edits: an operation, a 16-bit offset and a value.
+fn apply_edits(sample: &[u8], edits: &[u8]) -> Vec<u8> {
+    let mut bytes = sample.to_vec();
+    for &[operation, low, high, value] in edits.as_chunks().0 {
+        let offset = usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1);
+        match operation % 8 {
+            0 => bytes.truncate(offset),
+            // Nine continuation bytes make a variable-length integer as large as possible.
+            1 => drop(bytes.splice(
+                offset..offset,
+                std::iter::repeat_n(0xff, usize::from(value % 10)),
+            )),
+            2 if offset < bytes.len() => drop(bytes.remove(offset)),
+            4.. if offset < bytes.len() => bytes[offset] = value,
+            _ => bytes.insert(offset, value),
+        }
+    }
+    bytes
+}
+
+/// Passes a packet to an empty node.
+pub fn fuzz_packet(input: &[u8]) {
+    let (packet, edits) = select_sample(&PACKET_SAMPLES, input);
+    let (wal, _, recovered) = zinc_flux_storage::open(
+        Arc::new(SimulatedFileSystem::new()),
+        StorageConfig::new(0, 0),
+    )
+    .expect("an empty disk opens");
+    let mut core = NodeCore::new(
+        CoreConfig::new(WorldId(0), NodeId(0), 0),
+        wal,
+        recovered,
+        Now::default(),
+    )
+    .expect("an empty log is valid");
+    drop(core.handle_packet(Now::default(), NodeId(1), apply_edits(packet, edits).into()));
+    core.process(Now::default());
+}
+
+/// Passes a frame to a region's leader. If it is accepted, the next tick must still balance.
+pub fn fuzz_frame(input: &[u8]) {
+    let ((state, frame), edits) = select_sample(&LEDGER_SAMPLES.frames, input);
+    let mut exchange = LinkExchange::new(state, LedgerConfig::default(), 0);
+    let sender = RegionId(1 - state.get_id().0);
+    if exchange
+        .handle_frame(Duration::ZERO, state, sender, &apply_edits(frame, edits))
+        .is_ok()
+    {
+        let leader = Box::new(RegionLeader::new(state, LedgerConfig::default()));
+        let (_, record) = OpenTick::begin(leader, &mut exchange, Duration::ZERO)
+            .seal()
+            .finish(&mut exchange);
+        state
+            .clone()
+            .apply_record(state.get_applied_index() + 1, &record)
+            .expect("a leader's record is valid");
+    }
+}
+
+/// Applies a commit record. If it is accepted, the resulting state must survive a snapshot.
+pub fn fuzz_record(input: &[u8]) {
+    let ((state, record), edits) = select_sample(&LEDGER_SAMPLES.records, input);
+    let mut state = state.clone();
+    if state
+        .apply_record(state.get_applied_index() + 1, &apply_edits(record, edits))
+        .is_ok()
+    {
+        RegionState::decode_snapshot(&state.encode_snapshot())
+            .expect("an applied record leaves a valid state");
+    }
+}
+
+/// Decodes a snapshot. If it is accepted, encoding and decoding it again must change nothing.
+pub fn fuzz_snapshot(input: &[u8]) {
+    let ((state, _), edits) = select_sample(&LEDGER_SAMPLES.records, input);
+    if let Ok(state) = RegionState::decode_snapshot(&apply_edits(&state.encode_snapshot(), edits)) {
+        let snapshot = state.encode_snapshot();
+        assert_eq!(
+            RegionState::decode_snapshot(&snapshot).map(|state| state.encode_snapshot()),
+            Ok(snapshot)
+        );
+    }
+}
+
+/// Replays the records of a write-ahead log batch. Every recovered log must be contiguous.
+pub fn fuzz_log(input: &[u8]) {
+    for group in decode_batch_payload(&apply_edits(&LOG_SAMPLE, input))
+        .groups
+        .into_values()
+    {
+        let snapshot_index = group.snapshot.map_or(0, |snapshot| snapshot.index);
+        for (distance, entry) in (1..).zip(group.entries) {
+            assert_eq!(entry.index, snapshot_index + distance);
+        }
+    }
+}

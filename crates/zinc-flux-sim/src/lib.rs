@@ -1,0 +1,21 @@
+//! Runs the production state machines on simulated clocks, disks and networks.
+//!
+//! Invariant: a run is a function of its [`Scenario`]. It reads no clock and no operating system
+//! randomness, and its result does not depend on the number of threads.
+//!
+//! [`simulate_workload`] runs a workload file; [`Scenario::generate`] draws a small world and a
+//! fault schedule from a seed. Clients, operators and faults are asynchronous tasks in virtual time.
+
+mod cluster;
+mod coverage;
+pub mod fuzz;
+mod node;
+mod options;
+mod scenario;
+mod simulation;
+mod tasks;
+
+pub use coverage::{Coverage, FaultPath};
+pub use options::SimulationOptions;
+pub use scenario::{Outcome, Scenario, simulate_workload};
+pub use tasks::Action;

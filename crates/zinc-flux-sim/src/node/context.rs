@@ -1,0 +1,180 @@
+//! What a simulated process reads and writes outside itself: clocks, network and observers.
+//!
+//! Invariant: every message between nodes takes at least [`MIN_NETWORK_LATENCY`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+use zinc_flux_cluster::{Now, Request, RequestResult};
+use zinc_flux_replication::NodeId;
+use zinc_flux_workload::{Conditions, NodeTiming, Observation, Plan, TickGenerator};
+
+use crate::{Coverage, FaultPath, SimulationOptions};
+
+pub(crate) const MIN_NETWORK_LATENCY: Duration = Duration::from_micros(250);
+/// The true Unix time at which a simulation starts.
+pub(crate) const UNIX_ORIGIN: Duration = Duration::from_secs(1_800_000_000);
+
+/// State that all nodes read and that changes only between time windows.
+pub(crate) struct Environment {
+    pub plan: Arc<Plan>,
+    pub options: SimulationOptions,
+    pub generator: TickGenerator,
+    pub conditions: Conditions,
+    /// Nodes that have had two processes at once, either of which may stop itself.
+    pub duplicated_nodes: Vec<NodeId>,
+    /// The start of warm-up, once the world exists.
+    pub load_start: Option<Duration>,
+}
+
+impl Environment {
+    pub fn to_run_time(&self, time: Duration) -> Duration {
+        self.load_start
+            .map_or(Duration::ZERO, |start| time.saturating_sub(start))
+    }
+}
+
+/// Dropping the sender fails the request, as a closed connection does.
+pub(crate) type ReplySender = oneshot::Sender<RequestResult>;
+
+pub(crate) enum Input {
+    Packet(NodeId, Bytes),
+    Disconnected(NodeId),
+    Request(Box<Request>, ReplySender),
+}
+
+/// What a node produced in one time window.
+#[derive(Default)]
+pub(crate) struct Outputs {
+    /// Arrival time, destination and message.
+    pub messages: Vec<(Duration, NodeId, Input)>,
+    /// Replies are sent after the window, so that tasks wake in a deterministic order.
+    pub replies: Vec<(ReplySender, RequestResult)>,
+    pub observations: Vec<Observation>,
+}
+
+/// The state of a node that outlives its processes.
+pub(crate) struct NodeContext {
+    pub id: NodeId,
+    /// The true time since the start of the simulation.
+    pub time: Duration,
+    pub rng: Rng,
+    pub outputs: Outputs,
+    pub coverage: Coverage,
+    /// Covers the time and contents of every sent packet.
+    pub trace_hasher: crc32fast::Hasher,
+    timing: NodeTiming,
+    /// The latest arrival at each connected peer, which keeps a healthy connection in order.
+    connections: FxHashMap<NodeId, Duration>,
+}
+
+impl NodeContext {
+    pub fn new(id: NodeId, plan: &Plan, rng: Rng) -> Self {
+        Self {
+            id,
+            time: Duration::ZERO,
+            rng,
+            outputs: Outputs::default(),
+            coverage: Coverage::default(),
+            trace_hasher: crc32fast::Hasher::new(),
+            timing: plan.get_node_timing(id.0),
+            connections: FxHashMap::default(),
+        }
+    }
+
+    pub fn read_clocks(&self, environment: &Environment) -> Now {
+        let monotonic = Duration::from_nanos(
+            (self.time.as_nanos() as u64 as f64 * (1.0 + self.timing.clock_drift)) as u64,
+        );
+        let offset_ms =
+            self.timing.clock_offset_ms + environment.conditions.get_wall_clock_step_ms(self.id.0);
+        let unix_us = ((UNIX_ORIGIN + monotonic).as_micros() as u64)
+            .saturating_add_signed((offset_ms * 1e3) as i64);
+        Now {
+            monotonic,
+            unix: Duration::from_micros(unix_us),
+        }
+    }
+
+    /// Returns a future true time at which the node's clock has passed `monotonic`.
+    pub fn to_true_time(&self, monotonic: Duration) -> Duration {
+        let time = Duration::from_nanos(
+            (monotonic.as_secs_f64() * 1e9 / (1.0 + self.timing.clock_drift)) as u64,
+        );
+        time.max(self.time) + Duration::from_micros(1)
+    }
+
+    pub fn record_observation(&mut self, observation: Observation) {
+        self.outputs.observations.push(observation);
+    }
+
+    pub fn record_error(&mut self, message: impl std::fmt::Display) {
+        self.record_observation(Observation::Error(format!(
+            "node {} at {:?}: {message}",
+            self.id.0, self.time
+        )));
+    }
+
+    pub fn send_packet(&mut self, environment: &Environment, peer: NodeId, packet: Bytes) {
+        self.trace_hasher
+            .update(&self.time.as_nanos().to_le_bytes());
+        self.trace_hasher.update(&packet);
+        let delivery = environment
+            .conditions
+            .draw_delivery(self.id.0, peer.0, &mut self.rng);
+        self.coverage
+            .add_count(FaultPath::PacketDropped, (delivery.copy_count == 0).into());
+        self.coverage.add_count(
+            FaultPath::PacketDuplicated,
+            (delivery.copy_count > 1).into(),
+        );
+        let mut arrival = self.draw_arrival(environment, peer);
+        for _ in 0..delivery.copy_count {
+            arrival += delivery.delay;
+            self.outputs
+                .messages
+                .push((arrival, peer, Input::Packet(self.id, packet.clone())));
+        }
+    }
+
+    /// Tells `peer` that its connection is closed or refused, unless a partition hides that.
+    pub fn reset_connection(&mut self, environment: &Environment, peer: NodeId) {
+        if !environment.conditions.is_partitioned(self.id.0, peer.0) {
+            let arrival = self.draw_arrival(environment, peer);
+            self.outputs
+                .messages
+                .push((arrival, peer, Input::Disconnected(self.id)));
+        }
+    }
+
+    pub fn list_peers(&self) -> Vec<NodeId> {
+        self.connections.keys().copied().collect()
+    }
+
+    /// Counts the peers that received a packet within `window`.
+    pub fn count_active_peers(&self, window: Duration) -> usize {
+        self.connections
+            .values()
+            .filter(|&&arrival| arrival + window > self.time)
+            .count()
+    }
+
+    fn draw_arrival(&mut self, environment: &Environment, peer: NodeId) -> Duration {
+        let deployment = &environment.plan.workload.deployment;
+        let is_remote =
+            deployment.get_machine_index(self.id.0) != deployment.get_machine_index(peer.0);
+        let round_trip_ms = deployment
+            .round_trip_ms
+            .filter(|_| is_remote)
+            .unwrap_or(0.0);
+        let latency =
+            Duration::from_micros((round_trip_ms * 500.0) as u64).max(MIN_NETWORK_LATENCY);
+        let arrival = self.connections.entry(peer).or_default();
+        *arrival = (self.time + latency + Duration::from_micros(self.rng.u64(..100))).max(*arrival);
+        *arrival
+    }
+}

@@ -1,0 +1,178 @@
+//! The game server of one process: runs the workload's physics and records what it observes.
+//!
+//! Invariant: every tick that is begun is returned to the core, unless the process ends first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zinc_flux_cluster::{
+    CommitOutcome, HostEvent, HostEventKind, NodeCore, Now, RegionTick, TickError,
+};
+use zinc_flux_ledger::{QuantityId, RegionId};
+use zinc_flux_workload::history::{
+    RegionEvent, RegionObservation, TickObservation, to_microseconds,
+};
+use zinc_flux_workload::{DueTick, FrameLoop, Observation, TickGenerator};
+
+use super::{Environment, NodeContext};
+use crate::FaultPath;
+
+/// The cost that ticks report for load balancing, per cell and quantity.
+const TICK_COST_PER_VALUE: Duration = Duration::from_nanos(1);
+
+/// A defect in a region's physics, until a run time.
+#[derive(Clone, Copy)]
+pub(crate) enum PhysicsFault {
+    PanicUntil(Duration),
+    HangUntil(Duration),
+}
+
+struct RunningTick {
+    /// The run time at which the physics returns.
+    end_time: Duration,
+    has_panicked: bool,
+    tick: RegionTick,
+    observation: TickObservation,
+}
+
+pub(crate) struct Host {
+    pub physics_faults: BTreeMap<RegionId, PhysicsFault>,
+    frame_loop: FrameLoop,
+    generator: TickGenerator,
+    running_ticks: Vec<RunningTick>,
+}
+
+impl Host {
+    pub fn new(environment: &Environment, context: &NodeContext) -> Self {
+        Self {
+            physics_faults: BTreeMap::new(),
+            frame_loop: FrameLoop::new(environment.plan.clone(), context.id.0),
+            generator: environment.generator.clone(),
+            running_ticks: Vec::new(),
+        }
+    }
+
+    /// Returns the run time at which a tick begins or ends next, or `Duration::MAX`.
+    pub fn get_next_timeout(&self) -> Duration {
+        let end_times = self.running_ticks.iter().map(|running| running.end_time);
+        end_times
+            .chain(self.frame_loop.get_next_timeout())
+            .fold(Duration::MAX, Duration::min)
+    }
+
+    pub fn handle_event(
+        &mut self,
+        environment: &Environment,
+        context: &mut NodeContext,
+        event: HostEvent,
+    ) {
+        let (region, run_time) = (event.region, environment.to_run_time(context.time));
+        tracing::debug!(%region, event = ?event.kind);
+        match event.kind {
+            HostEventKind::RegionAcquired { .. } => self.frame_loop.add_region(run_time, region),
+            HostEventKind::RegionReleased => self.frame_loop.remove_region(region),
+            HostEventKind::CommitResolved {
+                outcome: CommitOutcome::Discarded,
+                ..
+            } => context.coverage.mark_path(FaultPath::TickDiscarded),
+            _ => {}
+        }
+        if let Some(event) = RegionEvent::from_host_event(event.kind) {
+            let (node, time_us) = (context.id.0, to_microseconds(run_time));
+            context.record_observation(Observation::Region(RegionObservation {
+                region,
+                node,
+                time_us,
+                event,
+            }));
+        }
+    }
+
+    pub fn run_ticks(
+        &mut self,
+        environment: &Environment,
+        context: &mut NodeContext,
+        core: &mut NodeCore,
+        now: Now,
+    ) {
+        let run_time = environment.to_run_time(context.time);
+        while let Some(due) = self.frame_loop.poll_tick(run_time) {
+            match core.begin_tick(now, due.region) {
+                Ok(tick) => self.run_physics(environment, context, tick, due),
+                Err(TickError::Backpressure { .. }) => {
+                    context.coverage.mark_path(FaultPath::TickBackpressure)
+                }
+                Err(TickError::Paused { .. }) => {
+                    context.coverage.mark_path(FaultPath::RegionPaused)
+                }
+                Err(_) => {}
+            }
+        }
+        for running in self
+            .running_ticks
+            .extract_if(.., |running| running.end_time <= run_time)
+        {
+            running.finish(environment, context, core, now);
+        }
+    }
+
+    fn run_physics(
+        &mut self,
+        environment: &Environment,
+        context: &mut NodeContext,
+        mut tick: RegionTick,
+        due: DueTick,
+    ) {
+        let term = tick.get_term();
+        let observation = self
+            .generator
+            .run_tick(&mut tick, term, due, &mut ())
+            .expect("the generator's writes are valid");
+        if environment.options.publishes_halo {
+            tick.publish_halo(QuantityId(0))
+                .expect("a workload has a quantity");
+        }
+        let is_throttled = observation.links.iter().any(|link| link.refused_units > 0);
+        context
+            .coverage
+            .add_count(FaultPath::LinkThrottled, is_throttled.into());
+        let normal_end_time = due.begin_time
+            + environment
+                .options
+                .max_tick_duration
+                .mul_f64(context.rng.f64());
+        let (end_time, has_panicked) = match self.physics_faults.get(&due.region) {
+            Some(&PhysicsFault::HangUntil(time)) => (normal_end_time.max(time), false),
+            Some(&PhysicsFault::PanicUntil(time)) => (normal_end_time, due.begin_time < time),
+            None => (normal_end_time, false),
+        };
+        self.running_ticks.push(RunningTick {
+            end_time,
+            has_panicked,
+            tick,
+            observation,
+        });
+    }
+}
+
+impl RunningTick {
+    fn finish(
+        self,
+        environment: &Environment,
+        context: &mut NodeContext,
+        core: &mut NodeCore,
+        now: Now,
+    ) {
+        if self.has_panicked || context.rng.f64() < environment.options.tick_rollback_probability {
+            context.coverage.mark_path(FaultPath::TickRolledBack);
+            return core.abort_tick(now, self.tick, self.has_panicked);
+        }
+        let cost = TICK_COST_PER_VALUE
+            * self.tick.get_cell_count()
+            * self.tick.get_quantities().len() as u32;
+        match core.commit_tick(now, self.tick.seal(cost)) {
+            Ok(_) => context.record_observation(Observation::Tick(self.observation)),
+            Err(_) => context.coverage.mark_path(FaultPath::StaleTickRefused),
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! One simulated node: its disk, its input queue and the life cycle of its process.
+//!
+//! Invariant: a node touches no state of another node, so nodes can run in parallel.
+
+mod context;
+mod host;
+mod process;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zinc_flux_cluster::{NodeCore, RequestError};
+use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
+use zinc_flux_workload::{DiskDamage, StopMode};
+
+use crate::FaultPath;
+pub(crate) use context::{Environment, Input, MIN_NETWORK_LATENCY, NodeContext, UNIX_ORIGIN};
+pub(crate) use host::PhysicsFault;
+use process::Process;
+
+pub(crate) struct Node {
+    pub context: NodeContext,
+    pub disk: SimulatedFileSystem,
+    pub restore_points: BTreeMap<usize, DiskImage>,
+    pub process: Option<Box<Process>>,
+    pub is_paused: bool,
+    /// A powered machine refuses connections to a stopped node; otherwise they go silent.
+    is_powered: bool,
+    /// Keyed by arrival time and insertion order.
+    inputs: BTreeMap<(Duration, u64), Input>,
+    input_count: u64,
+}
+
+impl Node {
+    pub fn new(context: NodeContext, disk: SimulatedFileSystem) -> Self {
+        Self {
+            context,
+            disk,
+            restore_points: BTreeMap::new(),
+            process: None,
+            is_paused: false,
+            is_powered: true,
+            inputs: BTreeMap::new(),
+            input_count: 0,
+        }
+    }
+
+    pub fn get_core(&self) -> Option<&NodeCore> {
+        self.process.as_ref().map(|process| &process.core)
+    }
+
+    pub fn push_input(&mut self, arrival: Duration, input: Input) {
+        self.inputs.insert((arrival, self.input_count), input);
+        self.input_count += 1;
+    }
+
+    /// Returns the time of the node's next event, or `Duration::MAX`.
+    pub fn get_next_event_time(&self, environment: &Environment) -> Duration {
+        let arrival = self
+            .inputs
+            .first_key_value()
+            .map_or(Duration::MAX, |(&(time, _), _)| time);
+        match &self.process {
+            Some(_) if self.is_paused => Duration::MAX,
+            Some(process) => process.get_next_timeout(environment).min(arrival),
+            None => arrival,
+        }
+    }
+
+    /// Handles all events before `end`.
+    pub fn run_until(&mut self, environment: &Environment, end: Duration) {
+        loop {
+            let time = self.get_next_event_time(environment).max(self.context.time);
+            if time >= end {
+                return;
+            }
+            self.context.time = time;
+            let _span = tracing::error_span!("node", id = self.context.id.0, ?time).entered();
+            while let Some(entry) = self
+                .inputs
+                .first_entry()
+                .filter(|entry| entry.key().0 <= time)
+            {
+                let input = entry.remove();
+                self.handle_input(environment, input);
+            }
+            if let Some(process) = &mut self.process
+                && process.run_step(environment, &mut self.context).is_break()
+            {
+                self.stop_process(environment, StopMode::Kill);
+            }
+        }
+    }
+
+    fn handle_input(&mut self, environment: &Environment, input: Input) {
+        match (&mut self.process, input) {
+            (Some(process), input) => process.handle_input(environment, &mut self.context, input),
+            (None, Input::Packet(peer, _)) if self.is_powered => {
+                self.context.reset_connection(environment, peer)
+            }
+            (None, Input::Request(_, sender)) => self
+                .context
+                .outputs
+                .replies
+                .push((sender, Err(RequestError::Timeout))),
+            (None, _) => {}
+        }
+    }
+
+    /// Starts a process unless one runs. One that is still shutting down is killed first.
+    pub fn start_process(&mut self, environment: &Environment) {
+        if self
+            .process
+            .as_ref()
+            .is_none_or(|process| process.is_shutting_down)
+        {
+            self.stop_process(environment, StopMode::Kill);
+            self.is_powered = true;
+            self.process =
+                Process::start(environment, &mut self.context, self.disk.clone()).map(Box::new);
+        }
+    }
+
+    pub fn stop_process(&mut self, environment: &Environment, mode: StopMode) {
+        let context = &mut self.context;
+        if mode == StopMode::Terminate {
+            if let Some(process) = &mut self.process {
+                process.is_shutting_down = true;
+                process.call_core(environment, context, NodeCore::begin_shutdown);
+            }
+            return;
+        }
+        self.is_paused = false;
+        if let Some(process) = self.process.take() {
+            process.abort(environment, context);
+            if mode == StopMode::Kill {
+                context
+                    .list_peers()
+                    .into_iter()
+                    .for_each(|peer| context.reset_connection(environment, peer));
+            }
+        }
+        if mode == StopMode::PowerLoss {
+            self.is_powered = false;
+            let sector_count = self.disk.lose_power(&mut context.rng);
+            context
+                .coverage
+                .add_count(FaultPath::SectorTorn, sector_count as u64);
+        }
+    }
+
+    pub fn damage_disk(&mut self, damage: DiskDamage) {
+        let NodeContext { rng, coverage, .. } = &mut self.context;
+        match damage {
+            DiskDamage::Rollback(restore_point) => {
+                self.disk =
+                    SimulatedFileSystem::from_image(self.restore_points[&restore_point].clone());
+                coverage.mark_path(FaultPath::DiskRolledBack);
+            }
+            DiskDamage::Wipe => {
+                self.disk = SimulatedFileSystem::new();
+                coverage.mark_path(FaultPath::DiskWiped);
+            }
+            DiskDamage::Corruption => self.disk.flip_bits(rng.usize(1..=4), rng),
+        }
+    }
+}

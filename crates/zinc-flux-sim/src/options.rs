@@ -1,0 +1,42 @@
+//! Settings of the simulated hardware and hosts that a workload file does not cover.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::Tuning;
+use zinc_flux_storage::StorageConfig;
+
+/// Settings of one simulation.
+#[derive(Clone, Debug)]
+pub struct SimulationOptions {
+    /// Node `n` uses element `n % len`.
+    pub tunings: Vec<Tuning>,
+    /// Size limits of every node's log. The identity fields are ignored.
+    pub storage: StorageConfig,
+    /// The shortest sync. A sync takes up to twice as long, plus a nanosecond per byte.
+    pub sync_latency: Duration,
+    /// The longest time for which a tick stays open, while its node handles other inputs.
+    pub max_tick_duration: Duration,
+    /// Whether ticks publish the halo of the first quantity.
+    pub publishes_halo: bool,
+    /// The probability that a host drops a tick after writing to it.
+    pub tick_rollback_probability: f64,
+    /// The probability that a player sends a request to a random node instead of the leader.
+    pub forwarding_probability: f64,
+    /// Every audit whose number is a multiple of this is exported, as is the final cut.
+    pub export_period: u32,
+}
+
+impl Default for SimulationOptions {
+    fn default() -> Self {
+        Self {
+            tunings: vec![Tuning::default()],
+            storage: StorageConfig::new(0, 0),
+            sync_latency: Duration::from_micros(500),
+            max_tick_duration: Duration::ZERO,
+            publishes_halo: false,
+            tick_rollback_probability: 0.0,
+            forwarding_probability: 0.0,
+            export_period: 4,
+        }
+    }
+}

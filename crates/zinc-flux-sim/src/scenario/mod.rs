@@ -1,0 +1,269 @@
+//! The phases of a run: creation, load with faults, healing, drain and the final cut.
+
+mod random;
+mod random_faults;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use zinc_flux_cluster::Tuning;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::NodeId;
+use zinc_flux_storage::SimulatedFileSystem;
+use zinc_flux_workload::file::FaultKind;
+use zinc_flux_workload::{
+    Conditions, FaultSchedule, History, Plan, StopMode, TickGenerator, Workload, WorkloadError,
+    check_history,
+};
+
+use crate::cluster::Cluster;
+use crate::node::{Environment, Node};
+use crate::simulation::Simulation;
+use crate::{Action, Coverage, SimulationOptions, tasks};
+
+/// Above this many nodes, logs are compacted earlier so that all disks fit in memory.
+const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
+
+/// Runs a workload in virtual time and returns what hosts and clients observed.
+pub fn simulate_workload(plan: Arc<Plan>, tuning: Tuning) -> History {
+    let mut options = SimulationOptions {
+        tunings: vec![tuning],
+        ..SimulationOptions::default()
+    };
+    if plan.workload.deployment.node_count > MAX_NODE_COUNT_WITH_DEFAULT_LOG {
+        (
+            options.storage.wal_max_bytes,
+            options.storage.snapshot_size_multiple,
+        ) = (4 << 20, 2);
+    }
+    Simulation::run_to_completion(start_cluster(plan, options, 0), async |simulation| {
+        if start_load(&simulation, tasks::create_world(&simulation).await) {
+            let deadline = FaultSchedule::calculate_drain_deadline(&simulation.plan);
+            futures::join!(
+                tasks::inject_faults(&simulation, false),
+                tasks::run_players(&simulation, deadline)
+            );
+            simulation.sleep_until(simulation.plan.get_load_end()).await;
+            tasks::take_final_cut(&simulation, deadline).await;
+        }
+        stop_cluster(&mut simulation.get_cluster())
+    })
+}
+
+/// A workload, with the actions and hardware settings that a workload file cannot express.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The world, its load and its faults.
+    pub workload: Workload,
+    /// The simulated hardware and hosts.
+    pub options: SimulationOptions,
+    /// Stopped nodes for [`Action::JoinNode`], whose IDs follow the workload's nodes.
+    pub spare_node_count: u32,
+    /// Actions during the world's creation, by time since the nodes started.
+    pub creation_actions: Vec<(Duration, Action)>,
+    /// Actions by time since the start of the load.
+    pub actions: Vec<(Duration, Action)>,
+}
+
+/// The result of a scenario.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The violated safety and liveness properties; empty if the run passed.
+    pub failures: Vec<String>,
+    /// The fault paths that ran.
+    pub coverage: Coverage,
+    /// A checksum of the time and contents of every packet, equal between replays.
+    pub trace_checksum: u32,
+}
+
+impl Scenario {
+    /// Returns a fault-free scenario: nine regions on five nodes, with players, for four seconds.
+    pub fn new(seed: u64) -> Self {
+        let mut workload = Workload::parse(include_str!("small_world.toml"), &[])
+            .expect("small_world.toml is valid");
+        workload.run.seed = seed;
+        Self {
+            workload,
+            options: SimulationOptions {
+                forwarding_probability: 0.3,
+                export_period: 2,
+                ..SimulationOptions::default()
+            },
+            spare_node_count: 0,
+            creation_actions: Vec::new(),
+            actions: Vec::new(),
+        }
+    }
+
+    /// Runs the scenario, and checks safety throughout and liveness after the faults stop.
+    ///
+    /// # Panics
+    /// If an assertion in a node fails.
+    pub fn run(self) -> Result<Outcome, WorkloadError> {
+        let plan = Arc::new(Plan::new(self.workload.clone())?);
+        let cluster = start_cluster(plan, self.options.clone(), self.spare_node_count);
+        Ok(Simulation::run_to_completion(
+            cluster,
+            async move |simulation| {
+                self.run_phases(&simulation).await;
+                build_outcome(&mut simulation.get_cluster())
+            },
+        ))
+    }
+
+    /// Runs the scenario and returns its packets.
+    pub(crate) fn capture_packets(self) -> Vec<Bytes> {
+        let plan = Arc::new(Plan::new(self.workload.clone()).expect("the workload is valid"));
+        let mut cluster = start_cluster(plan, self.options.clone(), self.spare_node_count);
+        cluster.captured_packets = Some(Vec::new());
+        Simulation::run_to_completion(cluster, async move |simulation| {
+            self.run_phases(&simulation).await;
+            simulation
+                .get_cluster()
+                .captured_packets
+                .take()
+                .unwrap_or_default()
+        })
+    }
+
+    async fn run_phases(&self, simulation: &Simulation) {
+        let (creation, ()) = futures::join!(
+            tasks::create_world(simulation),
+            perform_actions(simulation, &self.creation_actions)
+        );
+        if !start_load(simulation, creation) {
+            return;
+        }
+        simulation.spawn_task(tasks::check_register(simulation.clone(), RegionId(0)));
+        let client = simulation.clone();
+        let (players, all_replies) =
+            async move { tasks::run_players(&client, Duration::MAX).await }.remote_handle();
+        simulation.spawn_task(players);
+        futures::join!(
+            tasks::inject_faults(simulation, true),
+            perform_actions(simulation, &self.actions),
+            simulation.sleep_until(simulation.plan.get_load_end()),
+        );
+        tasks::check_liveness(simulation, self.allows_recovery()).await;
+        let drain_timeout = get_drain_timeout(&simulation.plan);
+        if simulation
+            .run_with_timeout(drain_timeout, all_replies)
+            .await
+            .is_none()
+        {
+            simulation.record_error(format!(
+                "commands are unanswered {drain_timeout:?} after healing"
+            ));
+        }
+        tasks::take_final_cut(simulation, simulation.get_run_time() + drain_timeout).await;
+    }
+
+    /// Whether one fault destroys replicas and another stops a node, which may block a group.
+    fn allows_recovery(&self) -> bool {
+        use FaultKind::*;
+        let count_faults = |predicate: fn(&FaultKind) -> bool| {
+            self.workload
+                .faults
+                .iter()
+                .filter(|fault| predicate(&fault.kind))
+                .count()
+        };
+        let duplicate_count = self
+            .actions
+            .iter()
+            .filter(|(_, action)| matches!(action, Action::DuplicateNode(..)))
+            .count();
+        // An old disk lacks the replicas that were created after it was copied.
+        let destructive_count = duplicate_count
+            + count_faults(|kind| {
+                matches!(
+                    kind,
+                    MachineLoss {} | DiskWipe { .. } | DiskCorruption { .. } | DiskRollback { .. }
+                )
+            });
+        let restart_count = count_faults(|kind| {
+            matches!(
+                kind,
+                ProcessKill { .. } | PowerLoss { .. } | RollingRestart { .. } | DiskFull { .. }
+            )
+        });
+        destructive_count > 0 && destructive_count + restart_count + self.creation_actions.len() > 1
+    }
+}
+
+fn get_drain_timeout(plan: &Plan) -> Duration {
+    Duration::from_secs_f64(plan.workload.run.drain_timeout_s)
+}
+
+async fn perform_actions(simulation: &Simulation, actions: &[(Duration, Action)]) {
+    join_all(
+        actions
+            .iter()
+            .map(|(delay, action)| action.perform_after(simulation, *delay)),
+    )
+    .await;
+}
+
+fn start_cluster(plan: Arc<Plan>, options: SimulationOptions, spare_node_count: u32) -> Cluster {
+    let node_count = plan.workload.deployment.node_count;
+    let mut cluster = Cluster::new(Environment {
+        generator: TickGenerator::new(plan.clone()),
+        plan,
+        options,
+        conditions: Conditions::default(),
+        duplicated_nodes: Vec::new(),
+        load_start: None,
+    });
+    for id in 0..node_count + spare_node_count {
+        cluster.add_node(NodeId(id), SimulatedFileSystem::new());
+    }
+    (0..node_count as usize).for_each(|index| cluster.update_node(index, Node::start_process));
+    cluster
+}
+
+/// Starts ticks and audits if the world's `creation` succeeded, and returns whether it did.
+fn start_load(simulation: &Simulation, creation: Result<(), String>) -> bool {
+    if let Err(message) = creation {
+        simulation.record_error(message);
+        return false;
+    }
+    let time = simulation.get_cluster().time;
+    tracing::info!(?time, "the load starts");
+    simulation
+        .get_cluster()
+        .update_environment(|environment| environment.load_start = Some(time));
+    simulation.spawn_task(tasks::run_periodic_audits(simulation.clone()));
+    true
+}
+
+fn stop_cluster(cluster: &mut Cluster) -> History {
+    cluster.update_nodes(|node, environment| node.stop_process(environment, StopMode::Kill));
+    std::mem::take(&mut cluster.history)
+}
+
+fn build_outcome(cluster: &mut Cluster) -> Outcome {
+    let history = stop_cluster(cluster);
+    let correctness = check_history(&cluster.environment.plan, &history);
+    let fields = correctness
+        .list_fields()
+        .into_iter()
+        .filter(|&(_, value)| value > 0);
+    let mut failures: Vec<_> = fields
+        .map(|(name, value)| format!("{name} is {value}"))
+        .collect();
+    failures.extend_from_slice(history.get_errors());
+    failures.extend(correctness.findings);
+    let (mut coverage, mut trace_hasher) = (cluster.coverage.clone(), crc32fast::Hasher::new());
+    for node in cluster.get_nodes() {
+        coverage.merge(&node.context.coverage);
+        trace_hasher.combine(&node.context.trace_hasher);
+    }
+    Outcome {
+        failures,
+        coverage,
+        trace_checksum: trace_hasher.finalize(),
+    }
+}

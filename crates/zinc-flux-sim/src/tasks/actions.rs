@@ -1,0 +1,182 @@
+//! Operator requests and host faults that workload files cannot express.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
+use zinc_flux_cluster::{NodeCore, Now};
+use zinc_flux_ledger::{QuantityDefinition, RegionId};
+use zinc_flux_replication::NodeId;
+use zinc_flux_storage::SimulatedFileSystem;
+use zinc_flux_workload::StopMode;
+
+use crate::FaultPath;
+use crate::node::{Node, PhysicsFault};
+use crate::simulation::Simulation;
+
+/// Something that an operator or a host does during a scenario.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Moves a region to these nodes, leader first.
+    MoveRegion(RegionId, Vec<NodeId>),
+    /// Drains or removes a node, and reactivates it after the duration.
+    SetMemberState(NodeId, MemberState, Duration),
+    /// Starts a spare node, which joins the cluster.
+    JoinNode(NodeId),
+    /// Stops a node and starts it again after the duration.
+    RestartNode(NodeId, StopMode, Duration),
+    /// Runs a second process from a copy of the node's disk for the duration, then restarts the first.
+    DuplicateNode(NodeId, Duration),
+    /// Adds a quantity with this name.
+    AddQuantity(String),
+    /// Makes the host of a region's leader resign.
+    ResignRegion(RegionId),
+    /// Makes the host of a region's leader report that it is not ready, for the duration.
+    UnloadRegion(RegionId, Duration),
+    /// Makes the region's physics panic halfway through every tick, on all hosts, for the duration.
+    PanicPhysics(RegionId, Duration),
+    /// Makes the next tick of the region's leader take the duration.
+    HangPhysics(RegionId, Duration),
+}
+
+impl Action {
+    pub(crate) async fn perform_after(&self, simulation: &Simulation, delay: Duration) {
+        simulation.sleep(delay).await;
+        tracing::info!(time = ?simulation.get_cluster().time, action = ?self);
+        match *self {
+            Self::MoveRegion(region, ref nodes) => {
+                submit_request(
+                    simulation,
+                    ControlRequest::MoveRegion {
+                        region,
+                        nodes: nodes.clone(),
+                    },
+                );
+            }
+            Self::SetMemberState(node, state, duration) => {
+                submit_request(simulation, ControlRequest::SetMemberState { node, state });
+                simulation.sleep(duration).await;
+                submit_request(
+                    simulation,
+                    ControlRequest::SetMemberState {
+                        node,
+                        state: MemberState::Active,
+                    },
+                );
+            }
+            Self::AddQuantity(ref name) => submit_request(
+                simulation,
+                ControlRequest::AddQuantity {
+                    definition: QuantityDefinition::new(name),
+                    escrow_bound: 1000,
+                },
+            ),
+            Self::JoinNode(node) => simulation
+                .get_cluster()
+                .update_node(node.0 as usize, Node::start_process),
+            Self::RestartNode(node, mode, downtime) => {
+                restart_node(simulation, node, mode, downtime).await
+            }
+            Self::DuplicateNode(node, duration) => duplicate_node(simulation, node, duration).await,
+            Self::ResignRegion(region) => {
+                call_core(simulation, simulation.find_leader(region), |core, now| {
+                    core.resign_region(now, region)
+                });
+            }
+            Self::UnloadRegion(region, duration) => {
+                let node = simulation.find_leader(region);
+                call_core(simulation, node, |core, now| {
+                    core.set_region_ready(now, region, false)
+                });
+                simulation.sleep(duration).await;
+                call_core(simulation, node, |core, now| {
+                    core.set_region_ready(now, region, true)
+                });
+            }
+            Self::PanicPhysics(region, duration) => {
+                let fault = PhysicsFault::PanicUntil(simulation.get_run_time() + duration);
+                simulation
+                    .get_cluster()
+                    .update_nodes(|node, _| inject_physics_fault(node, region, fault));
+                simulation.sleep(duration).await;
+            }
+            Self::HangPhysics(region, duration) => {
+                let index = simulation.find_leader(region).0 as usize;
+                let fault = PhysicsFault::HangUntil(simulation.get_run_time() + duration);
+                simulation
+                    .get_cluster()
+                    .update_node(index, |node, _| inject_physics_fault(node, region, fault));
+                simulation.sleep(duration).await;
+            }
+        }
+    }
+}
+
+/// Submits `request` without waiting. Faults may make it fail, which is not an error.
+fn submit_request(simulation: &Simulation, request: ControlRequest) {
+    let operator = simulation.clone();
+    simulation.spawn_task(async move {
+        let result = operator.submit_control_request(request).await;
+        tracing::info!(?result, "operator request");
+        if let Ok(ControlResponse::Quantity { .. }) = result {
+            operator.mark_path(FaultPath::QuantityAdded);
+        }
+    });
+}
+
+fn call_core(simulation: &Simulation, node: NodeId, call: impl FnOnce(&mut NodeCore, Now)) {
+    simulation
+        .get_cluster()
+        .update_node(node.0 as usize, |node, environment| {
+            if let Some(process) = &mut node.process {
+                process.call_core(environment, &node.context, call);
+            }
+        });
+}
+
+fn inject_physics_fault(node: &mut Node, region: RegionId, fault: PhysicsFault) {
+    if let Some(process) = &mut node.process {
+        process.host.physics_faults.insert(region, fault);
+    }
+}
+
+fn stop_node(simulation: &Simulation, index: usize, mode: StopMode) {
+    simulation
+        .get_cluster()
+        .update_node(index, |node, environment| {
+            node.stop_process(environment, mode)
+        });
+}
+
+async fn restart_node(simulation: &Simulation, node: NodeId, mode: StopMode, downtime: Duration) {
+    stop_node(simulation, node.0 as usize, mode);
+    simulation.sleep(downtime).await;
+    simulation
+        .get_cluster()
+        .update_node(node.0 as usize, Node::start_process);
+}
+
+async fn duplicate_node(simulation: &Simulation, node: NodeId, duration: Duration) {
+    /// The copy is this old when the second process starts on it.
+    const COPY_AGE: Duration = Duration::from_millis(200);
+    let image = simulation.get_cluster().get_nodes()[node.0 as usize]
+        .disk
+        .capture_image();
+    simulation.sleep(COPY_AGE).await;
+    let index = simulation
+        .get_cluster()
+        .add_node(node, SimulatedFileSystem::from_image(image));
+    simulation
+        .get_cluster()
+        .environment
+        .duplicated_nodes
+        .push(node);
+    simulation.get_cluster().duplicates.insert(node, index);
+    simulation
+        .get_cluster()
+        .update_node(index, Node::start_process);
+    simulation.mark_path(FaultPath::IdentityDuplicated);
+    simulation.sleep(duration).await;
+    simulation.get_cluster().duplicates.remove(&node);
+    stop_node(simulation, index, StopMode::Kill);
+    restart_node(simulation, node, StopMode::Kill, Duration::ZERO).await;
+}

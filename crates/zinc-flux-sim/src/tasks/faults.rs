@@ -1,0 +1,78 @@
+//! Performs the workload's fault schedule.
+
+use std::time::Duration;
+
+use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
+
+use super::liveness::list_degraded_groups;
+use crate::cluster::Cluster;
+use crate::simulation::Simulation;
+
+/// After this time, every leader has noticed that a node with a damaged disk stopped.
+const DAMAGE_DETECTION_TIME: Duration = Duration::from_secs(3);
+
+/// Runs until every fault has ended.
+///
+/// With `enforces_fault_model`, damage to a second node's disk is skipped until every group has
+/// repaired the first; the node is only restarted.
+pub(crate) async fn inject_faults(simulation: &Simulation, enforces_fault_model: bool) {
+    let mut schedule = FaultSchedule::new(simulation.plan.clone());
+    let mut last_damage = None;
+    while let Some(timeout) = schedule.get_next_timeout() {
+        simulation.sleep_until(timeout).await;
+        while let Some(action) =
+            schedule.poll_action(timeout, |_, region| simulation.find_leader(region).0)
+        {
+            let cluster = &mut *simulation.get_cluster();
+            if enforces_fault_model && let FaultAction::DamageDisk(node, _) = action {
+                let is_within_model = last_damage.is_none_or(|(damaged_node, time)| {
+                    damaged_node == node
+                        || (timeout > time + DAMAGE_DETECTION_TIME
+                            && list_degraded_groups(cluster).is_empty())
+                });
+                if !is_within_model {
+                    continue;
+                }
+                last_damage = Some((node, timeout));
+            }
+            tracing::info!(time = ?cluster.time, ?action);
+            apply_action(cluster, action);
+        }
+    }
+}
+
+fn apply_action(cluster: &mut Cluster, action: FaultAction) {
+    match action {
+        FaultAction::Record(observation) => cluster.history.record(Observation::Fault(observation)),
+        FaultAction::SetConditions(conditions) => {
+            cluster.update_environment(|environment| environment.conditions = conditions)
+        }
+        FaultAction::StopNode(index, mode) => cluster
+            .update_node(index as usize, |node, environment| {
+                node.stop_process(environment, mode)
+            }),
+        FaultAction::StartNode(index) => cluster
+            .update_node(index as usize, |node, environment| {
+                node.start_process(environment)
+            }),
+        FaultAction::PauseNode(index) => {
+            cluster.update_node(index as usize, |node, _| node.is_paused = true)
+        }
+        FaultAction::ResumeNode(index) => {
+            cluster.update_node(index as usize, |node, _| node.is_paused = false)
+        }
+        FaultAction::DamageDisk(index, damage) => {
+            cluster.update_node(index as usize, |node, _| node.damage_disk(damage))
+        }
+        FaultAction::CreateRestorePoint(index, id) => {
+            cluster.update_node(index as usize, |node, _| {
+                node.restore_points.insert(id, node.disk.capture_image());
+            })
+        }
+        FaultAction::DeleteRestorePoint(index, id) => {
+            cluster.update_node(index as usize, |node, _| {
+                node.restore_points.remove(&id);
+            })
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Checks that the cluster heals after the faults stop.
+//!
+//! Invariant checked: every group regains a leader and all its replicas, every region ticks, and
+//! replicas at the same log index hold the same state. The operator intervenes only in the one
+//! case that the design allows: a replica is lost while another has to rejoin.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::{NodeCore, RegionRequest};
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, RejoinStatus};
+
+use crate::FaultPath;
+use crate::cluster::Cluster;
+use crate::node::Node;
+use crate::simulation::Simulation;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const HEALING_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the operator waits before releasing a blocked group.
+const RECOVERY_DELAY: Duration = Duration::from_secs(5);
+
+/// `allows_recovery` states whether the schedule destroyed a replica and restarted another node.
+pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: bool) {
+    let is_healed = |cluster: &Cluster| list_degraded_groups(cluster).is_empty();
+    if allows_recovery && !wait_until(simulation, RECOVERY_DELAY, is_healed).await {
+        recover_blocked_groups(simulation).await;
+    }
+    if !wait_until(simulation, HEALING_TIMEOUT, is_healed).await {
+        let description = describe_degraded_group(&simulation.get_cluster());
+        return simulation.record_error(format!(
+            "not healed within {HEALING_TIMEOUT:?}: {description}"
+        ));
+    }
+    futures::future::join_all(
+        simulation
+            .plan
+            .list_regions()
+            .map(|region| check_region(simulation, region)),
+    )
+    .await;
+}
+
+async fn check_region(simulation: &Simulation, region: RegionId) {
+    let get_tick = |cluster: &Cluster| {
+        list_cores(cluster)
+            .filter_map(|core| Some(core.get_region_state(region)?.get_tick()))
+            .max()
+    };
+    let is_paused = |cluster: &Cluster| {
+        list_cores(cluster)
+            .filter_map(|core| core.get_region_status(region))
+            .any(|status| status.is_paused)
+    };
+    let first_tick = get_tick(&simulation.get_cluster());
+    let has_ticked = |cluster: &Cluster| get_tick(cluster) > first_tick;
+    if is_paused(&simulation.get_cluster()) {
+        drop(
+            simulation
+                .submit_region_request(
+                    simulation.find_leader(region),
+                    region,
+                    RegionRequest::ResumeTicks,
+                )
+                .await,
+        );
+    }
+    if !wait_until(simulation, HEALING_TIMEOUT, has_ticked).await {
+        simulation.record_error(format!(
+            "region {region} did not tick within {HEALING_TIMEOUT:?}"
+        ));
+    }
+    if has_diverged(&simulation.get_cluster(), region) {
+        simulation.record_error(format!(
+            "region {region}: replicas differ at the same log index"
+        ));
+    }
+}
+
+fn has_diverged(cluster: &Cluster, region: RegionId) -> bool {
+    let mut snapshots = BTreeMap::new();
+    list_cores(cluster)
+        .filter_map(|core| core.get_region_state(region))
+        .any(|state| {
+            let snapshot = state.encode_snapshot();
+            snapshots
+                .insert(state.get_applied_index(), snapshot.clone())
+                .is_some_and(|other| other != snapshot)
+        })
+}
+
+async fn wait_until(
+    simulation: &Simulation,
+    timeout: Duration,
+    condition: impl Fn(&Cluster) -> bool,
+) -> bool {
+    let deadline = simulation.get_run_time() + timeout;
+    while simulation.get_run_time() < deadline {
+        simulation.sleep(POLL_INTERVAL).await;
+        if condition(&simulation.get_cluster()) {
+            return true;
+        }
+    }
+    false
+}
+
+fn list_cores(cluster: &Cluster) -> impl Iterator<Item = &NodeCore> {
+    cluster.get_nodes().iter().filter_map(Node::get_core)
+}
+
+/// Returns the groups without a leader whose voters are all present, rejoined and following it.
+pub(super) fn list_degraded_groups(cluster: &Cluster) -> Vec<GroupId> {
+    let plan = &cluster.environment.plan;
+    let replica_count = plan.workload.deployment.node_count.min(3) as usize;
+    let is_healthy = |group| {
+        list_cores(cluster)
+            .filter_map(|core| core.get_replication().get_group_status(group))
+            .any(|leader| {
+                let voters = leader.healthy_voters.iter().filter_map(|node| {
+                    cluster.get_nodes()[node.0 as usize]
+                        .get_core()?
+                        .get_replication()
+                        .get_group_status(group)
+                });
+                let current_voters = voters.filter(|voter| {
+                    voter.rejoin == RejoinStatus::Finished && voter.route == leader.route
+                });
+                leader.route.voters.len() == replica_count
+                    && current_voters.count() == replica_count
+            })
+    };
+    let groups = plan.list_regions().map(|region| GroupId(region.0));
+    [GroupId::DIRECTORY]
+        .into_iter()
+        .chain(groups)
+        .filter(|&group| !is_healthy(group))
+        .collect()
+}
+
+async fn recover_blocked_groups(simulation: &Simulation) {
+    let groups = list_degraded_groups(&simulation.get_cluster());
+    for group in groups {
+        let is_blocked = list_cores(&simulation.get_cluster())
+            .filter_map(|core| core.get_replication().get_group_status(group))
+            .any(|status| matches!(status.rejoin, RejoinStatus::Waiting { .. }));
+        if is_blocked {
+            let result = simulation
+                .submit_control_request(ControlRequest::RecoverGroup {
+                    group,
+                    is_dry_run: false,
+                })
+                .await;
+            tracing::info!(?group, ?result, "recovery");
+            if let Ok(ControlResponse::Recovery(_)) = result {
+                simulation.mark_path(FaultPath::GroupRecovered);
+            }
+        }
+    }
+}
+
+fn describe_degraded_group(cluster: &Cluster) -> String {
+    let groups = list_degraded_groups(cluster);
+    let replicas = cluster.get_nodes().iter().filter_map(|node| {
+        Some(format!(
+            "\n    node {}: {:?}",
+            node.context.id.0,
+            node.get_core()?
+                .get_replication()
+                .get_group_status(*groups.first()?)?
+        ))
+    });
+    format!(
+        "{groups:?}; replicas of the first:{}",
+        replicas.collect::<String>()
+    )
+}

@@ -1,0 +1,17 @@
+//! The clients, operators and fault injectors around a simulated cluster.
+
+mod actions;
+mod audits;
+mod creation;
+mod faults;
+mod liveness;
+mod players;
+mod register;
+
+pub use actions::Action;
+pub(crate) use audits::{run_periodic_audits, take_final_cut};
+pub(crate) use creation::{build_initial_state, create_world};
+pub(crate) use faults::inject_faults;
+pub(crate) use liveness::check_liveness;
+pub(crate) use players::run_players;
+pub(crate) use register::check_register;

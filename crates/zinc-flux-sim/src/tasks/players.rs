@@ -1,0 +1,85 @@
+//! Sends the workload's commands and records their replies.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_replication::NodeId;
+use zinc_flux_workload::history::ReplyOutcome;
+use zinc_flux_workload::{PlayerOptions, PlayerRequest, Players};
+
+use crate::FaultPath;
+use crate::node::UNIX_ORIGIN;
+use crate::simulation::Simulation;
+
+/// Runs until every command has a final reply, or the run time reaches `deadline`.
+pub(crate) async fn run_players(simulation: &Simulation, deadline: Duration) {
+    let unix_origin = UNIX_ORIGIN + simulation.get_cluster().time;
+    let options = PlayerOptions {
+        shard_index: 0,
+        shard_count: 1,
+        unix_origin,
+        retries_on_timeout: true,
+    };
+    let players = Rc::new(RefCell::new(Players::new(simulation.plan.clone(), options)));
+    let forwarding_probability = simulation
+        .get_cluster()
+        .environment
+        .options
+        .forwarding_probability;
+    let mut rng = simulation.fork_rng();
+    loop {
+        let Some(timeout) = players
+            .borrow()
+            .get_next_timeout()
+            .filter(|&timeout| timeout < deadline)
+        else {
+            return;
+        };
+        simulation.sleep_until(timeout).await;
+        while let Some(mut request) = players.borrow_mut().poll_request(simulation.get_run_time()) {
+            let is_direct = rng.f64() >= forwarding_probability;
+            let node = if is_direct {
+                simulation.find_leader(request.region)
+            } else {
+                simulation.choose_node()
+            };
+            if let Some(observation) = request.observation.take() {
+                simulation.record_observation(observation);
+            }
+            simulation.spawn_task(send_command(
+                simulation.clone(),
+                players.clone(),
+                node,
+                request,
+            ));
+        }
+    }
+}
+
+async fn send_command(
+    simulation: Simulation,
+    players: Rc<RefCell<Players>>,
+    node: NodeId,
+    request: PlayerRequest,
+) {
+    let key = request.command.key;
+    let commands = RegionRequest::ExecuteCommands(vec![request.command]);
+    let Ok(RegionResponse::Commands(results)) = simulation
+        .submit_region_request(node, request.region, commands)
+        .await
+    else {
+        return;
+    };
+    if results[0].as_ref().is_ok_and(|reply| reply.is_duplicate) {
+        simulation.mark_path(FaultPath::CommandDeduplicated);
+    }
+    if let Some(outcome) = ReplyOutcome::from_result(&results[0]) {
+        let observation =
+            players
+                .borrow_mut()
+                .handle_reply(simulation.get_run_time(), key, outcome);
+        simulation.record_observation(observation);
+    }
+}
