@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zinc_flux_cluster::{
-    CommitOutcome, CoreConfig, HostEventKind, NodeCore, NodeId, Now, Request, RequestId,
-    RequestResult,
+    CommitOutcome, CoreConfig, HostEvent, HostEventKind, NodeCore, NodeId, Now, RegionTick,
+    Request, RequestId, RequestResult,
 };
-use zinc_flux_ledger::{QuantityId, RegionId, WorldId};
-use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, WalWriter};
+use zinc_flux_ledger::{Flux, QuantityId, RegionId, WorldId};
+use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
 
 const STEP_DURATION: Duration = Duration::from_millis(1);
 const WORLD_ID: u128 = 7;
@@ -21,6 +21,7 @@ pub const ORE: QuantityId = QuantityId(0);
 struct Process {
     core: NodeCore,
     writer: WalWriter,
+    batch: Option<WriteBatch>,
     has_input: bool,
     next_tick_times: BTreeMap<RegionId, Duration>,
 }
@@ -31,6 +32,9 @@ pub struct TestNode {
     pub disk: SimulatedFileSystem,
     /// Nodes exchange packets only if they have the same value.
     pub partition_index: u32,
+    pub is_disk_stalled: bool,
+    /// Every host event of this node.
+    pub events: Vec<HostEvent>,
 }
 
 pub struct TestCluster {
@@ -42,6 +46,11 @@ pub struct TestCluster {
     pub tick_costs: BTreeMap<RegionId, Duration>,
     /// The time of each region's latest committed tick.
     pub commit_times: BTreeMap<RegionId, Duration>,
+    /// Whether the hosts tick their regions.
+    pub is_ticking: bool,
+    /// The share of packets that are dropped, and also the share that are duplicated.
+    pub loss_fraction: f64,
+    random: fastrand::Rng,
     seed_count: u32,
     start_count: u64,
     packets: Vec<(u32, u32, Vec<u8>)>,
@@ -62,6 +71,9 @@ impl TestCluster {
             } else {
                 SEED_COUNT.min(node_count)
             },
+            is_ticking: true,
+            loss_fraction: 0.0,
+            random: fastrand::Rng::with_seed(7),
             start_count: 0,
             packets: Vec::new(),
             responses: BTreeMap::new(),
@@ -110,6 +122,7 @@ impl TestCluster {
         self.nodes[node as usize].process = Some(Process {
             core,
             writer,
+            batch: None,
             has_input: true,
             next_tick_times: BTreeMap::new(),
         });
@@ -118,6 +131,33 @@ impl TestCluster {
     /// Stops `node` without closing its connections.
     pub fn kill_node(&mut self, node: u32) {
         self.nodes[node as usize].process = None;
+    }
+
+    /// Stops `node` and closes its connections, like SIGKILL.
+    pub fn kill_process(&mut self, node: u32) {
+        self.kill_node(node);
+        let now = self.get_now();
+        for peer in self.list_reachable_nodes() {
+            self.get_core(peer)
+                .handle_peer_disconnected(now, NodeId(node));
+        }
+    }
+
+    /// Returns the running nodes in partition 0.
+    pub fn list_reachable_nodes(&self) -> Vec<u32> {
+        let is_reachable = |node: &TestNode| node.process.is_some() && node.partition_index == 0;
+        (0..)
+            .zip(&self.nodes)
+            .filter_map(|(id, node)| is_reachable(node).then_some(id))
+            .collect()
+    }
+
+    /// Returns the reachable node whose host has acquired `region`.
+    pub fn find_leader(&self, region: RegionId) -> Option<u32> {
+        self.list_reachable_nodes().into_iter().find(|&node| {
+            let process = self.nodes[node as usize].process.as_ref();
+            process.is_some_and(|process| process.next_tick_times.contains_key(&region))
+        })
     }
 
     /// Stops `node` and empties its disk.
@@ -131,12 +171,18 @@ impl TestCluster {
     }
 
     pub fn wait_for_response(&mut self, id: RequestId) -> RequestResult {
+        self.wait_for(|cluster| cluster.responses.remove(&id))
+    }
+
+    /// Runs until `find_value`, which is called after every step, returns a value.
+    #[track_caller]
+    pub fn wait_for<T>(&mut self, mut find_value: impl FnMut(&mut Self) -> Option<T>) -> T {
         let deadline = self.time + Duration::from_secs(60);
         loop {
-            if let Some(result) = self.responses.remove(&id) {
-                return result;
+            if let Some(value) = find_value(self) {
+                return value;
             }
-            assert!(self.time < deadline, "request {id:?} got no response");
+            assert!(self.time < deadline, "no value after 60 s");
             self.run_step();
         }
     }
@@ -175,9 +221,14 @@ impl TestCluster {
             if destination.process.is_some()
                 && source.partition_index == destination.partition_index
             {
-                self.get_core(receiver)
-                    .handle_packet(now, NodeId(sender), packet.into())
-                    .unwrap();
+                let draw = self.random.f64();
+                let copy_count = usize::from(draw >= self.loss_fraction)
+                    + usize::from(draw >= 1.0 - self.loss_fraction);
+                for copy in std::iter::repeat_n(packet, copy_count) {
+                    self.get_core(receiver)
+                        .handle_packet(now, NodeId(sender), copy.into())
+                        .unwrap();
+                }
             }
         }
         for node in 0..self.nodes.len() {
@@ -186,10 +237,18 @@ impl TestCluster {
     }
 
     fn run_node(&mut self, node: u32, now: Now) {
-        let Some(process) = &mut self.nodes[node as usize].process else {
+        let TestNode {
+            process: Some(process),
+            events,
+            is_disk_stalled,
+            ..
+        } = &mut self.nodes[node as usize]
+        else {
             return;
         };
-        process.run_due_ticks(now, &self.tick_costs);
+        if self.is_ticking {
+            process.run_due_ticks(now, &self.tick_costs);
+        }
         let core = &mut process.core;
         if !std::mem::take(&mut process.has_input)
             && core
@@ -210,8 +269,9 @@ impl TestCluster {
         self.responses
             .extend(std::iter::from_fn(|| core.poll_response()));
         while let Some(event) = core.poll_event() {
+            events.push(event);
             match event.kind {
-                HostEventKind::RegionAcquired { .. } => {
+                HostEventKind::RegionAcquired { .. } | HostEventKind::TickRateChanged { .. } => {
                     process.next_tick_times.insert(event.region, event.time)
                 }
                 HostEventKind::RegionReleased => process.next_tick_times.remove(&event.region),
@@ -222,7 +282,8 @@ impl TestCluster {
                 _ => None,
             };
         }
-        if let Some(mut batch) = core.take_write_batch(now) {
+        process.batch = process.batch.take().or_else(|| core.take_write_batch(now));
+        if let Some(mut batch) = process.batch.take_if(|_| !*is_disk_stalled) {
             process.writer.write_batch(&mut batch).unwrap();
             core.handle_batch_synced(now, batch);
             process.has_input = true;
@@ -241,14 +302,29 @@ impl Process {
                 continue;
             };
             *tick_time = now.monotonic + tick.get_tick_rate().get_period();
-            for link in tick.list_links() {
-                let amounts = vec![u64::from(region.0 % 7) + 1; tick.get_border_cells(link).len()];
-                tick.send(link, ORE, &amounts, &mut amounts.clone())
-                    .unwrap();
-            }
+            spread_ore(&mut tick);
             let cost = tick_costs.get(&region).copied().unwrap_or_default();
             self.core.commit_tick(now, tick.seal(cost)).unwrap();
             self.has_input = true;
         }
+    }
+}
+
+/// Moves one unit from interior cell 5 to interior cell 6, and sends ore on every lane.
+pub fn spread_ore(tick: &mut RegionTick) {
+    tick.apply_fluxes(
+        ORE,
+        &[Flux {
+            from: 5,
+            to: 6,
+            amount: 1,
+        }],
+    )
+    .unwrap();
+    for link in tick.list_links() {
+        let amounts =
+            vec![u64::from(tick.get_region_id().0 % 7) + 1; tick.get_border_cells(link).len()];
+        tick.send(link, ORE, &amounts, &mut amounts.clone())
+            .unwrap();
     }
 }

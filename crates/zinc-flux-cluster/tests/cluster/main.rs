@@ -2,8 +2,14 @@
 
 mod administration;
 mod audit;
+mod commands;
 mod creation;
+mod failover;
 mod harness;
 mod healing;
 mod operator;
+mod physics_failures;
+mod player;
+mod reads;
+mod reconciliation;
 mod recovery;

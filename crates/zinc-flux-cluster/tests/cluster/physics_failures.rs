@@ -2,22 +2,22 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{NodeId, RegionRequest, RegionTick, TickError};
+use zinc_flux_cluster::{RegionRequest, RegionTick, TickError};
+use zinc_flux_ledger::audit::AuditVerdict;
 
-use crate::cluster::TestCluster;
-use crate::test_node::spread_ore;
-use crate::world::{REGION_0, mine_ore};
+use crate::harness::{TestCluster, spread_ore};
+use crate::player::{REGION_0, mine_ore};
 
 fn begin_tick_on_leader(
     cluster: &mut TestCluster,
-    previous_leader: Option<NodeId>,
-) -> (NodeId, RegionTick) {
+    previous_leader: Option<u32>,
+) -> (u32, RegionTick) {
     let leader = cluster.wait_for(|cluster| {
         cluster
             .find_leader(REGION_0)
             .filter(|&leader| Some(leader) != previous_leader)
     });
-    let now = cluster.now;
+    let now = cluster.get_now();
     let mut tick = cluster.get_core(leader).begin_tick(now, REGION_0).unwrap();
     spread_ore(&mut tick);
     (leader, tick)
@@ -29,21 +29,24 @@ fn repeated_panics_pause_ticks_but_not_commands() {
     cluster.is_ticking = false;
     for _ in 0..3 {
         assert!(!cluster.read_status(REGION_0).is_paused);
-        let ((leader, tick), now) = (begin_tick_on_leader(&mut cluster, None), cluster.now);
+        let ((leader, tick), now) = (begin_tick_on_leader(&mut cluster, None), cluster.get_now());
         cluster.get_core(leader).abort_tick(now, tick, true);
     }
     cluster.is_ticking = true;
     cluster.execute_operation(REGION_0, mine_ore(5));
-    cluster.assert_balanced();
-    let (status, now) = (cluster.read_status(REGION_0), cluster.now);
+    assert_eq!(
+        cluster.run_audit(0, false).result.verdict,
+        AuditVerdict::Balanced
+    );
+    let (status, now) = (cluster.read_status(REGION_0), cluster.get_now());
     assert!(status.is_paused);
     assert_eq!(
-        cluster.get_core(NodeId(0)).begin_tick(now, REGION_0).err(),
+        cluster.get_core(0).begin_tick(now, REGION_0).err(),
         Some(TickError::Paused { region: REGION_0 })
     );
 
     cluster
-        .ask_region(REGION_0, RegionRequest::ResumeTicks)
+        .execute_region_request(REGION_0, RegionRequest::ResumeTicks)
         .unwrap();
     cluster.run_for(Duration::from_millis(50));
     assert!(cluster.read_status(REGION_0).tick > status.tick);
@@ -53,7 +56,7 @@ fn repeated_panics_pause_ticks_but_not_commands() {
 fn occasional_panics_do_not_pause_a_region() {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);
     for _ in 0..10 {
-        let ((leader, tick), now) = (begin_tick_on_leader(&mut cluster, None), cluster.now);
+        let ((leader, tick), now) = (begin_tick_on_leader(&mut cluster, None), cluster.get_now());
         cluster.get_core(leader).abort_tick(now, tick, true);
         cluster.run_for(Duration::from_millis(50));
         assert!(!cluster.read_status(REGION_0).is_paused);
@@ -71,12 +74,15 @@ fn second_hang_pauses_the_region_before_it_reaches_the_third_host() {
     assert_eq!(cluster.find_leader(REGION_0), None);
     cluster.execute_operation(REGION_0, mine_ore(5));
 
-    let now = cluster.now;
+    let now = cluster.get_now();
     let result = cluster
         .get_core(first_leader)
         .commit_tick(now, first_tick.seal(Duration::ZERO));
     assert_eq!(result, Err(TickError::NotLeader { region: REGION_0 }));
-    cluster.assert_balanced();
+    assert_eq!(
+        cluster.run_audit(0, false).result.verdict,
+        AuditVerdict::Balanced
+    );
 }
 
 #[test]
@@ -86,8 +92,8 @@ fn crashes_before_the_first_tick_pause_the_region_for_a_while() {
     for _ in 0..3 {
         assert!(!cluster.read_status(REGION_0).is_paused);
         let leader = cluster.wait_for_leader(REGION_0);
-        let image = cluster.kill_node(leader);
-        cluster.start_node(leader, image);
+        cluster.kill_process(leader);
+        cluster.start_node(leader);
         cluster.run_for(Duration::from_millis(500));
     }
     assert!(cluster.read_status(REGION_0).is_paused);

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::{
-    ChangeCursor, ChangeSet, NodeId, RegionRequest, RegionResponse, Request, RequestError, Response,
+    ChangeCursor, ChangeSet, RegionRequest, RegionResponse, Request, RequestError, Response,
 };
 use zinc_flux_ledger::{AccountId, Operation, QuantityId, RegionId};
 
-use crate::cluster::TestCluster;
-use crate::world::{INITIAL_CELL_VALUE, ORE, PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
+use crate::harness::{ORE, TestCluster};
+use crate::operator::INITIAL_CELL_VALUE;
+use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
 
 /// Returns the region of `account` and the destination of its parcel.
 fn locate_account(
@@ -16,7 +17,7 @@ fn locate_account(
     account: AccountId,
     region_hint: Option<RegionId>,
 ) -> Result<Option<(RegionId, Option<RegionId>)>, RequestError> {
-    let response = cluster.run_request(
+    let response = cluster.execute_request(
         cluster.get_gateway(),
         Request::LocateAccount {
             account,
@@ -39,7 +40,7 @@ fn carry_player(cluster: &mut TestCluster, from: RegionId, to_region: RegionId) 
 }
 
 fn read_changes(cluster: &mut TestCluster, cursor: Option<ChangeCursor>) -> Box<ChangeSet> {
-    let response = cluster.ask_region(
+    let response = cluster.execute_region_request(
         REGION_0,
         RegionRequest::ReadChanges {
             cursor,
@@ -52,9 +53,9 @@ fn read_changes(cluster: &mut TestCluster, cursor: Option<ChangeCursor>) -> Box<
 #[test]
 fn isolated_leader_does_not_answer_reads() {
     let mut cluster = TestCluster::with_world(3, 1, 0.1);
-    cluster.isolated_nodes.insert(NodeId(0));
-    let result = cluster.run_request(
-        NodeId(0),
+    cluster.nodes[0].partition_index = 1;
+    let result = cluster.execute_request(
+        0,
         Request::Region(REGION_0, RegionRequest::ReadAccount(PLAYER)),
     );
     assert_eq!(result.unwrap_err(), RequestError::Timeout);
@@ -65,7 +66,7 @@ fn reads_cell_ranges_and_names_invalid_parameters() {
     let mut cluster = TestCluster::with_world(3, 1, 0.1);
     cluster.execute_operation(REGION_0, mine_ore(5));
     let mut read_cells = |quantities, first_cell, cell_count| {
-        cluster.ask_region(
+        cluster.execute_region_request(
             REGION_0,
             RegionRequest::ReadCells {
                 quantities,
@@ -110,7 +111,9 @@ fn locates_account_with_any_hint() {
 fn locates_parcel_and_denies_no_account_while_a_region_is_unreachable() {
     let mut cluster = TestCluster::with_world(6, 6, 1.0);
     cluster.execute_operation(RegionId(2), mine_ore(5));
-    cluster.isolated_nodes.extend([3, 4, 5].map(NodeId));
+    cluster.nodes[3..]
+        .iter_mut()
+        .for_each(|node| node.partition_index = 1);
     carry_player(&mut cluster, RegionId(2), RegionId(3));
     assert_eq!(
         locate_account(&mut cluster, PLAYER, None),
@@ -142,7 +145,7 @@ fn change_stream_coalesces_cells_and_resumes_commands_after_failover() {
     );
 
     cluster.execute_operation(REGION_0, mine_ore(1));
-    cluster.kill_node(NodeId(0));
+    cluster.kill_process(0);
     let resumed = read_changes(&mut cluster, Some(idle.cursor));
     assert!(resumed.is_snapshot);
     assert_eq!(

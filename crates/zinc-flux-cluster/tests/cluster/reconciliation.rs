@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{NodeId, ReconciliationReport, RegionRequest, RegionResponse};
+use zinc_flux_cluster::{ReconciliationReport, RegionRequest, RegionResponse};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::AuditVerdict;
+use zinc_flux_storage::SimulatedFileSystem;
 
-use crate::cluster::TestCluster;
-use crate::world::{REGION_0, expect_variant};
+use crate::harness::TestCluster;
+use crate::player::{REGION_0, expect_variant};
 
 const INTACT_REGION: RegionId = RegionId(2);
 const ROLLED_BACK_REGION: RegionId = RegionId(3);
@@ -18,7 +19,9 @@ fn reconcile_border(cluster: &mut TestCluster, is_dry_run: bool) -> Reconciliati
         is_dry_run,
     };
     expect_variant!(
-        cluster.ask_region(INTACT_REGION, request).unwrap(),
+        cluster
+            .execute_region_request(INTACT_REGION, request)
+            .unwrap(),
         RegionResponse::Reconciliation
     )
 }
@@ -30,15 +33,15 @@ fn logs_duplicated_units_and_resumes_the_border() {
         reconcile_border(&mut cluster, false),
         ReconciliationReport::default()
     );
-    let old_images = [3, 4, 5]
-        .map(NodeId)
-        .map(|node| (node, cluster.nodes[&node].disk.capture_image()));
+    let old_images =
+        [3, 4, 5].map(|node| (node, cluster.nodes[node as usize].disk.capture_image()));
     cluster.run_for(Duration::from_secs(2));
     for (node, image) in old_images {
-        cluster.kill_node(node);
-        cluster.start_node(node, image);
+        cluster.kill_process(node);
+        cluster.nodes[node as usize].disk = SimulatedFileSystem::from_image(image);
+        cluster.start_node(node);
     }
-    cluster.wait_until(|cluster| {
+    cluster.wait_until(10, |cluster| {
         cluster
             .read_status(ROLLED_BACK_REGION)
             .degraded_links
@@ -48,13 +51,16 @@ fn logs_duplicated_units_and_resumes_the_border() {
 
     let plan = reconcile_border(&mut cluster, true);
     assert!(plan.was_halted && !plan.is_applied);
-    assert_eq!(cluster.run_audit().verdict, AuditVerdict::Violation);
+    assert_eq!(
+        cluster.run_audit(0, false).result.verdict,
+        AuditVerdict::Violation
+    );
 
     let report = reconcile_border(&mut cluster, false);
     assert!(report.is_applied);
     assert_eq!(report.discrepancies, plan.discrepancies);
     cluster.run_for(Duration::from_secs(1));
-    let audit = cluster.run_audit();
+    let audit = cluster.run_audit(0, false).result;
     assert_eq!(audit.verdict, AuditVerdict::Balanced, "{audit:?}");
     assert_eq!(report.discrepancies[0].from, ROLLED_BACK_REGION);
     assert_eq!(
@@ -66,7 +72,7 @@ fn logs_duplicated_units_and_resumes_the_border() {
 #[test]
 fn refuses_regions_without_a_common_border() {
     let mut cluster = TestCluster::with_world(3, 3, 1.0);
-    let result = cluster.ask_region(
+    let result = cluster.execute_region_request(
         REGION_0,
         RegionRequest::ReconcileLink {
             peer: RegionId(2),

@@ -3,23 +3,23 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::{
-    HostEventKind, MAX_BATCH_COMMAND_COUNT, NodeId, RegionRequest, Request, RequestError,
+    HostEventKind, MAX_BATCH_COMMAND_COUNT, RegionRequest, Request, RequestError,
 };
 use zinc_flux_ledger::{Operation, RegionId, TickRate};
 
-use crate::cluster::TestCluster;
-use crate::world::{PLAYER, REGION_0, REGION_1, mine_ore};
+use crate::harness::TestCluster;
+use crate::player::{PLAYER, REGION_0, REGION_1, mine_ore};
 
 #[test]
 fn one_node_world_keeps_commands_across_restart() {
     let mut cluster = TestCluster::with_world(1, 3, 60.0);
     let command = cluster.build_command(0, mine_ore(5));
     assert!(!cluster.execute_command(REGION_0, &command).is_duplicate);
-    let image = cluster.kill_node(NodeId(0));
-    cluster.start_node(NodeId(0), image);
+    cluster.kill_process(0);
+    cluster.start_node(0);
     assert!(cluster.execute_command(REGION_0, &command).is_duplicate);
     assert_eq!(cluster.read_player_balance(REGION_0), 5);
-    cluster.assert_balanced();
+    cluster.assert_balanced(cluster.get_gateway());
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn forwarded_commands_take_effect_once_on_lossy_network() {
     }
     cluster.loss_fraction = 0.0;
     assert_eq!(cluster.read_player_balance(REGION_0), 50);
-    cluster.assert_balanced();
+    cluster.assert_balanced(cluster.get_gateway());
 }
 
 #[test]
@@ -40,14 +40,12 @@ fn command_takes_effect_once_whenever_its_leader_is_killed() {
         let mut cluster = TestCluster::with_world(3, 1, 0.1);
         let commands = vec![cluster.build_command(0, mine_ore(5))];
         let id = cluster.submit_request(
-            NodeId(2),
+            2,
             Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands)),
         );
         cluster.run_for(Duration::from_millis(step_count));
-        cluster.kill_node(NodeId(0));
-        cluster
-            .wait_for(|cluster| cluster.take_response(id))
-            .unwrap();
+        cluster.kill_process(0);
+        cluster.wait_for_response(id).unwrap();
         assert_eq!(
             cluster.read_player_balance(REGION_0),
             5,
@@ -59,15 +57,15 @@ fn command_takes_effect_once_whenever_its_leader_is_killed() {
 #[test]
 fn duplicate_of_uncommitted_command_is_not_acknowledged() {
     let mut cluster = TestCluster::with_world(3, 1, 0.1);
-    cluster.isolated_nodes.insert(NodeId(0));
+    cluster.nodes[0].partition_index = 1;
     let request = Request::Region(
         REGION_0,
         RegionRequest::ExecuteCommands(vec![cluster.build_command(0, mine_ore(5))]),
     );
-    cluster.submit_request(NodeId(0), request.clone());
+    cluster.submit_request(0, request.clone());
     cluster.run_for(Duration::from_millis(5));
     assert_eq!(
-        cluster.run_request(NodeId(0), request).unwrap_err(),
+        cluster.execute_request(0, request).unwrap_err(),
         RequestError::Timeout
     );
 }
@@ -75,7 +73,7 @@ fn duplicate_of_uncommitted_command_is_not_acknowledged() {
 #[test]
 fn carry_does_not_wait_for_slow_ticks() {
     let mut cluster = TestCluster::with_world(3, 2, 0.1);
-    let start = cluster.now.monotonic;
+    let start = cluster.time;
     cluster.execute_operation(REGION_0, mine_ore(5));
     cluster.execute_operation(
         REGION_0,
@@ -88,13 +86,13 @@ fn carry_does_not_wait_for_slow_ticks() {
         account: PLAYER,
         from_region: REGION_0,
     };
-    cluster.wait_until(|cluster| {
-        cluster.nodes[&NodeId(1)]
+    cluster.wait_for(|cluster| {
+        cluster.nodes[1]
             .events
             .iter()
-            .any(|event| event.kind == arrival)
+            .position(|event| event.kind == arrival)
     });
-    assert!(cluster.now.monotonic - start < Duration::from_millis(30));
+    assert!(cluster.time - start < Duration::from_millis(30));
     assert_eq!(cluster.read_player_balance(REGION_1), 5);
 }
 
@@ -102,10 +100,7 @@ fn carry_does_not_wait_for_slow_ticks() {
 fn commands_share_the_records_of_fast_ticks() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     let count_records_without_tick = |cluster: &mut TestCluster| {
-        let state = cluster
-            .get_core(NodeId(0))
-            .get_region_state(REGION_0)
-            .unwrap();
+        let state = cluster.get_core(0).get_region_state(REGION_0).unwrap();
         state.get_applied_index() - state.get_tick()
     };
     let initial_count = count_records_without_tick(&mut cluster);
@@ -115,9 +110,9 @@ fn commands_share_the_records_of_fast_ticks() {
     assert_eq!(count_records_without_tick(&mut cluster), initial_count);
 
     cluster.is_ticking = false;
-    let start = cluster.now.monotonic;
+    let start = cluster.time;
     cluster.execute_operation(REGION_0, mine_ore(1));
-    assert!(cluster.now.monotonic - start < Duration::from_millis(35));
+    assert!(cluster.time - start < Duration::from_millis(35));
     assert_eq!(count_records_without_tick(&mut cluster), initial_count + 1);
 }
 
@@ -131,14 +126,14 @@ fn full_queue_refuses_commands_without_executing_them() {
             .map(|bits| cluster.build_command(bits, mine_ore(1)))
             .collect();
         cluster.submit_request(
-            NodeId(0),
+            0,
             Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands)),
         )
     };
     let ids: Vec<_> = (0..50).map(submit_batch).collect();
     let errors: Vec<_> = ids
         .iter()
-        .filter_map(|&id| cluster.wait_for(|cluster| cluster.take_response(id)).err())
+        .filter_map(|&id| cluster.wait_for_response(id).err())
         .collect();
     assert!(
         !errors.is_empty()
@@ -155,7 +150,7 @@ fn refuses_oversized_batch_and_unknown_region() {
     let mut cluster = TestCluster::with_world(3, 1, 1.0);
     let commands = vec![cluster.build_command(0, mine_ore(1)); MAX_BATCH_COMMAND_COUNT + 1];
     let error = cluster
-        .ask_region(REGION_0, RegionRequest::ExecuteCommands(commands))
+        .execute_region_request(REGION_0, RegionRequest::ExecuteCommands(commands))
         .unwrap_err();
     assert_eq!(
         error.to_string(),
@@ -163,7 +158,7 @@ fn refuses_oversized_batch_and_unknown_region() {
     );
     for region in [REGION_1, RegionId(u32::MAX)] {
         let error = cluster
-            .ask_region(region, RegionRequest::GetStatus)
+            .execute_region_request(region, RegionRequest::GetStatus)
             .unwrap_err();
         assert_eq!(error, RequestError::UnknownRegion(region));
     }
@@ -174,10 +169,10 @@ fn rate_change_reaches_the_host_and_survives_failover() {
     let mut cluster = TestCluster::with_world(3, 1, 0.1);
     let tick_rate = TickRate::from_hz(50.0).unwrap();
     cluster
-        .ask_region(REGION_0, RegionRequest::SetTickRate(tick_rate))
+        .execute_region_request(REGION_0, RegionRequest::SetTickRate(tick_rate))
         .unwrap();
     cluster.run_for(Duration::from_secs(1));
-    cluster.kill_node(NodeId(0));
+    cluster.kill_process(0);
     let status = cluster.read_status(REGION_0);
     assert_eq!(status.tick_rate, tick_rate);
     assert!(status.tick >= 50, "{status:?}");

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{CommitOutcome, GroupId, HostEventKind, NodeId, TickError};
 use zinc_flux_ledger::{Direction, RegionId};
 
-use crate::cluster::TestCluster;
-use crate::test_node::spread_ore;
-use crate::world::{INITIAL_CELL_VALUE, ORE, REGION_0, REGION_1, mine_ore};
+use crate::harness::{ORE, TestCluster, spread_ore};
+use crate::operator::INITIAL_CELL_VALUE;
+use crate::player::{REGION_0, REGION_1, mine_ore};
 
 /// Asserts that the leader of region 0 has the interior flow of every committed tick.
-fn assert_nothing_rewound(cluster: &mut TestCluster, leader: NodeId) {
+fn assert_nothing_rewound(cluster: &mut TestCluster, leader: u32) {
     let state = cluster.get_core(leader).get_region_state(REGION_0).unwrap();
     assert_eq!(
         state.get_cells(ORE).unwrap()[6],
@@ -18,11 +19,7 @@ fn assert_nothing_rewound(cluster: &mut TestCluster, leader: NodeId) {
     );
 }
 
-fn wait_for_successor(
-    cluster: &mut TestCluster,
-    region: RegionId,
-    previous_leader: NodeId,
-) -> NodeId {
+fn wait_for_successor(cluster: &mut TestCluster, region: RegionId, previous_leader: u32) -> u32 {
     cluster.wait_for(|cluster| {
         cluster
             .find_leader(region)
@@ -43,44 +40,52 @@ fn get_sequence(
         .get_sequence()
 }
 
+fn measure_wait(
+    cluster: &mut TestCluster,
+    mut condition: impl FnMut(&mut TestCluster) -> bool,
+) -> Duration {
+    let start_time = cluster.time;
+    cluster.wait_for(|cluster| condition(cluster).then(|| cluster.time - start_time))
+}
+
 /// Waits until `to` has applied a transfer that `from` has not sent yet.
 fn wait_for_transfer(cluster: &mut TestCluster, from: RegionId, to: RegionId) -> Duration {
     let sent_sequence = get_sequence(cluster, from, to, Direction::Outbound);
-    cluster
-        .wait_until(|cluster| get_sequence(cluster, to, from, Direction::Inbound) > sent_sequence)
+    measure_wait(cluster, |cluster| {
+        get_sequence(cluster, to, from, Direction::Inbound) > sent_sequence
+    })
 }
 
 #[test]
 fn resignation_is_brief_and_rewinds_nothing() {
     let mut cluster = TestCluster::with_world(3, 3, 60.0);
-    let now = cluster.now;
-    cluster.get_core(NodeId(0)).resign_region(now, REGION_0);
-    let leader = wait_for_successor(&mut cluster, REGION_0, NodeId(0));
-    assert!(cluster.now.monotonic - now.monotonic <= Duration::from_millis(20));
+    let now = cluster.get_now();
+    cluster.get_core(0).resign_region(now, REGION_0);
+    let leader = wait_for_successor(&mut cluster, REGION_0, 0);
+    assert!(cluster.time - now.monotonic <= Duration::from_millis(20));
     assert_nothing_rewound(&mut cluster, leader);
-    cluster.assert_balanced();
+    cluster.assert_balanced(cluster.get_gateway());
 }
 
 #[test]
 fn shutdown_waits_for_the_open_tick_and_rewinds_nothing() {
     let mut cluster = TestCluster::with_world(3, 3, 60.0);
-    let now = cluster.now;
-    let mut tick = cluster
-        .get_core(NodeId(0))
-        .begin_tick(now, REGION_0)
-        .unwrap();
-    cluster.get_core(NodeId(0)).begin_shutdown(now);
+    let now = cluster.get_now();
+    let mut tick = cluster.get_core(0).begin_tick(now, REGION_0).unwrap();
+    cluster.get_core(0).begin_shutdown(now);
     cluster.run_for(Duration::from_millis(200));
-    assert!(!cluster.get_core(NodeId(0)).is_shutdown_complete());
+    assert!(!cluster.get_core(0).is_shutdown_complete());
     spread_ore(&mut tick);
     cluster
-        .get_core(NodeId(0))
+        .get_core(0)
         .commit_tick(now, tick.seal(Duration::ZERO))
         .unwrap();
     cluster.is_ticking = false;
-    let duration = cluster.wait_until(|cluster| cluster.get_core(NodeId(0)).is_shutdown_complete());
+    let duration = measure_wait(&mut cluster, |cluster| {
+        cluster.get_core(0).is_shutdown_complete()
+    });
     assert!(duration <= Duration::from_millis(20), "{duration:?}");
-    cluster.kill_node(NodeId(0));
+    cluster.kill_process(0);
     let leader = cluster.wait_for_leader(REGION_0);
     assert_nothing_rewound(&mut cluster, leader);
 }
@@ -88,11 +93,11 @@ fn shutdown_waits_for_the_open_tick_and_rewinds_nothing() {
 #[test]
 fn shutdown_of_one_node_world_logs_deferred_flow() {
     let mut cluster = TestCluster::with_world(1, 2, 60.0);
-    let now = cluster.now;
-    cluster.get_core(NodeId(0)).begin_shutdown(now);
-    cluster.wait_until(|cluster| cluster.get_core(NodeId(0)).is_shutdown_complete());
-    let image = cluster.kill_node(NodeId(0));
-    cluster.start_node(NodeId(0), image);
+    let now = cluster.get_now();
+    cluster.get_core(0).begin_shutdown(now);
+    cluster.wait_until(10, |cluster| cluster.get_core(0).is_shutdown_complete());
+    cluster.kill_process(0);
+    cluster.start_node(0);
     let leader = cluster.wait_for_leader(REGION_0);
     assert_nothing_rewound(&mut cluster, leader);
 }
@@ -100,32 +105,29 @@ fn shutdown_of_one_node_world_logs_deferred_flow() {
 #[test]
 fn links_resume_after_a_kill() {
     let mut cluster = TestCluster::with_world(6, 6, 60.0);
-    let start = cluster.now.monotonic;
-    cluster.kill_node(NodeId(2));
+    let start = cluster.time;
+    cluster.kill_process(2);
     wait_for_transfer(&mut cluster, RegionId(2), RegionId(3));
     wait_for_transfer(&mut cluster, RegionId(3), RegionId(2));
-    assert!(cluster.now.monotonic - start <= Duration::from_millis(150));
-    cluster.assert_balanced();
+    assert!(cluster.time - start <= Duration::from_millis(150));
+    cluster.assert_balanced(cluster.get_gateway());
 }
 
 #[test]
 fn isolated_leader_learns_that_its_ticks_were_not_committed() {
     let mut cluster = TestCluster::with_world(3, 3, 60.0);
-    cluster.isolated_nodes.insert(NodeId(0));
-    let now = cluster.now;
-    let tick = cluster
-        .get_core(NodeId(0))
-        .begin_tick(now, REGION_0)
-        .unwrap();
+    cluster.nodes[0].partition_index = 1;
+    let now = cluster.get_now();
+    let tick = cluster.get_core(0).begin_tick(now, REGION_0).unwrap();
     let expected_id = cluster
-        .get_core(NodeId(0))
+        .get_core(0)
         .commit_tick(now, tick.seal(Duration::ZERO))
         .unwrap();
     wait_for_transfer(&mut cluster, REGION_0, REGION_1);
-    assert!(cluster.now.monotonic - now.monotonic <= Duration::from_millis(500));
-    cluster.isolated_nodes.clear();
+    assert!(cluster.time - now.monotonic <= Duration::from_millis(500));
+    cluster.nodes[0].partition_index = 0;
     let outcome = cluster.wait_for(|cluster| {
-        cluster.nodes[&NodeId(0)]
+        cluster.nodes[0]
             .events
             .iter()
             .find_map(|event| match event.kind {
@@ -138,7 +140,7 @@ fn isolated_leader_learns_that_its_ticks_were_not_committed() {
             })
     });
     assert_ne!(outcome, CommitOutcome::Committed);
-    cluster.assert_balanced();
+    cluster.assert_balanced(cluster.get_gateway());
 }
 
 #[test]
@@ -146,11 +148,11 @@ fn ticks_get_backpressure_while_no_quorum_syncs() {
     let mut cluster = TestCluster::with_world(3, 1, 500.0);
     cluster
         .nodes
-        .values_mut()
+        .iter_mut()
         .for_each(|node| node.is_disk_stalled = true);
     cluster.run_for(Duration::from_millis(200));
-    let now = cluster.now;
-    let error = cluster.get_core(NodeId(0)).begin_tick(now, REGION_0).err();
+    let now = cluster.get_now();
+    let error = cluster.get_core(0).begin_tick(now, REGION_0).err();
     assert_eq!(
         error,
         Some(TickError::Backpressure {
@@ -161,9 +163,11 @@ fn ticks_get_backpressure_while_no_quorum_syncs() {
     let stalled_tick = cluster.read_status(REGION_0).tick;
     cluster
         .nodes
-        .values_mut()
+        .iter_mut()
         .for_each(|node| node.is_disk_stalled = false);
-    cluster.wait_until(|cluster| cluster.read_status(REGION_0).tick > stalled_tick + 64);
+    cluster.wait_until(10, |cluster| {
+        cluster.read_status(REGION_0).tick > stalled_tick + 64
+    });
 }
 
 #[test]
@@ -171,14 +175,14 @@ fn neighbors_fail_over_together_without_the_directory() {
     let mut cluster = TestCluster::with_world(9, 9, 60.0);
     let (west, east) = (RegionId(5), RegionId(6));
     let directory_nodes = cluster
-        .get_core(NodeId(0))
+        .get_core(0)
         .get_replication()
         .get_route(GroupId::DIRECTORY)
         .unwrap()
         .voters;
     assert_eq!(directory_nodes, [0, 1, 2].map(NodeId));
-    for node in directory_nodes.into_iter().chain([NodeId(5), NodeId(6)]) {
-        cluster.kill_node(node);
+    for node in [0, 1, 2, 5, 6] {
+        cluster.kill_process(node);
     }
     assert!(wait_for_transfer(&mut cluster, west, east) <= Duration::from_secs(1));
     assert!(wait_for_transfer(&mut cluster, east, west) <= Duration::from_millis(100));
@@ -191,28 +195,40 @@ fn neighbors_fail_over_together_without_the_directory() {
 #[test]
 fn handover_waits_for_a_ready_host() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
-    cluster.requires_region_ready = true;
-    for node in [NodeId(1), NodeId(2)] {
-        let image = cluster.kill_node(node);
-        cluster.start_node(node, image);
+    cluster.configure_node = |config| config.requires_region_ready = true;
+    for node in [1, 2] {
+        cluster.kill_process(node);
+        cluster.start_node(node);
         cluster.run_for(Duration::from_secs(1));
     }
-    let now = cluster.now;
-    cluster.get_core(NodeId(0)).resign_region(now, REGION_0);
+    let now = cluster.get_now();
+    cluster.get_core(0).resign_region(now, REGION_0);
     cluster.run_for(Duration::from_secs(1));
     assert!(
-        cluster.nodes[&NodeId(0)]
+        cluster.nodes[0]
             .events
             .iter()
             .all(|event| event.kind != HostEventKind::RegionReleased)
     );
-    cluster
-        .get_core(NodeId(2))
-        .set_region_ready(now, REGION_0, true);
+    cluster.get_core(2).set_region_ready(now, REGION_0, true);
     cluster.run_for(Duration::from_millis(100));
-    cluster.get_core(NodeId(0)).resign_region(now, REGION_0);
-    assert_eq!(
-        wait_for_successor(&mut cluster, REGION_0, NodeId(0)),
-        NodeId(2)
-    );
+    cluster.get_core(0).resign_region(now, REGION_0);
+    assert_eq!(wait_for_successor(&mut cluster, REGION_0, 0), 2);
+}
+
+#[test]
+fn move_to_other_nodes_rewinds_nothing() {
+    let mut cluster = TestCluster::with_world(6, 6, 60.0);
+    let nodes = [3, 4, 5].map(NodeId).to_vec();
+    cluster
+        .execute_control(
+            0,
+            ControlRequest::MoveRegion {
+                region: REGION_0,
+                nodes,
+            },
+        )
+        .unwrap();
+    let leader = wait_for_successor(&mut cluster, REGION_0, 0);
+    assert_nothing_rewound(&mut cluster, leader);
 }
