@@ -1,0 +1,42 @@
+//! The `zinc-flux-bench` binary.
+//!
+//! Exit codes: 0 if the workload's expectations hold, 1 if they do not, 2 on a usage, input or
+//! start-up error.
+
+mod arguments;
+mod clock;
+mod framing;
+mod history_file;
+mod node;
+mod output;
+mod run;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use zinc_flux_workload::build_report;
+
+use arguments::Arguments;
+use output::ReportFile;
+
+fn main() -> ExitCode {
+    run_command(Arguments::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments {
+        Arguments::Run(arguments) => {
+            output::execute_workload(&arguments.workload, |plan, tuning, recorder| {
+                run::run_workload(plan, tuning, &arguments, recorder)
+            })
+        }
+        Arguments::Check { history, report } => {
+            let (plan, history) = history_file::load_history(&history)?;
+            ReportFile::open(report.as_deref())?.publish_report(&build_report(&plan, &history))
+        }
+        Arguments::Node => node::run_node().map(|()| ExitCode::SUCCESS),
+    }
+}

@@ -1,0 +1,86 @@
+//! Creates the workload's world.
+//!
+//! Invariant: each node generates only the regions that it leads first, so start-up time does not
+//! grow with the cluster.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use zinc_flux::cluster::control::{ControlError, ControlRequest, ControlResponse};
+use zinc_flux::{
+    NodeHandle, NodeId, RegionId, RegionState, Request, RequestError, Response, WorldPlan,
+};
+use zinc_flux_workload::Plan;
+
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Submits this node's regions, and blocks until the whole world runs.
+pub fn create_local_regions(node: &NodeHandle, plan: &Plan) -> anyhow::Result<()> {
+    let node_index = node.get_config().node_id.0;
+    let node_count = plan.workload.deployment.node_count;
+    // All nodes together poll the directory at most 1,000 times per second.
+    let poll_interval = Duration::from_millis(node_count.max(20).into());
+    let execute = |request| execute_with_retries(node, &request, poll_interval);
+    if node_index == 0 {
+        execute(ControlRequest::BeginWorld(Arc::new(WorldPlan {
+            definition: plan.world.clone(),
+            node_count,
+            initial_leaders: plan
+                .list_regions()
+                .map(|region| NodeId(plan.get_initial_leader(region)))
+                .collect(),
+            input_checksum: plan.workload.run.seed,
+        })))?;
+    }
+    let mut missing_regions: Vec<RegionId> = plan.list_regions().collect();
+    loop {
+        for &region in missing_regions
+            .iter()
+            .filter(|&&region| plan.get_initial_leader(region) == node_index)
+        {
+            let state = RegionState::new(
+                &plan.build_region_definition(region),
+                plan.build_region_contents(region),
+            )?;
+            execute(ControlRequest::CreateRegion {
+                region,
+                snapshot: state.encode_snapshot().into(),
+            })?;
+        }
+        let submit_time = Instant::now();
+        while submit_time.elapsed() < RESUBMIT_INTERVAL {
+            std::thread::sleep(poll_interval);
+            match execute(ControlRequest::GetCreationProgress)? {
+                ControlResponse::Creation(progress) if progress.is_running => return Ok(()),
+                ControlResponse::Creation(progress) => missing_regions = progress.missing_regions,
+                response => {
+                    anyhow::bail!("unexpected response to GetCreationProgress: {response:?}")
+                }
+            }
+        }
+    }
+}
+
+fn execute_with_retries(
+    node: &NodeHandle,
+    request: &ControlRequest,
+    retry_interval: Duration,
+) -> anyhow::Result<ControlResponse> {
+    loop {
+        match node.execute_request(Request::Control(request.clone())) {
+            Ok(Response::Control(response)) => return Ok(response),
+            Ok(response) => anyhow::bail!("unexpected response to a control request: {response:?}"),
+            Err(
+                RequestError::Timeout
+                | RequestError::Overloaded
+                | RequestError::Control(ControlError::Unavailable(_)),
+            ) => {}
+            Err(error) => return Err(error.into()),
+        }
+        anyhow::ensure!(
+            !node.wait_until_stopped(retry_interval),
+            "the node stopped during creation: {:?}",
+            node.get_failure()
+        );
+    }
+}

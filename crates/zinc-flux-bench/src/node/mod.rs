@@ -1,0 +1,133 @@
+//! One node process of a run: a game server with synthetic physics and injected faults.
+//!
+//! Invariant: the node reads JSON lines from its parent on standard input, writes observations to
+//! standard output, and never outlives its parent.
+
+mod audit;
+mod creation;
+mod disk;
+mod environment;
+mod host_loop;
+pub mod restore_point;
+mod sampler;
+
+use std::io::{self, BufRead};
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::SIGTERM;
+use signal_hook::iterator::Signals;
+use tracing_subscriber::EnvFilter;
+use zinc_flux::{Environment, Node, NodeConfig};
+use zinc_flux_workload::{Conditions, Plan, Workload};
+
+use crate::clock::RunClock;
+use disk::FaultyDisk;
+use environment::{FaultyNetwork, NodeConditions, SkewedClock};
+use host_loop::HostLoop;
+
+/// The first line of a node's input.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NodeSettings {
+    /// The workload, as TOML.
+    pub workload: String,
+    pub config_path: PathBuf,
+    pub host_count: u32,
+    /// `None` until the world runs; only then does the node take part in creating it.
+    pub clock: Option<RunClock>,
+    pub conditions: Conditions,
+    pub restore_points: Vec<PathBuf>,
+}
+
+/// The later lines of a node's input.
+#[derive(Serialize, Deserialize)]
+pub enum NodeUpdate {
+    Clock(RunClock),
+    Conditions(Conditions),
+    /// The directories of the restore points to maintain; missing ones are created.
+    RestorePoints(Vec<PathBuf>),
+}
+
+/// Runs the node until it is terminated or stops by itself.
+pub fn run_node() -> anyhow::Result<()> {
+    // Unlike the end of standard input, this also ends a suspended node.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(io::stderr)
+        .init();
+    let mut signals = Signals::new([SIGTERM])?;
+    let first_line = io::stdin()
+        .lines()
+        .next()
+        .context("standard input is empty")??;
+    let settings: NodeSettings = serde_json::from_str(&first_line)?;
+    let plan = Arc::new(Plan::new(Workload::parse(&settings.workload, &[])?)?);
+    let config = NodeConfig::load(&settings.config_path)?;
+    let node_index = config.node_id.0;
+
+    let conditions = Arc::new(NodeConditions::new(node_index, settings.conditions));
+    let disk = FaultyDisk::new(&plan, &config.data_dir, conditions.clone());
+    disk.set_restore_points(&settings.restore_points)?;
+    let node_clock = Arc::new(SkewedClock::new(
+        plan.get_node_timing(node_index),
+        conditions.clone(),
+    ));
+    let environment = Environment {
+        clock: node_clock.clone(),
+        file_system: Arc::new(disk.clone()),
+        packet_filter: FaultyNetwork::create_filter(&plan, settings.host_count, &conditions),
+    };
+    let run_clock = Arc::new(settings.clock.map_or_else(OnceLock::new, OnceLock::from));
+    let updated_clock = run_clock.clone();
+    thread::spawn(move || {
+        let result = apply_updates(&updated_clock, &conditions, &disk);
+        tracing::error!(?result, "the input from the parent process ended");
+        std::process::exit(2);
+    });
+
+    let node = Node::start_with_environment(config, environment)?;
+    let handle = node.get_handle();
+    thread::spawn(move || signals.forever().for_each(|_| handle.request_shutdown()));
+    if settings.clock.is_none() {
+        creation::create_local_regions(&node, &plan)?;
+    }
+    let audit_observations = Arc::new(std::sync::Mutex::default());
+    if node_index == plan.workload.deployment.node_count - 1 {
+        let (handle, plan, clock, queue) = (
+            node.get_handle(),
+            plan.clone(),
+            run_clock.clone(),
+            audit_observations.clone(),
+        );
+        thread::spawn(move || {
+            let deadline = zinc_flux_workload::FaultSchedule::calculate_drain_deadline(&plan);
+            if let Err(error) = audit::run_audits(&handle, &plan, *clock.wait(), deadline, &queue) {
+                tracing::error!(%error, "cannot export the final cut");
+            }
+        });
+    }
+    HostLoop::new(&node, plan, &node_clock)?.run_frames(&run_clock, &audit_observations)?;
+    Ok(node.shut_down()?)
+}
+
+fn apply_updates(
+    run_clock: &OnceLock<RunClock>,
+    conditions: &NodeConditions,
+    disk: &FaultyDisk,
+) -> anyhow::Result<()> {
+    for line in io::stdin().lock().lines() {
+        match serde_json::from_str(&line?)? {
+            NodeUpdate::Clock(clock) => _ = run_clock.set(clock),
+            NodeUpdate::Conditions(new_conditions) => conditions.set_conditions(new_conditions),
+            NodeUpdate::RestorePoints(directories) => disk.set_restore_points(&directories)?,
+        }
+    }
+    Ok(())
+}

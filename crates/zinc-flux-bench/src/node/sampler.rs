@@ -1,0 +1,82 @@
+//! Measures the resource use of this process.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use zinc_flux::NodeHandle;
+use zinc_flux_workload::GeneratorTimer;
+use zinc_flux_workload::history::{ResourceSample, to_microseconds};
+
+use crate::clock::{get_process_cpu_time, get_unix_time};
+
+/// One tick in this many is timed, because reading the clock costs as much as a generator step.
+const TIMED_TICK_INTERVAL: u32 = 16;
+
+pub struct Sampler {
+    process_id: u64,
+    generator_time: Duration,
+    is_tick_timed: bool,
+}
+
+impl Sampler {
+    pub fn new() -> Self {
+        Self {
+            process_id: to_microseconds(get_unix_time()),
+            generator_time: Duration::ZERO,
+            is_tick_timed: false,
+        }
+    }
+
+    /// Decides whether to time the generator in the next tick.
+    pub fn begin_tick(&mut self) {
+        self.is_tick_timed = fastrand::u32(..TIMED_TICK_INTERVAL) == 0;
+    }
+
+    pub fn take_sample(&self, node: &NodeHandle, now: Duration) -> ResourceSample {
+        let cpu_us = to_microseconds(get_process_cpu_time());
+        let metrics = node.get_io_metrics();
+        ResourceSample {
+            node: node.get_config().node_id.0,
+            process_id: self.process_id,
+            time_us: to_microseconds(now),
+            cpu_us,
+            generator_cpu_us: to_microseconds(self.generator_time),
+            disk_bytes: metrics.disk_byte_count,
+            sync_count: metrics.sync_count,
+            network_bytes: metrics.sent_byte_count,
+            message_count: metrics.sent_packet_count,
+            peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
+            data_directory_bytes: sum_file_sizes(&node.get_config().data_dir),
+            connection_count: metrics.connection_count,
+        }
+    }
+}
+
+impl GeneratorTimer for Sampler {
+    fn measure_work<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let start_time = self.is_tick_timed.then(Instant::now);
+        let result = work();
+        if let Some(start_time) = start_time {
+            self.generator_time += start_time.elapsed() * TIMED_TICK_INTERVAL;
+        }
+        result
+    }
+}
+
+/// Linux only. `getrusage` is unusable, because a child inherits its parent's peak.
+fn read_peak_rss_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
+}
+
+/// Skips files that the node deletes during the scan.
+fn sum_file_sizes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten();
+    entries
+        .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+        .sum()
+}

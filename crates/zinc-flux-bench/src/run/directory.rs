@@ -1,0 +1,121 @@
+//! The run directory: configurations, certificates, data and logs of this host's nodes.
+//!
+//! Invariant: the directory is named after the run's random world ID, so removing it deletes only
+//! files of this run, and a host that restarts during the run finds its data again.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use zinc_flux::{
+    CertificateAuthority, ClusterLayout, NodeConfig, NodeLayout, Tuning, WorldId, load_node_configs,
+};
+use zinc_flux_workload::Plan;
+
+use crate::arguments::RunArguments;
+use crate::node::restore_point::remove_directory;
+
+/// The values that all hosts of a run must share. They protect nothing but this run's world.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct ClusterIdentity {
+    world_id: WorldId,
+    token: String,
+    authority_certificate_pem: String,
+    authority_private_key_pem: String,
+}
+
+impl ClusterIdentity {
+    pub fn from_layout(layout: &ClusterLayout) -> Self {
+        Self {
+            world_id: layout.world_id,
+            token: layout.token.clone(),
+            authority_certificate_pem: layout.authority.certificate_pem.clone(),
+            authority_private_key_pem: layout.authority.private_key_pem.clone(),
+        }
+    }
+
+    pub fn apply_to_layout(self, layout: &mut ClusterLayout) {
+        layout.world_id = self.world_id;
+        layout.token = self.token;
+        layout.authority = CertificateAuthority {
+            certificate_pem: self.authority_certificate_pem,
+            private_key_pem: self.authority_private_key_pem,
+        };
+    }
+}
+
+/// Assigns addresses and failure domains to all nodes of the run.
+pub fn build_layout(plan: &Plan, arguments: &RunArguments) -> anyhow::Result<ClusterLayout> {
+    let deployment = &plan.workload.deployment;
+    let node_count = deployment.node_count;
+    let mut layout = if arguments.hosts.is_empty() {
+        ClusterLayout::for_loopback(node_count as usize)?
+    } else {
+        let base_port = arguments.base_port;
+        let nodes = (0..node_count).map(|node| {
+            let http_port = u16::try_from(u32::from(base_port) + 2 + 2 * node).ok()?;
+            let host = arguments.hosts
+                [plan.get_host_index(node, arguments.get_host_count()) as usize]
+                .clone();
+            Some(NodeLayout {
+                host,
+                peer_port: http_port - 1,
+                http_port,
+                machine: None,
+                rack: None,
+            })
+        });
+        let nodes: Option<Vec<_>> = nodes.collect();
+        ClusterLayout::new(nodes.with_context(|| {
+            format!("--base-port {base_port} leaves too few ports for {node_count} nodes")
+        })?)?
+    };
+    for (index, node) in (0..).zip(&mut layout.nodes) {
+        node.machine = Some(format!("machine-{}", deployment.get_machine_index(index)));
+        node.rack = deployment
+            .get_rack_index(index)
+            .map(|rack| format!("rack-{rack}"));
+    }
+    Ok(layout)
+}
+
+/// Removes the directory when dropped, unless `--keep-data` is set.
+pub struct RunDirectory {
+    pub path: PathBuf,
+    is_kept: bool,
+}
+
+impl RunDirectory {
+    pub fn new(arguments: &RunArguments, world_id: WorldId) -> Self {
+        Self {
+            path: arguments.data_dir.join(format!("zinc-flux-run-{world_id}")),
+            is_kept: arguments.keep_data,
+        }
+    }
+
+    /// Writes the configurations of all nodes, unless an earlier process of this run has.
+    pub fn prepare_configs(
+        &self,
+        layout: &ClusterLayout,
+        tuning: Tuning,
+    ) -> anyhow::Result<Vec<NodeConfig>> {
+        let existing_configs = load_node_configs(&self.path)?;
+        if !existing_configs.is_empty() {
+            return Ok(existing_configs);
+        }
+        Ok(layout.write(&self.path, |config| {
+            config.tuning = tuning;
+            config.link_events = true;
+        })?)
+    }
+}
+
+impl Drop for RunDirectory {
+    fn drop(&mut self) {
+        if self.is_kept {
+            eprintln!("kept {}", self.path.display());
+        } else if let Err(error) = remove_directory(&self.path) {
+            eprintln!("cannot remove {}: {error}", self.path.display());
+        }
+    }
+}

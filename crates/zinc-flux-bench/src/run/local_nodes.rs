@@ -1,0 +1,303 @@
+//! The node processes of this host, and the faults that act on them.
+//!
+//! Invariant: a node that exits without an injected cause fails the run.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use rustix::process::Signal;
+use zinc_flux::{NodeConfig, get_node_config_path};
+use zinc_flux_workload::{Conditions, DiskDamage, FaultAction, Observation, Plan, StopMode};
+
+use super::process::NodeProcess;
+use crate::clock::RunClock;
+use crate::node::restore_point::{RestorePoint, remove_directory};
+use crate::node::{NodeSettings, NodeUpdate};
+
+/// Half of Linux's default limit on the pipe buffers of one user.
+const TOTAL_PIPE_BYTES: usize = 32 << 20;
+const QUOTED_LOG_LINE_COUNT: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum NodeState {
+    Running,
+    /// Running, but its disk is or was full, so it may stop by itself.
+    DiskFailed,
+    Stopping,
+    /// Suspended until its restart, which keeps its connections open and silent.
+    PoweredOff,
+}
+
+struct LocalNode {
+    settings: NodeSettings,
+    data_directory: PathBuf,
+    log_path: PathBuf,
+    process: Option<NodeProcess>,
+    state: NodeState,
+}
+
+/// The nodes that this host runs, by node index.
+pub struct LocalNodes {
+    nodes: BTreeMap<u32, LocalNode>,
+    executable: PathBuf,
+    observations: Vec<Observation>,
+    rng: fastrand::Rng,
+}
+
+impl LocalNodes {
+    /// Starts one process for each of `configs`; `clock` is set if the run has already begun.
+    pub fn start(
+        plan: &Plan,
+        directory: &Path,
+        configs: &[NodeConfig],
+        host_count: u32,
+        clock: Option<RunClock>,
+    ) -> anyhow::Result<Self> {
+        let workload = toml::to_string(&plan.workload)?;
+        let nodes = configs.iter().map(|config| {
+            let node = LocalNode {
+                settings: NodeSettings {
+                    workload: workload.clone(),
+                    config_path: get_node_config_path(directory, config.node_id),
+                    host_count,
+                    clock,
+                    conditions: Conditions::default(),
+                    restore_points: Vec::new(),
+                },
+                data_directory: config.data_dir.clone(),
+                log_path: config.data_dir.with_extension("log"),
+                process: None,
+                state: NodeState::Running,
+            };
+            (config.node_id.0, node)
+        });
+        let mut local_nodes = Self {
+            nodes: nodes.collect(),
+            executable: std::env::current_exe()?,
+            observations: Vec::new(),
+            rng: fastrand::Rng::with_seed(plan.workload.run.seed),
+        };
+        configs
+            .iter()
+            .try_for_each(|config| local_nodes.start_node(config.node_id.0))?;
+        Ok(local_nodes)
+    }
+
+    /// Tells every node when the run begins.
+    pub fn set_clock(&mut self, clock: RunClock) -> io::Result<()> {
+        self.nodes.values_mut().try_for_each(|node| {
+            node.settings.clock = Some(clock);
+            node.send_update(&NodeUpdate::Clock(clock))
+        })
+    }
+
+    /// Returns the observations since the previous call.
+    pub fn poll_observations(&mut self) -> anyhow::Result<Vec<Observation>> {
+        let mut restarting_nodes = Vec::new();
+        for (&index, node) in &mut self.nodes {
+            let Some(mut process) = node.process.take() else {
+                continue;
+            };
+            if !process.read_observations(&mut self.observations)? {
+                node.process = Some(process);
+                continue;
+            }
+            let status = process.reap_process(&mut self.observations)?;
+            if node.state == NodeState::Running {
+                let log_tail = read_log_tail(&node.log_path)?;
+                self.observations.push(Observation::Error(format!(
+                    "node {index} exited unexpectedly ({status}):\n{log_tail}"
+                )));
+            } else if node.state == NodeState::DiskFailed && !node.is_disk_full(index) {
+                restarting_nodes.push(index);
+            }
+        }
+        restarting_nodes
+            .into_iter()
+            .try_for_each(|index| self.start_node(index))?;
+        Ok(std::mem::take(&mut self.observations))
+    }
+
+    /// Kills every node, and returns the remaining observations.
+    pub fn stop_all(mut self) -> io::Result<Vec<Observation>> {
+        // Suspending all nodes first keeps the survivors from recording a failover.
+        for signal in [Signal::STOP, Signal::KILL] {
+            self.nodes
+                .values()
+                .try_for_each(|node| node.send_signal(signal))?;
+        }
+        self.nodes
+            .values_mut()
+            .try_for_each(|node| node.reap_process(&mut self.observations))?;
+        Ok(self.observations)
+    }
+
+    /// Performs the part of `action` that concerns this host's nodes.
+    pub fn perform_action(&mut self, action: &FaultAction) -> anyhow::Result<()> {
+        if let FaultAction::SetConditions(conditions) = action {
+            return Ok(self
+                .nodes
+                .iter_mut()
+                .try_for_each(|(&index, node)| node.set_conditions(index, conditions))?);
+        }
+        let Some(node) = action
+            .get_node()
+            .and_then(|index| self.nodes.get_mut(&index))
+        else {
+            return Ok(());
+        };
+        let result = match *action {
+            FaultAction::StartNode(index) => return self.start_node(index),
+            FaultAction::StopNode(_, mode) => node.stop_process(mode),
+            FaultAction::PauseNode(_) => node.send_signal(Signal::STOP),
+            FaultAction::ResumeNode(_) if node.state != NodeState::PoweredOff => {
+                node.send_signal(Signal::CONT)
+            }
+            FaultAction::CreateRestorePoint(_, id) => node.set_restore_point(id, true),
+            FaultAction::DeleteRestorePoint(_, id) => node.set_restore_point(id, false),
+            FaultAction::DamageDisk(_, damage) => {
+                node.reap_process(&mut self.observations)?;
+                node.damage_disk(damage, &mut self.rng)
+            }
+            FaultAction::ResumeNode(_) | FaultAction::Record(_) | FaultAction::SetConditions(_) => {
+                Ok(())
+            }
+        };
+        result.with_context(|| format!("cannot perform {action:?}"))
+    }
+
+    fn start_node(&mut self, index: u32) -> anyhow::Result<()> {
+        let pipe_bytes =
+            (TOTAL_PIPE_BYTES / self.nodes.len().next_power_of_two()).clamp(64 << 10, 1 << 20);
+        let node = self.nodes.get_mut(&index).expect("the node is local");
+        if node.process.is_some()
+            && matches!(node.state, NodeState::Running | NodeState::DiskFailed)
+        {
+            return Ok(());
+        }
+        node.reap_process(&mut self.observations)?;
+        let process =
+            NodeProcess::spawn(&self.executable, &node.settings, &node.log_path, pipe_bytes);
+        node.process = Some(process.with_context(|| format!("cannot start node {index}"))?);
+        node.state = if node.is_disk_full(index) {
+            NodeState::DiskFailed
+        } else {
+            NodeState::Running
+        };
+        Ok(())
+    }
+}
+
+impl LocalNode {
+    fn is_disk_full(&self, index: u32) -> bool {
+        self.settings.conditions.get_disk_condition(index).is_full
+    }
+
+    fn send_update(&mut self, update: &NodeUpdate) -> io::Result<()> {
+        // A powered-off process never reads again, so its pipe would fill.
+        let process = self
+            .process
+            .as_mut()
+            .filter(|_| self.state != NodeState::PoweredOff);
+        process.map_or(Ok(()), |process| process.send_input(update))
+    }
+
+    fn send_signal(&self, signal: Signal) -> io::Result<()> {
+        self.process
+            .as_ref()
+            .map_or(Ok(()), |process| process.send_signal(signal))
+    }
+
+    fn reap_process(&mut self, observations: &mut Vec<Observation>) -> io::Result<()> {
+        self.process.take().map_or(Ok(()), |process| {
+            process.reap_process(observations).map(drop)
+        })
+    }
+
+    fn stop_process(&mut self, mode: StopMode) -> io::Result<()> {
+        if self.state == NodeState::PoweredOff {
+            return Ok(());
+        }
+        let (state, signal) = match mode {
+            StopMode::Kill => (NodeState::Stopping, Signal::KILL),
+            StopMode::Terminate => (NodeState::Stopping, Signal::TERM),
+            StopMode::PowerLoss => (NodeState::PoweredOff, Signal::STOP),
+        };
+        self.state = state;
+        self.send_signal(signal)
+    }
+
+    fn set_conditions(&mut self, index: u32, conditions: &Conditions) -> io::Result<()> {
+        self.settings.conditions = conditions.clone();
+        if self.state == NodeState::Running && self.is_disk_full(index) {
+            self.state = NodeState::DiskFailed;
+        }
+        self.send_update(&NodeUpdate::Conditions(conditions.clone()))
+    }
+
+    fn get_restore_point_path(&self, id: usize) -> PathBuf {
+        self.data_directory.with_extension(format!("restore-{id}"))
+    }
+
+    fn set_restore_point(&mut self, id: usize, is_retained: bool) -> io::Result<()> {
+        let path = self.get_restore_point_path(id);
+        self.settings.restore_points.retain(|other| *other != path);
+        if is_retained {
+            self.settings.restore_points.push(path);
+        } else if self.process.is_none() {
+            remove_directory(&path)?;
+        }
+        self.send_update(&NodeUpdate::RestorePoints(
+            self.settings.restore_points.clone(),
+        ))
+    }
+
+    fn damage_disk(&self, damage: DiskDamage, rng: &mut fastrand::Rng) -> io::Result<()> {
+        // A node that has not run since a restore point was due has not created it.
+        for path in &self.settings.restore_points {
+            RestorePoint::open(path, &self.data_directory)?;
+        }
+        match damage {
+            DiskDamage::Wipe => remove_directory(&self.data_directory)
+                .and_then(|()| fs::create_dir(&self.data_directory)),
+            DiskDamage::Corruption => flip_bits(&self.data_directory, rng),
+            DiskDamage::Rollback(id) => {
+                RestorePoint::open(&self.get_restore_point_path(id), &self.data_directory)?
+                    .restore_directory(&self.data_directory)
+            }
+        }
+    }
+}
+
+/// Flips one bit of a non-zero byte in a random, non-empty subset of the files that hold data.
+fn flip_bits(directory: &Path, rng: &mut fastrand::Rng) -> io::Result<()> {
+    let mut paths = fs::read_dir(directory)?
+        .map(|entry| Ok(entry?.path()))
+        .collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    rng.shuffle(&mut paths);
+    for path in paths {
+        let mut contents = fs::read(&path)?;
+        let end = rng.usize(..=contents.len());
+        let Some(byte) = contents[..end].iter_mut().rfind(|byte| **byte != 0) else {
+            continue;
+        };
+        *byte ^= 1 << rng.u8(..8);
+        // A new inode leaves restore points unchanged.
+        fs::remove_file(&path)?;
+        fs::write(&path, contents)?;
+        if rng.bool() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn read_log_tail(path: &Path) -> io::Result<String> {
+    let log = fs::read_to_string(path)?;
+    let lines: Vec<&str> = log.lines().collect();
+    Ok(lines[lines.len().saturating_sub(QUOTED_LOG_LINE_COUNT)..].join("\n"))
+}

@@ -1,0 +1,140 @@
+//! Merges the observations of all hosts on host 0, and derives the run's progress from them.
+//!
+//! Invariant: each decision is published early enough to reach every host before it takes effect.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use zinc_flux_workload::history::to_microseconds;
+use zinc_flux_workload::{Observation, Report, build_report};
+
+use super::hosts::{Coordinator, get_upload_interval};
+use super::progress::RunState;
+use crate::arguments::RunArguments;
+use crate::clock::{RunClock, get_host_time_us, get_unix_time};
+use crate::history_file::Recorder;
+
+/// Time for the nodes and clients of a host to prepare for the first frame.
+const START_DELAY: Duration = Duration::from_millis(300);
+
+pub struct Merger<'a> {
+    state: &'a RunState,
+    arguments: &'a RunArguments,
+    coordinator: &'a Coordinator,
+    recorder: &'a mut Recorder,
+    start_time: Instant,
+    /// The time in which a decision reaches every host.
+    publication_delay: Duration,
+}
+
+impl<'a> Merger<'a> {
+    pub fn new(
+        state: &'a RunState,
+        arguments: &'a RunArguments,
+        coordinator: &'a Coordinator,
+        recorder: &'a mut Recorder,
+    ) -> Self {
+        let publication_delay = match state.host_count {
+            1 => Duration::ZERO,
+            host_count => 2 * get_upload_interval(host_count),
+        };
+        Self {
+            state,
+            arguments,
+            coordinator,
+            recorder,
+            start_time: Instant::now(),
+            publication_delay,
+        }
+    }
+
+    pub fn update_progress(&mut self) -> anyhow::Result<()> {
+        let observations = self.state.take_observations();
+        let clock = self.state.lock_progress().clock;
+        for observation in &observations {
+            match observation {
+                Observation::Error(message) if clock.is_none() => bail!("{message}"),
+                Observation::Error(message) => eprintln!("{message}"),
+                Observation::Cut(cut)
+                    if self.state.plan.list_regions().last() == Some(cut.region) =>
+                {
+                    self.state.lock_progress().is_finished = true
+                }
+                _ => {}
+            }
+        }
+        self.recorder.record_observations(observations)?;
+        let Some(clock) = clock else {
+            return self.start_clock_when_ready();
+        };
+        self.resolve_fault_targets(clock);
+        self.state.lock_progress().is_finished |=
+            clock.has_reached(self.state.drain_deadline + Duration::from_secs(60));
+        if self.state.are_local_players_done.load(Ordering::SeqCst)
+            && !self.state.are_all_players_done.load(Ordering::SeqCst)
+            && self.coordinator.poll_players_done()
+        {
+            self.state
+                .are_all_players_done
+                .store(true, Ordering::SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Collects the remaining observations, and sends the report to the other hosts.
+    pub fn finish_run(self) -> anyhow::Result<Report> {
+        self.coordinator.collect_last_uploads();
+        self.recorder
+            .record_observations(self.state.take_observations())?;
+        let report = build_report(&self.state.plan, &self.recorder.history);
+        self.coordinator.distribute_report(&report)?;
+        Ok(report)
+    }
+
+    fn start_clock_when_ready(&mut self) -> anyhow::Result<()> {
+        let (history, elapsed) = (&self.recorder.history, self.start_time.elapsed());
+        let leaderless_count = self
+            .state
+            .plan
+            .list_regions()
+            .filter(|&region| history.find_leader(region).is_none())
+            .count();
+        if leaderless_count > 0 {
+            let timeout_s = self.arguments.start_timeout_s;
+            ensure!(
+                elapsed.as_secs() < timeout_s.into(),
+                "{leaderless_count} regions have no leader after --start-timeout-s {timeout_s}"
+            );
+            return Ok(());
+        }
+        let delay = match self.arguments.start_time {
+            None => START_DELAY + self.publication_delay,
+            Some(start_time) => (Duration::from_secs(start_time).checked_sub(get_unix_time()))
+                .with_context(|| {
+                    format!("--start-time {start_time} passed before the world was running")
+                })?,
+        };
+        eprintln!("the world started in {:.1} s", elapsed.as_secs_f64());
+        self.state.record_observations([Observation::Started {
+            duration_us: to_microseconds(elapsed),
+        }]);
+        let origin_us = get_host_time_us().saturating_add_unsigned(to_microseconds(delay));
+        self.state.lock_progress().clock = Some(RunClock { origin_us });
+        Ok(())
+    }
+
+    fn resolve_fault_targets(&self, clock: RunClock) {
+        let plan = &self.state.plan;
+        let mut progress = self.state.lock_progress();
+        for (index, fault) in plan.workload.faults.iter().enumerate() {
+            if clock.get_delay(plan.to_run_time(fault.at_s)) <= self.publication_delay
+                && let Some(leader) = plan
+                    .get_target_region(fault)
+                    .and_then(|region| self.recorder.history.find_leader(region))
+            {
+                progress.target_leaders.entry(index).or_insert(leader);
+            }
+        }
+    }
+}

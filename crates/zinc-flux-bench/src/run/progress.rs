@@ -1,0 +1,96 @@
+//! The state that the threads of one `run` process share.
+//!
+//! Invariant: every flag and every field of [`Progress`] is set once and never reset.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use zinc_flux_workload::{FaultSchedule, Observation, Plan};
+
+use crate::arguments::RunArguments;
+use crate::clock::RunClock;
+
+/// What the coordinator has observed about the whole run.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// Set once every region has a leader.
+    pub clock: Option<RunClock>,
+    /// The leader of each fault's target region when the fault starts, by fault index.
+    pub target_leaders: BTreeMap<usize, u32>,
+    /// Whether the final cut has been exported, or cannot be.
+    pub is_finished: bool,
+}
+
+pub struct RunState {
+    pub plan: Arc<Plan>,
+    pub host_index: u32,
+    pub host_count: u32,
+    pub drain_deadline: Duration,
+    pub are_local_players_done: AtomicBool,
+    /// Set on the coordinator only.
+    pub are_all_players_done: AtomicBool,
+    pub are_local_nodes_stopped: AtomicBool,
+    is_interrupted: Arc<AtomicBool>,
+    progress: Mutex<Progress>,
+    /// Observations that are not yet in the history or uploaded.
+    observations: Mutex<Vec<Observation>>,
+}
+
+impl RunState {
+    pub fn new(plan: Arc<Plan>, arguments: &RunArguments) -> anyhow::Result<Self> {
+        let (host_index, host_count) = (arguments.get_host_index(), arguments.get_host_count());
+        anyhow::ensure!(
+            host_index < host_count,
+            "--host-index {host_index} is not below the {host_count} entries of --hosts"
+        );
+        let is_interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, is_interrupted.clone())?;
+        }
+        Ok(Self {
+            drain_deadline: FaultSchedule::calculate_drain_deadline(&plan),
+            plan,
+            host_index,
+            host_count,
+            are_local_players_done: AtomicBool::new(false),
+            are_all_players_done: AtomicBool::new(false),
+            are_local_nodes_stopped: AtomicBool::new(false),
+            is_interrupted,
+            progress: Mutex::default(),
+            observations: Mutex::default(),
+        })
+    }
+
+    pub fn lock_progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn record_observations(&self, observations: impl IntoIterator<Item = Observation>) {
+        self.observations
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .extend(observations);
+    }
+
+    pub fn take_observations(&self) -> Vec<Observation> {
+        std::mem::take(
+            &mut self
+                .observations
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner),
+        )
+    }
+
+    /// Fails once the process has received SIGINT or SIGTERM.
+    pub fn check_interruption(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.is_interrupted.load(Ordering::SeqCst),
+            "the run was interrupted by a signal"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! The main loop of every host: it starts nodes and clients, injects faults and collects
+//! observations.
+//!
+//! Invariant: all hosts run the same fault schedule with the same targets, and each applies it to
+//! its own nodes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
+
+use zinc_flux::NodeConfig;
+use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
+
+use super::local_nodes::LocalNodes;
+use super::progress::RunState;
+use crate::arguments::RunArguments;
+use crate::clock::RunClock;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Runs this host's share of `configs` until the run is finished, calling `update_progress` in
+/// each iteration.
+pub fn supervise_nodes(
+    state: &Arc<RunState>,
+    arguments: &RunArguments,
+    directory: &Path,
+    configs: &[NodeConfig],
+    mut update_progress: impl FnMut() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let is_local = |config: &&NodeConfig| {
+        state
+            .plan
+            .get_host_index(config.node_id.0, state.host_count)
+            == state.host_index
+    };
+    let local_configs: Vec<_> = configs.iter().filter(is_local).cloned().collect();
+    // A clock exists at this point only if the host has restarted during the run.
+    let initial_clock = state.lock_progress().clock;
+    let mut nodes = LocalNodes::start(
+        &state.plan,
+        directory,
+        &local_configs,
+        state.host_count,
+        initial_clock,
+    )?;
+    let mut injector = FaultInjector {
+        state,
+        schedule: FaultSchedule::new(state.plan.clone()),
+        is_enabled: !arguments.external_faults,
+        is_catching_up: initial_clock.is_some(),
+    };
+    let mut client_runtime = None;
+    while !state.lock_progress().is_finished {
+        state.check_interruption()?;
+        state.record_observations(nodes.poll_observations()?);
+        update_progress()?;
+        let clock = state.lock_progress().clock;
+        let mut delay = Duration::MAX;
+        if let Some(clock) = clock {
+            if client_runtime.is_none() {
+                nodes.set_clock(clock)?;
+                client_runtime = Some(clock);
+            }
+            delay = injector.inject_due_faults(clock, &mut nodes)?;
+        }
+        thread::sleep(delay.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+    }
+
+    state.record_observations(nodes.stop_all()?);
+    state.are_local_nodes_stopped.store(true, Ordering::SeqCst);
+    Ok(())
+}
+
+struct FaultInjector<'a> {
+    state: &'a RunState,
+    schedule: FaultSchedule,
+    is_enabled: bool,
+    /// Whether the due actions date from before this host restarted.
+    is_catching_up: bool,
+}
+
+impl FaultInjector<'_> {
+    /// Performs the due actions, and returns the time until the next one.
+    fn inject_due_faults(
+        &mut self,
+        clock: RunClock,
+        nodes: &mut LocalNodes,
+    ) -> anyhow::Result<Duration> {
+        let plan = &self.state.plan;
+        let leaders = self.state.lock_progress().target_leaders.clone();
+        let first_unresolved_time = (plan.workload.faults.iter().enumerate())
+            .filter(|(index, fault)| {
+                plan.get_target_region(fault).is_some() && !leaders.contains_key(index)
+            })
+            .map(|(_, fault)| plan.to_run_time(fault.at_s))
+            .fold(Duration::MAX, Duration::min);
+        while let Some(time) = self
+            .schedule
+            .get_next_timeout()
+            .filter(|&time| time < first_unresolved_time && clock.has_reached(time))
+        {
+            while let Some(action) = self.schedule.poll_action(time, |index, _| leaders[&index]) {
+                match action {
+                    FaultAction::Record(fault) if self.state.host_index == 0 => {
+                        self.state.record_observations([Observation::Fault(fault)])
+                    }
+                    FaultAction::DamageDisk(..) if self.is_catching_up => {}
+                    _ if self.is_enabled => nodes.perform_action(&action)?,
+                    _ => {}
+                }
+            }
+        }
+        self.is_catching_up = false;
+        Ok(self
+            .schedule
+            .get_next_timeout()
+            .map_or(Duration::MAX, |time| clock.get_delay(time)))
+    }
+}
