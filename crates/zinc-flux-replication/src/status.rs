@@ -38,6 +38,8 @@ pub struct GroupStatus {
     pub route: Route,
     /// The nodes that hold learners.
     pub learners: Vec<NodeId>,
+    /// Whether this replica is the replacement of a voter that its node has lost.
+    pub replaces_lost_voter: bool,
     /// Whether a membership change is under way.
     pub is_reconfiguring: bool,
     /// On the leader, the voters that are reachable, rejoined and replicating, itself included.

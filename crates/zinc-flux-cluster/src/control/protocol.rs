@@ -119,6 +119,8 @@ pub(super) struct ReplicaSummary {
     pub is_leader: bool,
     /// Whether the replica is a voter that has finished its rejoin.
     pub can_vote: bool,
+    /// Whether the replica replaces a voter that its node has lost.
+    pub replaces_lost_voter: bool,
     pub is_reconfiguring: bool,
     pub term: u64,
     pub last_log_id: LogId,

@@ -155,9 +155,9 @@ fn plan_recovery(
         )));
     };
     let is_quorum = |count: usize| count * 2 > newest.voter_nodes.len();
-    let voters = replicas
-        .iter()
-        .filter(|(node, ..)| newest.voter_nodes.contains(node));
+    let voters = replicas.iter().filter(|(node, _, replica)| {
+        newest.voter_nodes.contains(node) && !replica.replaces_lost_voter
+    });
     if is_quorum(
         voters
             .clone()

@@ -9,7 +9,9 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
     let status = context.replication.get_group_status(group)?;
     Some(ReplicaSummary {
         is_leader: context.replication.is_leader(group),
+        replaces_lost_voter: status.replaces_lost_voter,
         can_vote: status.rejoin == RejoinStatus::Finished
+            && !status.replaces_lost_voter
             && status.route.voters.contains(&context.config.node_id),
         is_reconfiguring: status.is_reconfiguring,
         term: status.route.term,

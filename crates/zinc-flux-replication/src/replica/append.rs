@@ -144,6 +144,7 @@ impl Replica {
             follower.deferred_index.is_some() && is_acknowledgement;
         self.step_raft(response);
         self.raft.mut_store().withholds_entries = false;
+        let last_index = self.raft.raft_log.last_index();
 
         let progress = self
             .raft
@@ -152,11 +153,10 @@ impl Replica {
             .expect("raft tracks every member");
         // A reordered rejection can move `next_idx` to or below `matched` (raft-rs pull request 557).
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        if progress.state == ProgressState::Probe
-            && is_acknowledgement
-            && index == progress.matched
-            && index > 0
-        {
+        // `raft` sends no probe to a follower that has every entry, so none would be acknowledged.
+        let is_match_known = progress.matched == last_index
+            || (is_acknowledgement && index == progress.matched && index > 0);
+        if progress.state == ProgressState::Probe && is_match_known {
             progress.become_replicate();
         } else if progress.state == ProgressState::Snapshot && is_snapshot_overdue {
             progress.snapshot_failure();

@@ -251,10 +251,8 @@ fn build_outcome(cluster: &mut Cluster) -> Outcome {
         .list_fields()
         .into_iter()
         .filter(|&(_, value)| value > 0);
-    let mut failures: Vec<_> = fields
-        .map(|(name, value)| format!("{name} is {value}"))
-        .collect();
-    failures.extend_from_slice(history.get_errors());
+    let mut failures = history.get_errors().to_vec();
+    failures.extend(fields.map(|(name, value)| format!("{name} is {value}")));
     failures.extend(correctness.findings);
     let (mut coverage, mut trace_hasher) = (cluster.coverage.clone(), crc32fast::Hasher::new());
     for node in cluster.get_nodes() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{NodeCore, RegionRequest};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, RejoinStatus};
@@ -28,6 +28,7 @@ pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: boo
     if allows_recovery && !wait_until(simulation, RECOVERY_DELAY, is_healed).await {
         recover_blocked_groups(simulation).await;
     }
+    simulation.spawn_task(reactivate_members(simulation.clone()));
     if !wait_until(simulation, HEALING_TIMEOUT, is_healed).await {
         let description = describe_degraded_group(&simulation.get_cluster());
         return simulation.record_error(format!(
@@ -41,6 +42,33 @@ pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: boo
             .map(|region| check_region(simulation, region)),
     )
     .await;
+}
+
+/// Cancels the drains whose cancellation failed during a fault. They may leave too few machines.
+async fn reactivate_members(simulation: Simulation) {
+    loop {
+        simulation.sleep(RECOVERY_DELAY).await;
+        let Ok(ControlResponse::View(view)) = simulation
+            .submit_control_request(ControlRequest::GetView)
+            .await
+        else {
+            continue;
+        };
+        for (&node, _) in view
+            .members
+            .iter()
+            .filter(|(_, member)| member.state != MemberState::Active)
+        {
+            drop(
+                simulation
+                    .submit_control_request(ControlRequest::SetMemberState {
+                        node,
+                        state: MemberState::Active,
+                    })
+                    .await,
+            );
+        }
+    }
 }
 
 async fn check_region(simulation: &Simulation, region: RegionId) {
