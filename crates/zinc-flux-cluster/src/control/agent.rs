@@ -238,6 +238,7 @@ impl Agent {
                     term: replica.term,
                     voter_nodes: replica.voter_nodes,
                     is_reconfiguring: replica.is_reconfiguring,
+                    reaches_all_voters: replica.reaches_all_voters,
                     status: regions.get_status(region),
                 });
             }

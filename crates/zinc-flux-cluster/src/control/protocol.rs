@@ -93,6 +93,8 @@ pub(super) struct GroupReport {
     pub term: u64,
     pub voter_nodes: ReplicaNodes,
     pub is_reconfiguring: bool,
+    /// Whether the replica leads, and every voter is reachable and replicating.
+    pub reaches_all_voters: bool,
     /// `None` for the directory.
     pub status: Option<RegionStatus>,
 }
@@ -122,6 +124,8 @@ pub(super) struct ReplicaSummary {
     /// Whether the replica replaces a voter that its node has lost.
     pub replaces_lost_voter: bool,
     pub is_reconfiguring: bool,
+    /// Whether the replica leads, and every voter is reachable and replicating.
+    pub reaches_all_voters: bool,
     pub term: u64,
     pub last_log_id: LogId,
     pub voter_nodes: ReplicaNodes,

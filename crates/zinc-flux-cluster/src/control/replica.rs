@@ -14,6 +14,7 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
             && !status.replaces_lost_voter
             && status.route.voters.contains(&context.config.node_id),
         is_reconfiguring: status.is_reconfiguring,
+        reaches_all_voters: status.healthy_voters.len() == status.route.voters.len(),
         term: status.route.term,
         last_log_id: status.last_log_id,
         voter_nodes: status.route.voters[..].into(),

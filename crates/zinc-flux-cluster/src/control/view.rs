@@ -16,8 +16,9 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::ControlError;
 
-/// The number of members or regions in one page.
-const PAGE_LENGTH: u32 = 32;
+const MEMBERS_PER_PAGE: u32 = 32;
+/// Small, because every node receives the page of every region that moves.
+const REGIONS_PER_PAGE: u32 = 4;
 /// The number of directory terms from which a view can be updated incrementally.
 const RETAINED_TERM_COUNT: usize = 16;
 
@@ -134,11 +135,11 @@ pub(super) enum PageKey {
 
 impl PageKey {
     pub(super) fn for_member(node: NodeId) -> Self {
-        Self::Members(node.0 / PAGE_LENGTH)
+        Self::Members(node.0 / MEMBERS_PER_PAGE)
     }
 
     pub(super) fn for_region(region: RegionId) -> Self {
-        Self::Regions(region.0 / PAGE_LENGTH)
+        Self::Regions(region.0 / REGIONS_PER_PAGE)
     }
 
     /// Returns the key under which a node stores the page in its write-ahead log.
@@ -268,12 +269,12 @@ impl ClusterView {
             PageKey::World => encode_value(&self.world),
             PageKey::Tokens => encode_value(&self.tokens),
             PageKey::Members(page_index) => {
-                let members = self.members.range(NodeId(page_index * PAGE_LENGTH)..);
+                let members = self.members.range(NodeId(page_index * MEMBERS_PER_PAGE)..);
                 let page = members.take_while(|&(&node, _)| PageKey::for_member(node) == key);
                 encode_value(&page.collect::<Vec<_>>())
             }
             PageKey::Regions(page_index) => {
-                let mut pages = self.regions.chunks(PAGE_LENGTH as usize);
+                let mut pages = self.regions.chunks(REGIONS_PER_PAGE as usize);
                 encode_value(&pages.nth(page_index as usize).unwrap_or_default())
             }
         }
@@ -293,7 +294,7 @@ impl ClusterView {
                 .extend(postcard::from_bytes::<Vec<(NodeId, Member)>>(contents)?),
             PageKey::Regions(page_index) => {
                 let regions: Vec<RegionPlacement> = postcard::from_bytes(contents)?;
-                let start = page_index as usize * PAGE_LENGTH as usize;
+                let start = page_index as usize * REGIONS_PER_PAGE as usize;
                 if start > self.regions.len() {
                     return Err(postcard::Error::DeserializeBadEncoding);
                 }

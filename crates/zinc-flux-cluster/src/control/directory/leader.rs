@@ -101,9 +101,7 @@ impl DirectoryLeader {
     }
 
     fn run_round(&mut self, context: &mut Context, view: &ClusterView) {
-        let changes = self
-            .scheduler
-            .plan_changes(view, &self.observations, context.config.node_id);
+        let changes = self.scheduler.plan_changes(view, &self.observations);
         // A plan made before an operator's move is applied would overwrite that move.
         let is_move_pending = self
             .waiters

@@ -67,7 +67,6 @@ impl Scheduler {
         &mut self,
         view: &ClusterView,
         observations: &Observations,
-        directory_leader: NodeId,
     ) -> Vec<(GroupId, ReplicaNodes)> {
         let now = observations.now;
         // After a pause of this process, the silence of other nodes proves nothing.
@@ -85,7 +84,11 @@ impl Scheduler {
         let mut planner = Planner::new(view, &region_loads, |node| {
             self.get_availability(view, observations, node)
         });
-        planner.plan_repairs(directory_leader);
+        planner.plan_repairs(find_repairing_leader(
+            view,
+            observations,
+            GroupId::DIRECTORY,
+        ));
         if now >= self.observation_start_time + LIVENESS_TIMEOUT {
             let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
                 self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
@@ -118,7 +121,7 @@ impl Scheduler {
                     .iter()
                     .all(|&node| observations.is_healthy(group, node));
             RegionLoad {
-                leader: observations.get_leader(group),
+                leader: find_repairing_leader(view, observations, group),
                 tick_load: *tick_load,
                 is_movable,
             }
@@ -200,6 +203,24 @@ impl Scheduler {
             );
         Some(Directive::TransferLeadership(group, preferred_leader))
     }
+}
+
+/// Returns the leader of `group`, unless it reaches all its intended replicas and none is draining.
+///
+/// A node that only the directory cannot reach is not dead. That is also the state of most nodes in
+/// the first second after a partition heals.
+fn find_repairing_leader(
+    view: &ClusterView,
+    observations: &Observations,
+    group: GroupId,
+) -> Option<NodeId> {
+    let nodes = view.find_group_nodes(group)?;
+    let is_intact = observations.get_group_report(group)?.reaches_all_voters
+        && observations.is_placed_on(group, nodes)
+        && nodes
+            .iter()
+            .all(|node| view.members[node].state == MemberState::Active);
+    observations.get_leader(group).filter(|_| !is_intact)
 }
 
 /// Returns the change to `nodes`, without those that are down and have no replica yet, because one

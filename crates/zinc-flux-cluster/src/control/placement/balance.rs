@@ -66,6 +66,17 @@ impl Planner<'_> {
     fn find_move(&self, metric: Metric) -> Option<(usize, NodeId)> {
         let (idlest_node, min_load) = self.find_idlest_node(metric)?;
         let (_, min_tick_load) = self.find_idlest_node(Metric::TickLoad)?;
+        let total_load: f64 = self
+            .iter_eligible_nodes()
+            .map(|(_, load)| metric.measure_node(load))
+            .sum();
+        let mean_load = total_load / self.iter_eligible_nodes().count() as f64;
+        // Each move crosses the mean, so that load goes to an idle node directly and not in steps.
+        let is_improvement = |source_load, target_load| {
+            source_load > mean_load
+                && target_load < mean_load
+                && metric.is_gap_significant(source_load, target_load)
+        };
         let mut best_move = None;
         for (region_index, region) in self.region_loads.iter().enumerate() {
             if !region.is_movable || self.changes.contains_key(&GroupId(region_index as u32)) {
@@ -74,7 +85,7 @@ impl Planner<'_> {
             let nodes = self.get_region_nodes(region_index);
             let source = &self.nodes[&nodes[0]];
             let source_load = metric.measure_node(source);
-            if !metric.is_gap_significant(source_load, min_load) {
+            if !is_improvement(source_load, min_load) {
                 continue;
             }
             let neighbors = self.view.regions[region_index].neighbors.iter();
@@ -112,7 +123,7 @@ impl Planner<'_> {
                 );
                 if is_useful
                     && self.is_eligible(node)
-                    && metric.is_gap_significant(source_load, metric.measure_node(target))
+                    && is_improvement(source_load, metric.measure_node(target))
                     && best_move.is_none_or(|(best_score, _)| score > best_score)
                 {
                     best_move = Some((score, (region_index, node)));

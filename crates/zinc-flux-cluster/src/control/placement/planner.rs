@@ -21,7 +21,7 @@ pub(in crate::control) enum Availability {
 /// What the planner knows about a running region.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::control) struct RegionLoad {
-    /// The current leader.
+    /// The current leader, or `None` if the region must not be repaired now.
     pub leader: Option<NodeId>,
     /// The measured time in ticks, as a fraction of one core.
     pub tick_load: f64,
@@ -88,9 +88,9 @@ impl<'a> Planner<'a> {
     ///
     /// A group without a leader cannot change its membership. It keeps its placement, which
     /// routing and `region recover` need in order to find its replicas.
-    pub fn plan_repairs(&mut self, directory_leader: NodeId) {
+    pub fn plan_repairs(&mut self, directory_leader: Option<NodeId>) {
         let region_leaders = self.region_loads.iter().map(|load| load.leader);
-        let leaders = std::iter::once(Some(directory_leader)).chain(region_leaders);
+        let leaders = std::iter::once(directory_leader).chain(region_leaders);
         for ((group, nodes), leader) in self.view.iter_groups().zip(leaders) {
             if let Some(repaired_nodes) = leader.and_then(|leader| self.repair_set(nodes, leader)) {
                 self.set_nodes(group, repaired_nodes);

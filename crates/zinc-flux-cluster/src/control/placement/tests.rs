@@ -85,7 +85,7 @@ impl Scenario {
                 Availability::Eligible
             }
         });
-        planner.plan_repairs(self.view.directory_nodes[1]);
+        planner.plan_repairs(Some(self.view.directory_nodes[1]));
         planner.plan_moves(4);
         let changes = planner.into_changes();
         for (group, nodes) in changes.iter().cloned() {
