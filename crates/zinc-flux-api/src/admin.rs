@@ -1,0 +1,214 @@
+//! Changes to a cluster. Every request is idempotent.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zinc_flux_ledger::world::WorldDefinition;
+
+use crate::{NodeState, Total};
+
+/// What a world is created from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WorldPlan {
+    /// The quantities, regions and borders.
+    #[schema(value_type = Object)]
+    pub definition: WorldDefinition,
+    /// The number of nodes that must have joined before regions are placed.
+    pub node_count: u32,
+    /// Each region's first leader, indexed by region ID. If empty, nodes get consecutive blocks.
+    #[serde(default)]
+    pub initial_leaders: Vec<u32>,
+    /// A checksum of the input. An interrupted creation resumes only with the same value.
+    pub input_checksum: u64,
+}
+
+/// The state of a world's creation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CreationProgress {
+    /// Whether the creation is complete.
+    pub is_running: bool,
+    /// The regions that are not yet known to have all their replicas.
+    pub missing_regions: Vec<u32>,
+}
+
+/// Drains, removes or reactivates a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NodeStateRequest {
+    /// The requested state.
+    pub state: NodeState,
+}
+
+/// The progress of a drain or a removal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeProgress {
+    /// The node's current state.
+    pub state: NodeState,
+    /// The number of groups that still have, or are meant to have, a replica on the node.
+    pub replica_count: u32,
+}
+
+/// Sets and pins a region's placement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    /// The leader, optionally followed by followers. An empty list only removes the pin.
+    pub nodes: Vec<u32>,
+}
+
+/// The progress of a move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MoveProgress {
+    /// The intended replicas, leader first.
+    pub nodes: Vec<u32>,
+    /// Whether the region runs on exactly these nodes.
+    pub is_complete: bool,
+}
+
+/// Changes a region's tick rate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TickRateRequest {
+    /// Ticks per second.
+    pub tick_hz: f64,
+}
+
+/// The options of a recovery or a reconciliation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RepairRequest {
+    /// Whether to return the report without changing anything.
+    pub dry_run: bool,
+}
+
+/// What the recovery of a group keeps and risks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryReport {
+    /// The node whose replica becomes the group's state.
+    pub survivor: u32,
+    /// The last log entry of each reachable replica.
+    pub replicas: Vec<ReplicaLog>,
+    /// Nodes that may hold later entries, which the recovery discards.
+    pub unreachable_nodes: Vec<u32>,
+    /// What may be lost.
+    pub risks: Vec<String>,
+    /// Whether the group was restarted; false for a dry run.
+    pub is_applied: bool,
+}
+
+/// The end of one replica's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaLog {
+    /// The replica's node.
+    pub node: u32,
+    /// The term of the last entry.
+    pub term: u64,
+    /// The index of the last entry.
+    pub index: u64,
+}
+
+/// What the reconciliation of one border changed or would change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReconciliationReport {
+    /// Whether either region had halted the border.
+    pub was_halted: bool,
+    /// Whether the border was resumed; false for a dry run.
+    pub is_applied: bool,
+    /// The differences that are logged as sources or sinks.
+    pub discrepancies: Vec<LinkDiscrepancy>,
+}
+
+/// Units of one quantity that a fault duplicated or lost on one link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LinkDiscrepancy {
+    /// The link's sender.
+    pub from: u32,
+    /// The link's receiver.
+    pub to: u32,
+    /// The quantity's name.
+    pub quantity: String,
+    /// Units that the receiver applied and the sender no longer records as sent.
+    pub sources: Total,
+    /// Units that the receiver acknowledged and no longer holds.
+    pub sinks: Total,
+}
+
+/// A registered quantity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QuantityProgress {
+    /// The quantity's ID.
+    pub id: u16,
+    /// The regions that have not reported it yet. They add it when they are reachable.
+    pub pending_region_count: u32,
+}
+
+/// A permission of a token. No scope implies another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Reads, status, audits and metrics.
+    Read,
+    /// Commands.
+    Command,
+    /// Sources and sinks within commands.
+    SourceSink,
+    /// Changes to the cluster, backups and tokens.
+    Admin,
+}
+
+impl Scope {
+    /// Every scope.
+    pub const ALL: [Self; 4] = [Self::Read, Self::Command, Self::SourceSink, Self::Admin];
+
+    /// Returns the name that JSON uses.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Command => "command",
+            Self::SourceSink => "source_sink",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl std::str::FromStr for Scope {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let scope = Self::ALL.into_iter().find(|scope| scope.as_str() == name);
+        scope.ok_or_else(|| {
+            format!(
+                "scope {name:?} is not one of {:?}",
+                Self::ALL.map(Self::as_str)
+            )
+        })
+    }
+}
+
+/// Creates a token. The caller chooses the secret, so that a retry creates the same token.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    /// The unique name, which the command feed shows as the caller.
+    pub name: String,
+    /// 32 to 256 random printable ASCII characters. The cluster stores only their hash.
+    pub secret: String,
+    /// The granted scopes.
+    pub scopes: Vec<Scope>,
+}
+
+/// A token without its secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    /// The unique name.
+    pub name: String,
+    /// The granted scopes.
+    pub scopes: Vec<Scope>,
+}
+
+/// Every token except the bootstrap token of the node configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenList {
+    /// The tokens.
+    pub tokens: Vec<Token>,
+}

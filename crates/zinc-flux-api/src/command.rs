@@ -1,0 +1,180 @@
+//! Commands and their results.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{AccountKey, Amount, CommandKey, Problem};
+
+/// A cell or an account of the region that executes the command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Location {
+    /// The cell with this index.
+    Cell(u32),
+    /// The account with this key. A credit creates it.
+    Account(AccountKey),
+}
+
+/// Bytes of application state, in padded standard Base64.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, format = Byte)]
+pub struct StateValue(pub Vec<u8>);
+
+impl TryFrom<String> for StateValue {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let bytes = BASE64_STANDARD.decode(text);
+        bytes
+            .map(Self)
+            .map_err(|error| format!("value is not padded standard Base64: {error}"))
+    }
+}
+
+impl From<StateValue> for String {
+    fn from(value: StateValue) -> Self {
+        BASE64_STANDARD.encode(value.0)
+    }
+}
+
+/// One step of a command.
+///
+/// `get`, `put` and `delete` use the application state of `account`, or the region's own without
+/// it. An `expected_version` of 0 requires that the entry is absent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum Operation {
+    /// Moves `amount` units within the region.
+    Move {
+        from: Location,
+        to: Location,
+        quantity: String,
+        amount: Amount,
+    },
+    /// Creates `amount` units and logs them under `reason`.
+    Source {
+        to: Location,
+        quantity: String,
+        amount: Amount,
+        reason: String,
+    },
+    /// Destroys `amount` units and logs them under `reason`.
+    Sink {
+        from: Location,
+        quantity: String,
+        amount: Amount,
+        reason: String,
+    },
+    /// Sends `account`, with its application state, to the neighbor `to_region`.
+    Carry { account: AccountKey, to_region: u32 },
+    /// Refuses the command unless the region holds `account`.
+    RequireAccount { account: AccountKey },
+    /// Reads the entry `key`.
+    Get {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        account: Option<AccountKey>,
+        key: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        expected_version: Option<u64>,
+    },
+    /// Writes the entry `key`, creating `account` if necessary.
+    Put {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        account: Option<AccountKey>,
+        key: String,
+        value: StateValue,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        expected_version: Option<u64>,
+    },
+    /// Removes the entry `key`, if it exists.
+    Delete {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        account: Option<AccountKey>,
+        key: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        expected_version: Option<u64>,
+    },
+}
+
+/// The body of one command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CommandRequest {
+    /// The steps, which take effect together or not at all.
+    pub operations: Vec<Operation>,
+}
+
+/// The result of a committed command. A retry returns the same document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommandResult {
+    /// The region's tick number at the execution.
+    pub tick: u64,
+    /// One element for each `get` and `put`.
+    pub outputs: Vec<OperationOutput>,
+}
+
+/// What a `get` read or a `put` wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OperationOutput {
+    /// The index of the operation.
+    pub operation_index: u16,
+    /// The entry's version, or 0 if it is absent.
+    pub version: u64,
+    /// The value that a `get` found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub value: Option<StateValue>,
+}
+
+/// Independent commands. Those of one region are executed in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchRequest {
+    /// At most 1,024 commands.
+    pub commands: Vec<Command>,
+}
+
+/// A command with its region and idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Command {
+    /// The region that executes the command.
+    pub region: u32,
+    /// A UUIDv7, which retries reuse.
+    #[schema(value_type = String, format = "uuid")]
+    #[serde(deserialize_with = "deserialize_key")]
+    pub key: CommandKey,
+    /// The steps, which take effect together or not at all.
+    pub operations: Vec<Operation>,
+}
+
+/// Unlike the `Deserialize` implementation of `CommandKey`, this checks the UUID version.
+fn deserialize_key<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<CommandKey, D::Error> {
+    String::deserialize(deserializer)?
+        .parse()
+        .map_err(serde::de::Error::custom)
+}
+
+/// The results of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BatchResponse {
+    /// One element per command, in order.
+    pub results: Vec<BatchResult>,
+}
+
+/// The document that one command of a batch would have received alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BatchResult {
+    /// The command is committed.
+    Applied(CommandResult),
+    /// The command was refused, or its outcome is unknown.
+    Problem(Box<Problem>),
+}
+
+/// The response header with the URL of the node that leads the region, as far as it is known.
+pub const LEADER_HEADER: &str = "zinc-flux-leader";

@@ -1,0 +1,24 @@
+//! The JSON types of the Zinc Flux HTTP API, shared by the server and its clients.
+//!
+//! Invariant: every amount and total is a decimal string, because totals exceed 2^53. Request
+//! types refuse unknown fields, so that a misspelled precondition is never ignored.
+
+mod admin;
+mod audit;
+mod cluster_file;
+mod command;
+mod decimal;
+pub mod limits;
+mod problem;
+mod read;
+mod status;
+
+pub use admin::*;
+pub use audit::*;
+pub use cluster_file::*;
+pub use command::*;
+pub use decimal::*;
+pub use problem::*;
+pub use read::*;
+pub use status::*;
+pub use zinc_flux_ledger::CommandKey;

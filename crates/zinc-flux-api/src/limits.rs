@@ -1,0 +1,8 @@
+//! Fixed size limits of the HTTP API.
+
+/// Bytes in a request body, except for a world plan or a region snapshot.
+pub const MAX_BODY_BYTES: usize = 2 << 20;
+/// Bytes in a world plan or a region snapshot.
+pub const MAX_UPLOAD_BYTES: usize = 256 << 20;
+/// Commands in one batch.
+pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;

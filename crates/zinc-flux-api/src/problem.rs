@@ -1,0 +1,34 @@
+//! Error responses.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// An RFC 9457 problem document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{detail} (HTTP {status})")]
+pub struct Problem {
+    /// Always `about:blank`; `code` identifies the problem.
+    #[serde(rename = "type")]
+    pub type_uri: String,
+    /// The reason phrase of `status`.
+    pub title: String,
+    /// The HTTP status code.
+    pub status: u16,
+    /// A stable identifier for programs, such as `insufficient_balance`.
+    pub code: String,
+    /// The cause, with the parameters and their values.
+    pub detail: String,
+    /// The index of the refused operation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operation_index: Option<u16>,
+    /// The region to which the account was carried.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to_region: Option<u32>,
+}
+
+impl Problem {
+    /// Returns whether the same request may succeed later or on another node.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.status, 408 | 429 | 502..=504)
+    }
+}

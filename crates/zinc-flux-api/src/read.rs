@@ -1,0 +1,134 @@
+//! Reads of committed region state.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{AccountKey, Amount, CommandKey, Operation, StateValue};
+
+/// One versioned value of application state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StateEntry {
+    /// At least 1, and increased by every write.
+    pub version: u64,
+    /// The host's bytes.
+    pub value: StateValue,
+}
+
+/// An account and its location.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    /// The region that holds the account, or the sender of its parcel.
+    pub region: u32,
+    /// The destination of the parcel, while the account is in transit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_transit_to: Option<u32>,
+    /// The non-zero balances, by quantity name.
+    pub balances: BTreeMap<String, Amount>,
+    /// The application state that travels with the account.
+    pub state: BTreeMap<String, StateEntry>,
+}
+
+impl Account {
+    /// Returns the balance of `quantity`, which is zero if it is absent.
+    pub fn get_balance(&self, quantity: &str) -> u64 {
+        self.balances.get(quantity).map_or(0, |amount| amount.0)
+    }
+}
+
+/// Selects cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CellQuery {
+    /// Comma-separated quantity names. The default is all.
+    pub quantities: Option<String>,
+    /// The index of the first cell. The default is 0.
+    pub first_cell: Option<u32>,
+    /// The number of cells. The default reads to the last cell.
+    pub cell_count: Option<u32>,
+}
+
+/// The committed values of consecutive cells.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CellRange {
+    /// The number of the latest committed tick.
+    pub tick: u64,
+    /// The index of the first cell.
+    pub first_cell: u32,
+    /// The values, by quantity name.
+    pub cells: BTreeMap<String, Vec<Amount>>,
+}
+
+/// Selects a page of the command feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FeedQuery {
+    /// The sequence number of the last entry that the reader has. The default is 0.
+    pub after: Option<u64>,
+    /// The most entries to return. The default and maximum is 1,024.
+    pub limit: Option<u32>,
+}
+
+/// One committed command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedEntry {
+    /// The position in the region's feed: consecutive, from 1.
+    pub sequence: u64,
+    /// The leader's wall clock at the execution.
+    pub unix_time_ms: u64,
+    /// The region's tick number at the execution.
+    pub tick: u64,
+    /// The idempotency key.
+    #[schema(value_type = String, format = "uuid")]
+    pub key: CommandKey,
+    /// The name of the token, or the name that the host gave.
+    pub caller: String,
+    /// The steps.
+    pub operations: Vec<Operation>,
+    /// Why the command had no effect; absent if it was applied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
+}
+
+/// A range of a region's command feed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedPage {
+    /// The entries, oldest first.
+    pub entries: Vec<FeedEntry>,
+    /// Every command from this sequence number on is retained. Of the earlier ones, only the most
+    /// recent that applied a source or a sink remain.
+    pub first_retained_sequence: u64,
+    /// The sequence number of the newest committed command, or 0.
+    pub last_sequence: u64,
+}
+
+/// Selects a stream of changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeQuery {
+    /// Comma-separated quantity names. The default is all; an empty list follows no cells.
+    pub quantities: Option<String>,
+    /// The `cursor` of the last change set that the reader has, with the same `quantities`.
+    pub cursor: Option<String>,
+}
+
+/// The committed changes of a region since the previous change set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangeSet {
+    /// An opaque position from which a new stream resumes.
+    pub cursor: String,
+    /// The number of the latest committed tick.
+    pub tick: u64,
+    /// Whether `cells` lists every cell, as at the start and after a failover.
+    pub is_snapshot: bool,
+    /// The index and current value of each changed cell, by quantity name.
+    pub cells: BTreeMap<String, Vec<(u32, Amount)>>,
+    /// The commands committed since the previous change set.
+    pub commands: FeedPage,
+    /// The accounts that parcels delivered. It is empty in a snapshot.
+    pub arrived_accounts: Vec<AccountKey>,
+}

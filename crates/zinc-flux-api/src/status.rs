@@ -1,0 +1,174 @@
+//! The state of the world, its nodes and its regions. All of it may lag.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zinc_flux_ledger::world::GridLayout;
+
+use crate::Audit;
+
+/// A world's settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct World {
+    /// The world's UUID.
+    pub id: String,
+    /// A label for operators.
+    pub name: String,
+    /// Whether the creation is complete.
+    pub is_running: bool,
+    /// The number of regions.
+    pub region_count: u32,
+    /// The quantity registry, in order of ID.
+    pub quantities: Vec<Quantity>,
+    /// The grid from which the region graph was generated, if any.
+    #[schema(value_type = Option<Object>)]
+    pub grid: Option<GridLayout>,
+}
+
+/// A conserved material or energy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Quantity {
+    /// The unique name, such as `ore`.
+    pub name: String,
+    /// The physical unit, such as `kg`; for display only.
+    #[serde(default)]
+    pub unit: String,
+    /// Integer units per physical unit.
+    pub scale: crate::Amount,
+    /// Quantities with the same group share their field checkpoints.
+    #[serde(default)]
+    pub checkpoint_group: u16,
+    /// The initial escrow bound of every link.
+    pub escrow_bound: crate::Amount,
+}
+
+/// The state of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// The world, once its creation has begun.
+    pub world: Option<World>,
+    /// The directory's replica group.
+    pub directory: GroupStatus,
+    /// The nodes that have not been removed, in order of ID.
+    pub nodes: Vec<NodeStatus>,
+    /// The regions, in order of ID.
+    pub regions: Vec<RegionStatus>,
+    /// The latest audit, if the directory is reachable.
+    pub last_audit: Option<Audit>,
+}
+
+/// The operator's intent for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// The node may hold replicas.
+    Active,
+    /// The node's replicas move elsewhere.
+    Draining,
+    /// The node holds no replica and is not expected to run.
+    Removed,
+}
+
+/// The state of one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The node's ID.
+    pub id: u32,
+    /// The URL of the node's HTTP API.
+    pub http_url: String,
+    /// The node's machine.
+    pub machine: String,
+    /// The machine's rack.
+    pub rack: Option<String>,
+    /// Whether the node may hold replicas.
+    pub state: NodeState,
+    /// Whether the node has reported recently.
+    pub is_live: bool,
+    /// Whether the node is live and all its replicas have caught up.
+    pub is_ready: bool,
+    /// The number of regions that the node leads.
+    pub leader_count: u32,
+    /// The number of regions that have a replica on the node.
+    pub replica_count: u32,
+    /// The time that the node spends in ticks, as a fraction of one core.
+    pub tick_load: f64,
+}
+
+/// The state of one replica group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupStatus {
+    /// The leader's node ID, or null.
+    pub leader: Option<u32>,
+    /// The nodes with a voting replica.
+    pub replicas: Vec<u32>,
+    /// The intended replicas, preferred leader first.
+    pub target_replicas: Vec<u32>,
+    /// The number of voting replicas that are live and have caught up.
+    pub healthy_replica_count: u8,
+    /// Why the group cannot commit or tick, and the command that releases it.
+    pub blocked_cause: Option<String>,
+}
+
+/// The state of one region. Its figures are zero until a leader has reported.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RegionStatus {
+    /// The region's ID.
+    pub id: u32,
+    /// The region's replica group.
+    #[serde(flatten)]
+    pub group: GroupStatus,
+    /// The tick rate.
+    pub tick_hz: f64,
+    /// The number of the latest committed tick.
+    pub tick: u64,
+    /// The regions that share a border with this one.
+    pub neighbors: Vec<u32>,
+    /// The smoothed duration of one tick, in microseconds.
+    pub tick_cost_us: u64,
+    /// The number of resident accounts.
+    pub account_count: u32,
+    /// The highest ratio of escrow to its bound, over all outbound links and quantities.
+    pub escrow_fraction: f32,
+    /// Whether repeated physics failures have paused the region's ticks.
+    pub is_paused: bool,
+    /// The borders that are throttled, halted or blocked.
+    pub degraded_links: Vec<DegradedLink>,
+}
+
+/// A border whose transfers are limited or stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DegradedLink {
+    /// The region on the other side.
+    pub peer: u32,
+    /// The quantities whose outflow is at the escrow bound.
+    pub throttled_quantities: Vec<String>,
+    /// Whether the border is halted until an operator reconciles it.
+    pub is_halted: bool,
+    /// The cause, for operators. It names a cell or account that would overflow.
+    pub cause: String,
+}
+
+/// Every region.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RegionList {
+    /// The regions, in order of ID.
+    pub regions: Vec<RegionStatus>,
+}
+
+/// Where to send requests so that they need no forwarding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RouteTable {
+    /// The HTTP URL of each node, by node ID.
+    pub node_urls: BTreeMap<u32, String>,
+    /// The intended leader of each region, indexed by region ID.
+    pub leaders: Vec<Option<u32>>,
+}
+
+/// The result of a readiness or restart check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CheckResult {
+    /// The reasons why the check fails; none if it passes.
+    pub obstacles: Vec<String>,
+}

@@ -1,0 +1,181 @@
+//! Changes to a cluster. They need the `admin` scope.
+
+use bytes::Bytes;
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use uuid::Uuid;
+use zinc_flux_api::{
+    CheckResult, CreationProgress, MoveProgress, MoveRequest, NodeProgress, NodeState,
+    NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport, RecoveryReport,
+    RepairRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
+};
+use zinc_flux_ledger::world::WorldDefinition;
+
+use crate::transport::{ApiRequest, LONG_ATTEMPT_TIMEOUT};
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Begins or resumes the creation of the world.
+    pub async fn begin_world(&self, plan: &WorldPlan) -> Result<CreationProgress, ClientError> {
+        let request = ApiRequest::new(Method::PUT, "/v1/world/creation").with_json(plan);
+        self.transport
+            .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .await
+    }
+
+    /// Creates `region` from an encoded `snapshot`, unless it exists.
+    pub async fn create_region(&self, region: u32, snapshot: Bytes) -> Result<(), ClientError> {
+        let request = ApiRequest::new(Method::PUT, format!("/v1/world/creation/regions/{region}"))
+            .with_region(region)
+            .with_body("application/octet-stream", snapshot);
+        self.transport
+            .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .await
+            .map(drop)
+    }
+
+    /// Returns the regions that are still missing. The world starts by itself when there are none.
+    pub async fn get_creation_progress(&self) -> Result<CreationProgress, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::new(Method::GET, "/v1/world/creation"))
+            .await
+    }
+
+    /// Returns the whole world definition, with every quantity added so far.
+    pub async fn get_world_definition(&self) -> Result<WorldDefinition, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::new(Method::GET, "/v1/world/definition"))
+            .await
+    }
+
+    /// Appends `quantity` to the registry.
+    pub async fn add_quantity(&self, quantity: &Quantity) -> Result<QuantityProgress, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::new(Method::POST, "/v1/quantities").with_json(quantity))
+            .await
+    }
+
+    /// Drains, removes or reactivates `node`. Repeat the call until the progress shows completion.
+    pub async fn set_node_state(
+        &self,
+        node: u32,
+        state: NodeState,
+    ) -> Result<NodeProgress, ClientError> {
+        let request = ApiRequest::new(Method::PUT, format!("/v1/nodes/{node}/state"));
+        self.transport
+            .fetch_json(request.with_json(&NodeStateRequest { state }))
+            .await
+    }
+
+    /// Returns the reasons why restarting `node` would stop a group; none if it is safe.
+    pub async fn check_restart(&self, node: u32) -> Result<Vec<String>, ClientError> {
+        let request = ApiRequest::new(Method::GET, format!("/v1/nodes/{node}/restart-check"));
+        Ok(self
+            .transport
+            .fetch_json::<CheckResult>(request)
+            .await?
+            .obstacles)
+    }
+
+    /// Pins `region` to `nodes`, leader first. Repeat the call until the move is complete.
+    pub async fn move_region(
+        &self,
+        region: u32,
+        nodes: &[u32],
+    ) -> Result<MoveProgress, ClientError> {
+        let request = ApiRequest::for_region(Method::PUT, region, "placement");
+        self.transport
+            .fetch_json(request.with_json(&MoveRequest {
+                nodes: nodes.to_vec(),
+            }))
+            .await
+    }
+
+    /// Changes the tick rate of `region`.
+    pub async fn set_tick_rate(&self, region: u32, tick_hz: f64) -> Result<(), ClientError> {
+        let request = ApiRequest::for_region(Method::PUT, region, "tick-rate");
+        self.transport
+            .fetch_bytes(request.with_json(&TickRateRequest { tick_hz }))
+            .await
+            .map(drop)
+    }
+
+    /// Lets `region` tick again after repeated physics failures paused it.
+    pub async fn resume_region(&self, region: u32) -> Result<(), ClientError> {
+        self.transport
+            .fetch_bytes(ApiRequest::for_region(Method::POST, region, "resume"))
+            .await
+            .map(drop)
+    }
+
+    /// Restarts the group of `region`, which has lost its quorum, from its most current replica.
+    pub async fn recover_region(
+        &self,
+        region: u32,
+        dry_run: bool,
+    ) -> Result<RecoveryReport, ClientError> {
+        self.request_repair(format!("/v1/regions/{region}/recover"), dry_run)
+            .await
+    }
+
+    /// Restarts the directory, which has lost its quorum, from its most current replica.
+    pub async fn recover_directory(&self, dry_run: bool) -> Result<RecoveryReport, ClientError> {
+        self.request_repair("/v1/directory/recover".into(), dry_run)
+            .await
+    }
+
+    /// Resumes the halted border between `region` and `peer`.
+    pub async fn reconcile_link(
+        &self,
+        region: u32,
+        peer: u32,
+        dry_run: bool,
+    ) -> Result<ReconciliationReport, ClientError> {
+        self.request_repair(
+            format!("/v1/regions/{region}/links/{peer}/reconcile"),
+            dry_run,
+        )
+        .await
+    }
+
+    async fn request_repair<T: DeserializeOwned>(
+        &self,
+        path: String,
+        dry_run: bool,
+    ) -> Result<T, ClientError> {
+        let request = ApiRequest::new(Method::POST, path).with_json(&RepairRequest { dry_run });
+        self.transport
+            .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .await
+    }
+
+    /// Creates a token and returns its random secret, which the cluster does not store.
+    pub async fn create_token(&self, name: &str, scopes: &[Scope]) -> Result<String, ClientError> {
+        let secret = format!("{}{}", Uuid::new_v4().simple(), Uuid::new_v4().simple());
+        let body = TokenRequest {
+            name: name.to_owned(),
+            secret,
+            scopes: scopes.to_vec(),
+        };
+        self.transport
+            .fetch_bytes(ApiRequest::new(Method::POST, "/v1/tokens").with_json(&body))
+            .await?;
+        Ok(body.secret)
+    }
+
+    /// Returns every token except the bootstrap token. The list may lag by a second.
+    pub async fn list_tokens(&self) -> Result<Vec<Token>, ClientError> {
+        let request = ApiRequest::new(Method::GET, "/v1/tokens");
+        Ok(self
+            .transport
+            .fetch_json::<TokenList>(request)
+            .await?
+            .tokens)
+    }
+
+    /// Deletes the token `name`, if it exists.
+    pub async fn revoke_token(&self, name: &str) -> Result<(), ClientError> {
+        let request = ApiRequest::new(Method::DELETE, "/v1/tokens").with_query([("name", name)]);
+        self.transport.fetch_bytes(request).await.map(drop)
+    }
+}

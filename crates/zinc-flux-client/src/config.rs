@@ -1,0 +1,52 @@
+//! The client's settings.
+
+use std::time::Duration;
+
+use zinc_flux_api::ClusterFile;
+
+/// The settings of a [`Client`](crate::Client).
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The URLs of one or more nodes. `http://` is accepted for loopback addresses only.
+    pub urls: Vec<String>,
+    /// The bearer token.
+    pub token: String,
+    /// The PEM certificates of the authority that signed the nodes' certificates, for HTTPS.
+    pub ca_certificate: Option<String>,
+    /// The time after which a request is no longer retried. The default is 30 s.
+    pub retry_timeout: Duration,
+    /// The time after which an unanswered command is sent to another node. The default is 2 s.
+    pub command_attempt_timeout: Duration,
+    /// The shortest time between two batches to one region. The default is 2 ms.
+    pub batch_interval: Duration,
+    /// Further commands fail with [`ClientError::QueueFull`](crate::ClientError::QueueFull) until
+    /// earlier ones are answered. The default is 65,536.
+    pub max_pending_command_count: u32,
+}
+
+impl ClientConfig {
+    /// Returns the default settings for the nodes at `urls`.
+    pub fn new(
+        urls: impl IntoIterator<Item = impl Into<String>>,
+        token: impl Into<String>,
+    ) -> Self {
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            token: token.into(),
+            ca_certificate: None,
+            retry_timeout: Duration::from_secs(30),
+            command_attempt_timeout: Duration::from_secs(2),
+            batch_interval: Duration::from_millis(2),
+            max_pending_command_count: 65_536,
+        }
+    }
+}
+
+impl From<&ClusterFile> for ClientConfig {
+    fn from(file: &ClusterFile) -> Self {
+        Self {
+            ca_certificate: file.ca_certificate.clone(),
+            ..Self::new(file.nodes.iter().map(|node| &node.http_url), &file.token)
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The client's errors.
+
+use zinc_flux_api::{CommandKey, Problem};
+
+/// Why a request failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum ClientError {
+    /// A setting or a parameter is invalid. Nothing was sent.
+    #[error("{0}")]
+    Invalid(String),
+    /// A node answered with a problem document. Status 409 is a refusal without effect.
+    #[error(transparent)]
+    Problem(Box<Problem>),
+    /// The node at `url` did not answer.
+    #[error("no response from {url}: {cause}")]
+    Transport { url: String, cause: String },
+    /// The response is not a document of this API.
+    #[error("the response is malformed: {0}")]
+    MalformedResponse(String),
+    /// The client has `max_pending_command_count` unanswered commands. Nothing was sent.
+    #[error("max_pending_command_count commands are unanswered")]
+    QueueFull,
+    /// The command with `key` may have taken effect. Executing it again with that key is safe;
+    /// with a new key it may take effect twice.
+    #[error("the outcome of the command with key {key} is unknown: {cause}")]
+    OutcomeUnknown {
+        key: CommandKey,
+        cause: Box<ClientError>,
+    },
+}
+
+impl ClientError {
+    /// Returns the problem document, if a node answered with one.
+    pub fn as_problem(&self) -> Option<&Problem> {
+        match self {
+            Self::Problem(problem) => Some(problem),
+            _ => None,
+        }
+    }
+
+    /// Returns the HTTP status of the problem document.
+    pub fn get_status(&self) -> Option<u16> {
+        self.as_problem().map(|problem| problem.status)
+    }
+
+    /// Returns whether the same request may succeed later or on another node.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Transport { .. })
+            || self.as_problem().is_some_and(Problem::is_retryable)
+    }
+}

@@ -1,0 +1,217 @@
+//! Reads of regions, status and audits.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use reqwest::{Method, Response};
+use zinc_flux_api::{
+    Account, Audit, AuditList, AuditRequest, CellQuery, CellRange, ChangeQuery, ChangeSet,
+    ClusterStatus, FeedPage, FeedQuery, RegionCut, RegionList, RegionStatus, StateEntry, World,
+};
+
+use crate::routes::NodeUrl;
+use crate::transport::{ApiRequest, Backoff, LONG_ATTEMPT_TIMEOUT, decode_json};
+use crate::{Client, ClientError};
+
+/// A healthy stream carries a change set at least every second.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Returns the world's settings and quantities.
+    pub async fn get_world(&self) -> Result<World, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::new(Method::GET, "/v1/world"))
+            .await
+    }
+
+    /// Returns the state of every node and region. It may lag.
+    pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::new(Method::GET, "/v1/status"))
+            .await
+    }
+
+    /// Returns the state of every region. It may lag.
+    pub async fn list_regions(&self) -> Result<Vec<RegionStatus>, ClientError> {
+        let request = ApiRequest::new(Method::GET, "/v1/regions");
+        Ok(self
+            .transport
+            .fetch_json::<RegionList>(request)
+            .await?
+            .regions)
+    }
+
+    /// Reads `account` linearizably. Status 404 means that `region` does not hold it.
+    pub async fn get_account(&self, region: u32, account: u64) -> Result<Account, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::for_region(
+                Method::GET,
+                region,
+                &format!("accounts/{account}"),
+            ))
+            .await
+    }
+
+    /// Finds `account`, in transit too. `region_hint`, a region that holds or held it, spares a
+    /// search of every node. Status 404 means that no region knows it.
+    pub async fn locate_account(
+        &self,
+        account: u64,
+        region_hint: Option<u32>,
+    ) -> Result<Account, ClientError> {
+        let request = ApiRequest::new(Method::GET, format!("/v1/accounts/{account}"));
+        self.transport
+            .fetch_json(request.with_query([("region_hint", region_hint)]))
+            .await
+    }
+
+    /// Reads committed cell values linearizably.
+    pub async fn read_cells(
+        &self,
+        region: u32,
+        query: &CellQuery,
+    ) -> Result<CellRange, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::for_region(Method::GET, region, "cells").with_query(query))
+            .await
+    }
+
+    /// Reads an entry of the region's own application state. Status 404 means that it is absent.
+    pub async fn read_state(&self, region: u32, key: &str) -> Result<StateEntry, ClientError> {
+        self.transport
+            .fetch_json(
+                ApiRequest::for_region(Method::GET, region, "state").with_query([("key", key)]),
+            )
+            .await
+    }
+
+    /// Reads a page of the region's committed commands that follow `after_sequence`.
+    pub async fn read_feed(
+        &self,
+        region: u32,
+        after_sequence: u64,
+    ) -> Result<FeedPage, ClientError> {
+        let query = FeedQuery {
+            after: Some(after_sequence),
+            limit: None,
+        };
+        self.transport
+            .fetch_json(ApiRequest::for_region(Method::GET, region, "feed").with_query(query))
+            .await
+    }
+
+    /// Follows the committed changes of `region`.
+    pub fn stream_changes(&self, region: u32, query: ChangeQuery) -> ChangeStream {
+        ChangeStream {
+            client: self.clone(),
+            region,
+            query,
+            connection: None,
+            buffer: BytesMut::new(),
+        }
+    }
+
+    /// Takes and checks a cut. `retains_state` permits [`Client::read_cut_snapshot`] afterwards.
+    pub async fn run_audit(&self, retains_state: bool) -> Result<Audit, ClientError> {
+        let request =
+            ApiRequest::new(Method::POST, "/v1/audits").with_json(&AuditRequest { retains_state });
+        self.transport
+            .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .await
+    }
+
+    /// Returns at most the `max_count` latest retained audits, oldest first.
+    pub async fn list_audits(&self, max_count: u32) -> Result<Vec<Audit>, ClientError> {
+        let request = ApiRequest::new(Method::GET, "/v1/audits").with_query([("limit", max_count)]);
+        Ok(self
+            .transport
+            .fetch_json::<AuditList>(request)
+            .await?
+            .audits)
+    }
+
+    /// Returns the sources and sinks of `region` at the recent audit with `epoch`.
+    pub async fn get_region_cut(&self, region: u32, epoch: u64) -> Result<RegionCut, ClientError> {
+        self.transport
+            .fetch_json(ApiRequest::for_region(
+                Method::GET,
+                region,
+                &format!("cuts/{epoch}"),
+            ))
+            .await
+    }
+
+    /// Returns the encoded state of `region` at the recent audit with `epoch`.
+    pub async fn read_cut_snapshot(&self, region: u32, epoch: u64) -> Result<Bytes, ClientError> {
+        let request =
+            ApiRequest::for_region(Method::GET, region, &format!("cuts/{epoch}/snapshot"));
+        self.transport
+            .fetch_bytes(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .await
+    }
+}
+
+/// The committed changes of one region. It reconnects and resumes by itself.
+pub struct ChangeStream {
+    client: Client,
+    region: u32,
+    query: ChangeQuery,
+    connection: Option<(NodeUrl, Response)>,
+    buffer: BytesMut,
+}
+
+impl ChangeStream {
+    /// Waits for the next change set. An idle region yields an empty one every second.
+    pub async fn read_change_set(&mut self) -> Result<ChangeSet, ClientError> {
+        let mut backoff = Backoff::new(self.client.transport.config.retry_timeout);
+        loop {
+            match self.read_line().await {
+                Ok(line) => {
+                    let changes: ChangeSet = decode_json(&line)?;
+                    self.query.cursor = Some(changes.cursor.clone());
+                    return Ok(changes);
+                }
+                Err(error) => backoff.wait_for_retry(error).await?,
+            }
+        }
+    }
+
+    /// An error or a cancellation drops the connection.
+    async fn read_line(&mut self) -> Result<BytesMut, ClientError> {
+        let transport = &self.client.transport;
+        let (url, mut response) = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                self.buffer.clear();
+                let request = ApiRequest::for_region(Method::GET, self.region, "changes")
+                    .with_query(&self.query);
+                transport
+                    .open_response(&request.with_streamed_response())
+                    .await?
+            }
+        };
+        let mut scanned_length = 0;
+        loop {
+            if let Some(offset) = self.buffer[scanned_length..]
+                .iter()
+                .position(|&byte| byte == b'\n')
+            {
+                self.connection = Some((url, response));
+                return Ok(self.buffer.split_to(scanned_length + offset + 1));
+            }
+            scanned_length = self.buffer.len();
+            let chunk = read_chunk(&mut response)
+                .await
+                .map_err(|error| transport.record_failure(&url, &*error))?;
+            self.buffer.extend_from_slice(&chunk);
+        }
+    }
+}
+
+async fn read_chunk(
+    response: &mut Response,
+) -> Result<Bytes, Box<dyn std::error::Error + Send + Sync>> {
+    Ok(tokio::time::timeout(STREAM_IDLE_TIMEOUT, response.chunk())
+        .await??
+        .ok_or("the stream ended")?)
+}

@@ -1,0 +1,153 @@
+//! Chooses the node for a request.
+//!
+//! Invariant: routes are only hints, because every node forwards to the leader. The token is never
+//! sent unencrypted to an address other than loopback.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use url::{Host, Url};
+use zinc_flux_api::RouteTable;
+
+use crate::ClientError;
+
+/// How long a node is avoided after it failed to answer.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(5);
+
+/// The validated base URL of a node, without a trailing slash.
+pub(crate) type NodeUrl = Arc<str>;
+
+pub(crate) struct Routes {
+    configured_urls: Vec<NodeUrl>,
+    /// The index in `configured_urls` of the node for requests without a usable route.
+    default_index: usize,
+    leaders: HashMap<u32, NodeUrl>,
+    failure_times: HashMap<NodeUrl, Instant>,
+}
+
+impl Routes {
+    pub fn new(urls: &[String]) -> Result<Self, ClientError> {
+        if urls.is_empty() {
+            return Err(ClientError::Invalid(
+                "urls is empty; expected at least one node".into(),
+            ));
+        }
+        Ok(Self {
+            configured_urls: urls
+                .iter()
+                .map(|url| parse_node_url(url))
+                .collect::<Result<_, _>>()?,
+            default_index: fastrand::usize(..urls.len()),
+            leaders: HashMap::new(),
+            failure_times: HashMap::new(),
+        })
+    }
+
+    pub fn select_node(&self, region: Option<u32>) -> NodeUrl {
+        let leader = region.and_then(|region| self.leaders.get(&region));
+        let is_usable = |url: &&NodeUrl| {
+            self.failure_times
+                .get(*url)
+                .is_none_or(|time| time.elapsed() > EXCLUSION_DURATION)
+        };
+        leader
+            .filter(is_usable)
+            .unwrap_or(&self.configured_urls[self.default_index])
+            .clone()
+    }
+
+    /// Avoids the node at `url`, which did not answer.
+    pub fn record_failure(&mut self, url: &NodeUrl) {
+        self.failure_times.insert(url.clone(), Instant::now());
+        self.replace_default_node(url);
+    }
+
+    /// Sends the next request for `region` elsewhere, because the node at `url` may be partitioned.
+    pub fn record_unavailability(&mut self, url: &NodeUrl, region: Option<u32>) {
+        if let Some(region) = region {
+            self.leaders.remove(&region);
+        }
+        self.replace_default_node(url);
+    }
+
+    fn replace_default_node(&mut self, failed_url: &NodeUrl) {
+        let url_count = self.configured_urls.len();
+        if url_count > 1 && self.configured_urls[self.default_index] == *failed_url {
+            // A random step, because consecutive nodes often share a machine.
+            self.default_index = (self.default_index + fastrand::usize(1..url_count)) % url_count;
+        }
+    }
+
+    pub fn set_leader(&mut self, region: u32, url: &str) {
+        if self
+            .leaders
+            .get(&region)
+            .is_none_or(|known_url| **known_url != *url)
+            && let Ok(url) = parse_node_url(url)
+        {
+            self.leaders.insert(region, url);
+        }
+    }
+
+    pub fn apply_table(&mut self, table: &RouteTable) {
+        for (region, leader) in (0..).zip(&table.leaders) {
+            if let Some(url) = leader.and_then(|node| table.node_urls.get(&node)) {
+                self.set_leader(region, url);
+            }
+        }
+    }
+}
+
+fn parse_node_url(text: &str) -> Result<NodeUrl, ClientError> {
+    let is_permitted = Url::parse(text).is_ok_and(|url| match (url.scheme(), url.host()) {
+        ("https", _) | ("http", Some(Host::Domain("localhost"))) => true,
+        ("http", Some(Host::Ipv4(address))) => address.is_loopback(),
+        ("http", Some(Host::Ipv6(address))) => address.is_loopback(),
+        _ => false,
+    });
+    if !is_permitted {
+        return Err(ClientError::Invalid(format!(
+            "url is {text:?}; expected https://, or http:// with a loopback address"
+        )));
+    }
+    Ok(text.trim_end_matches('/').into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_unencrypted_remote_urls() {
+        for url in [
+            "http://node.invalid:7400",
+            "http://192.0.2.1",
+            "127.0.0.1:7400",
+            "",
+        ] {
+            assert!(parse_node_url(url).is_err(), "{url}");
+        }
+        for url in [
+            "https://node.invalid",
+            "http://127.0.0.1:1/",
+            "http://[::1]:1",
+        ] {
+            assert!(parse_node_url(url).is_ok(), "{url}");
+        }
+    }
+
+    #[test]
+    fn avoids_a_failed_leader() {
+        let urls = [
+            "https://a.invalid".to_owned(),
+            "https://b.invalid".to_owned(),
+        ];
+        let mut routes = Routes::new(&urls).unwrap();
+        routes.set_leader(7, &urls[0]);
+        let leader = routes.select_node(Some(7));
+        assert_eq!(*leader, urls[0]);
+        routes.record_failure(&leader);
+        assert_eq!(*routes.select_node(Some(7)), urls[1]);
+    }
+}

@@ -1,0 +1,286 @@
+//! Sends requests and retries them on other nodes.
+//!
+//! Invariant: every request of the API is idempotent, so any of them may be sent again.
+
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Method, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zinc_flux_api::{LEADER_HEADER, Problem};
+
+use crate::routes::{NodeUrl, Routes};
+use crate::{ClientConfig, ClientError};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Shorter than the server's idle timeout, so that the client closes idle connections first.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Longer than the server's timeout for an ordinary request.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(7);
+/// Longer than the server's timeout for audits, repairs and snapshots.
+pub(crate) const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+pub(crate) struct ApiRequest {
+    method: Method,
+    path: String,
+    body: Option<(&'static str, Bytes)>,
+    /// The region whose leader is the best node to ask.
+    region: Option<u32>,
+    attempt_timeout: Duration,
+    /// Whether `attempt_timeout` ends at the response headers.
+    is_streamed: bool,
+}
+
+impl ApiRequest {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self {
+            method,
+            path: path.into(),
+            body: None,
+            region: None,
+            attempt_timeout: ATTEMPT_TIMEOUT,
+            is_streamed: false,
+        }
+    }
+
+    pub fn for_region(method: Method, region: u32, subpath: &str) -> Self {
+        Self::new(method, format!("/v1/regions/{region}/{subpath}")).with_region(region)
+    }
+
+    pub fn with_region(self, region: u32) -> Self {
+        Self {
+            region: Some(region),
+            ..self
+        }
+    }
+
+    pub fn with_timeout(self, attempt_timeout: Duration) -> Self {
+        Self {
+            attempt_timeout,
+            ..self
+        }
+    }
+
+    pub fn with_streamed_response(self) -> Self {
+        Self {
+            is_streamed: true,
+            ..self
+        }
+    }
+
+    pub fn with_query(self, query: impl Serialize) -> Self {
+        let query =
+            serde_urlencoded::to_string(query).expect("query types have only scalar fields");
+        Self {
+            path: format!("{}?{query}", self.path),
+            ..self
+        }
+    }
+
+    pub fn with_body(self, content_type: &'static str, body: impl Into<Bytes>) -> Self {
+        Self {
+            body: Some((content_type, body.into())),
+            ..self
+        }
+    }
+
+    pub fn with_json(self, body: &impl Serialize) -> Self {
+        self.with_body("application/json", encode_json(body))
+    }
+}
+
+pub(crate) struct Transport {
+    pub config: ClientConfig,
+    pub routes: Mutex<Routes>,
+    http_client: reqwest::Client,
+}
+
+impl Transport {
+    pub fn new(config: ClientConfig) -> Result<Self, ClientError> {
+        let routes = Mutex::new(Routes::new(&config.urls)?);
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token))
+            .map_err(|_| ClientError::Invalid("token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+        let builder = reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT);
+        let http_client = (parse_certificates(&config)?.into_iter())
+            .fold(builder, reqwest::ClientBuilder::add_root_certificate)
+            .build()
+            .map_err(convert_certificate_error)?;
+        Ok(Self {
+            config,
+            routes,
+            http_client,
+        })
+    }
+
+    /// Sends `request` once and returns a successful response, whose body is still unread.
+    pub async fn open_response(
+        &self,
+        request: &ApiRequest,
+    ) -> Result<(NodeUrl, Response), ClientError> {
+        let url = self.routes.lock().select_node(request.region);
+        if request.attempt_timeout >= LONG_ATTEMPT_TIMEOUT {
+            // A paused node accepts connections. Detect it before waiting for the long timeout.
+            let probe = self
+                .http_client
+                .head(format!("{url}/healthz"))
+                .timeout(CONNECT_TIMEOUT);
+            probe
+                .send()
+                .await
+                .map_err(|error| self.record_failure(&url, &error))?;
+        }
+        let mut builder = self
+            .http_client
+            .request(request.method.clone(), format!("{url}{}", request.path));
+        if !request.is_streamed {
+            builder = builder.timeout(request.attempt_timeout);
+        }
+        if let Some((content_type, body)) = &request.body {
+            builder = builder
+                .header(CONTENT_TYPE, *content_type)
+                .body(body.clone());
+        }
+        let response = tokio::time::timeout(request.attempt_timeout, builder.send())
+            .await
+            .map_err(|error| self.record_failure(&url, &error))?
+            .map_err(|error| self.record_failure(&url, &error))?;
+        let leader_url = response
+            .headers()
+            .get(LEADER_HEADER)
+            .and_then(|value| value.to_str().ok());
+        if let Some((region, leader_url)) = request.region.zip(leader_url) {
+            self.routes.lock().set_leader(region, leader_url);
+        }
+        let status = response.status();
+        if status.is_success() {
+            return Ok((url, response));
+        }
+        if status.is_server_error() {
+            self.routes
+                .lock()
+                .record_unavailability(&url, request.region);
+        }
+        Err(
+            match decode_json::<Box<Problem>>(&self.read_body(&url, response).await?) {
+                Ok(problem) => ClientError::Problem(problem),
+                Err(_) if status.is_server_error() => ClientError::Transport {
+                    url: url.to_string(),
+                    cause: format!("HTTP {status}"),
+                },
+                Err(_) => ClientError::MalformedResponse(format!(
+                    "HTTP {status} from {url} has no problem document"
+                )),
+            },
+        )
+    }
+
+    pub async fn read_body(&self, url: &NodeUrl, response: Response) -> Result<Bytes, ClientError> {
+        response
+            .bytes()
+            .await
+            .map_err(|error| self.record_failure(url, &error))
+    }
+
+    /// Sends `request`, with retries, and returns the response body.
+    pub async fn fetch_bytes(&self, request: ApiRequest) -> Result<Bytes, ClientError> {
+        let mut backoff = Backoff::new(self.config.retry_timeout);
+        loop {
+            match self.fetch_bytes_once(&request).await {
+                Err(error) => backoff.wait_for_retry(error).await?,
+                body => return body,
+            }
+        }
+    }
+
+    pub async fn fetch_bytes_once(&self, request: &ApiRequest) -> Result<Bytes, ClientError> {
+        let (url, response) = self.open_response(request).await?;
+        self.read_body(&url, response).await
+    }
+
+    pub async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        request: ApiRequest,
+    ) -> Result<T, ClientError> {
+        decode_json(&self.fetch_bytes(request).await?)
+    }
+
+    pub fn record_failure(&self, url: &NodeUrl, error: &dyn Error) -> ClientError {
+        self.routes.lock().record_failure(url);
+        ClientError::Transport {
+            url: url.to_string(),
+            cause: describe_root_cause(error),
+        }
+    }
+}
+
+/// Exponential backoff with jitter, until a deadline.
+pub(crate) struct Backoff {
+    start_time: Instant,
+    retry_timeout: Duration,
+    delay: Duration,
+}
+
+impl Backoff {
+    pub fn new(retry_timeout: Duration) -> Self {
+        Self {
+            start_time: Instant::now(),
+            retry_timeout,
+            delay: INITIAL_BACKOFF,
+        }
+    }
+
+    /// Waits until the next attempt is due, or returns `error` if there is to be none.
+    pub async fn wait_for_retry(&mut self, error: ClientError) -> Result<(), ClientError> {
+        if !error.is_retryable() || self.start_time.elapsed() >= self.retry_timeout {
+            return Err(error);
+        }
+        tokio::time::sleep(self.delay.mul_f64(0.5 + fastrand::f64())).await;
+        self.delay = MAX_BACKOFF.min(self.delay * 2);
+        Ok(())
+    }
+}
+
+fn parse_certificates(config: &ClientConfig) -> Result<Vec<Certificate>, ClientError> {
+    let pem = config.ca_certificate.as_deref().unwrap_or_default();
+    let certificates =
+        Certificate::from_pem_bundle(pem.as_bytes()).map_err(convert_certificate_error)?;
+    match config.urls.iter().find(|url| url.starts_with("https:")) {
+        Some(url) if certificates.is_empty() => Err(ClientError::Invalid(format!(
+            "url {url:?} requires a PEM certificate in ca_certificate"
+        ))),
+        _ => Ok(certificates),
+    }
+}
+
+fn convert_certificate_error(error: reqwest::Error) -> ClientError {
+    ClientError::Invalid(format!(
+        "cannot use ca_certificate: {}",
+        describe_root_cause(&error)
+    ))
+}
+
+fn describe_root_cause(error: &dyn Error) -> String {
+    error
+        .source()
+        .map_or_else(|| error.to_string(), describe_root_cause)
+}
+
+pub(crate) fn encode_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("API types serialize to JSON")
+}
+
+pub(crate) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(body).map_err(|error| ClientError::MalformedResponse(error.to_string()))
+}
