@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::codec::{DecodeError, PackedVector, Reader, encode_vector, write_index};
+use crate::codec::{DecodeError, PackedVector, Reader, Update, encode_vector, write_index};
 use crate::limits::MAX_QUANTITY_COUNT;
 use crate::state::Link;
 
@@ -113,9 +113,7 @@ impl HaloView {
                 *is_present = true;
                 cell_values.copy_to(published_values);
                 link.outbound.counters.lanes[link.get_lane_range(quantity)].clone_into(later_sends);
-                applied_counters.for_each(|pair, units| {
-                    later_sends[pair] = later_sends[pair].wrapping_sub(units)
-                });
+                applied_counters.update_targets(Update::Subtract, later_sends);
                 values.clear();
                 values.extend(
                     published_values

@@ -2,12 +2,13 @@
 //!
 //! Invariant: decoding never panics, and allocates only after the input has been validated.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod block;
 mod packed;
 
-pub(crate) use packed::{
-    PackedVector, decode_zigzag, encode_difference, encode_signed_difference, encode_vector,
-    for_each_nonzero,
-};
+pub(crate) use block::Update;
+pub(crate) use packed::{PackedVector, encode_difference, encode_signed_difference, encode_vector};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_QUANTITY_COUNT;
@@ -143,7 +144,7 @@ pub(crate) fn write_value(value: &impl Serialize, output: &mut Vec<u8>) {
 
 /// Returns a well-distributed hash of `value` (the SplitMix64 finalizer).
 #[inline]
-pub(crate) fn mix_bits(value: u64) -> u64 {
+pub(crate) const fn mix_bits(value: u64) -> u64 {
     let mut bits = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

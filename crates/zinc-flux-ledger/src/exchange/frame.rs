@@ -1,13 +1,14 @@
 //! The wire format of a frame, and the counters that frames replicate.
 //!
-//! Invariant: the checksum is a weighted sum of the counters, so both ends update it from a delta
-//! alone, and an absent quantity contributes zero.
+//! Invariant: the checksum is a weighted sum of the counters, so both ends recompute it only for
+//! the quantities that changed, and an absent quantity contributes zero.
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{
-    DecodeError, FORMAT_VERSION, PackedVector, Reader, encode_difference, mix_bits, write_index,
-    write_value,
+    DecodeError, FORMAT_VERSION, Reader, Update, encode_difference, encode_vector, mix_bits,
+    read_quantity_vectors, write_index, write_value,
 };
 use crate::{CutMarker, LinkCounters};
 
@@ -73,69 +74,85 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Wrapping sums over the lanes of one quantity.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct QuantitySums {
+    /// Where the total is unchanged, so is every lane.
+    pub total: u64,
+    checksum: u64,
+}
+
 /// A volatile copy of a link's `sent` counters: the sender's delta base, or the receiver's newest.
 #[derive(Default)]
 pub(crate) struct FrameCounters {
     pub sequence: u64,
     pub lanes: Vec<u64>,
-    /// The wrapping sum of the lanes of each quantity. Where it is unchanged, so is every lane.
-    pub totals: Vec<u64>,
+    pub sums: Vec<QuantitySums>,
     pub parcel_digest: u64,
     lane_checksum: u64,
 }
 
-/// Returns the odd weight of a lane in the checksum.
-#[inline(always)]
-fn get_lane_weight(lane: usize) -> u64 {
-    mix_bits(lane as u64) | 1
+/// Weights are odd, so that any error in a single lane changes the checksum.
+const PAIR_WEIGHTS: [u64; 64] = {
+    let (mut weights, mut pair) = ([0; 64], 0);
+    while pair < weights.len() {
+        weights[pair] = mix_bits(!(pair as u64)) | 1;
+        pair += 1;
+    }
+    weights
+};
+
+#[multiversion(targets("x86_64+avx512dq+avx512vl", "x86_64+avx2"))]
+fn compute_checksum(quantity: usize, lanes: &[u64]) -> u64 {
+    let mut checksum = 0u64;
+    for (chunk_index, chunk) in (0..).zip(lanes.chunks(PAIR_WEIGHTS.len())) {
+        let terms = chunk
+            .iter()
+            .zip(&PAIR_WEIGHTS)
+            .map(|(units, &weight)| units.wrapping_mul(weight));
+        let chunk_weight = mix_bits((quantity as u64) << 32 | chunk_index) | 1;
+        checksum =
+            checksum.wrapping_add(terms.fold(0, u64::wrapping_add).wrapping_mul(chunk_weight));
+    }
+    checksum
 }
 
 impl FrameCounters {
-    pub fn copy_from(counters: &LinkCounters) -> Self {
-        let terms = counters
-            .lanes
-            .iter()
-            .enumerate()
-            .map(|(lane, units)| units.wrapping_mul(get_lane_weight(lane)));
-        Self {
-            sequence: counters.sequence,
-            lanes: counters.lanes.clone(),
-            totals: counters
-                .lane_totals
-                .iter()
-                .map(|&total| total as u64)
-                .collect(),
-            parcel_digest: counters.parcel_digest,
-            lane_checksum: terms.fold(0, u64::wrapping_add),
-        }
+    pub fn copy_from(counters: &LinkCounters, pair_count: usize) -> Self {
+        let mut copy = Self::default();
+        copy.advance_to(counters, pair_count, true, &mut Vec::new());
+        copy
     }
 
     pub fn get_checksum(&self) -> u64 {
         self.lane_checksum.wrapping_add(self.parcel_digest)
     }
 
-    /// Sets every lane to zero, which is the base of a full frame.
-    pub fn clear_lanes(&mut self) {
-        self.lanes.fill(0);
-        self.totals.fill(0);
-        self.lane_checksum = 0;
-    }
-
     /// Adds zero counters until there are `quantity_count` quantities.
     #[inline]
     pub fn grow(&mut self, quantity_count: usize, pair_count: usize) {
-        if quantity_count > self.totals.len() {
-            self.totals.resize(quantity_count, 0);
+        if quantity_count > self.sums.len() {
+            self.sums.resize(quantity_count, QuantitySums::default());
             self.lanes.resize(quantity_count * pair_count, 0);
         }
     }
 
     /// Adds the validated `lanes` section of a frame.
     pub fn add_lanes(&mut self, section: &[u8], pair_count: usize) {
-        add_section(self, section, pair_count);
+        read_quantity_vectors(section, pair_count, |quantity, amounts| {
+            let added =
+                amounts.update_targets(Update::Add, &mut self.lanes[quantity * pair_count..]);
+            self.update_sums(
+                quantity,
+                pair_count,
+                self.sums[quantity].total.wrapping_add(added.sum as u64),
+            );
+        })
+        .expect("the section was validated");
     }
 
-    /// Appends the `lanes` section that leads from these counters to `sent`, and advances to `sent`.
+    /// Advances to `sent`, and appends the `lanes` section that leads there: from zero if
+    /// `is_full`, and otherwise from these counters.
     pub fn advance_to(
         &mut self,
         sent: &LinkCounters,
@@ -143,43 +160,38 @@ impl FrameCounters {
         is_full: bool,
         section: &mut Vec<u8>,
     ) {
-        if is_full {
-            self.clear_lanes();
-        }
         self.grow(sent.lane_totals.len(), pair_count);
-        let start = section.len();
-        for (quantity, (&total, &base_total)) in
-            sent.lane_totals.iter().zip(&self.totals).enumerate()
-        {
+        for (quantity, &total) in sent.lane_totals.iter().enumerate() {
             let has_changed = if is_full {
                 total != 0
             } else {
-                total as u64 != base_total
+                total as u64 != self.sums[quantity].total
             };
-            if has_changed {
-                let lanes = quantity * pair_count..(quantity + 1) * pair_count;
-                write_index(quantity, section);
-                encode_difference(&sent.lanes[lanes.clone()], &self.lanes[lanes], section);
+            if !has_changed {
+                continue;
             }
+            let range = quantity * pair_count..(quantity + 1) * pair_count;
+            let (sent_lanes, base_lanes) = (&sent.lanes[range.clone()], &mut self.lanes[range]);
+            write_index(quantity, section);
+            if is_full {
+                encode_vector(sent_lanes, section);
+            } else {
+                encode_difference(sent_lanes, base_lanes, section);
+            }
+            base_lanes.copy_from_slice(sent_lanes);
+            self.update_sums(quantity, pair_count, total as u64);
         }
-        self.add_lanes(&section[start..], pair_count);
         (self.sequence, self.parcel_digest) = (sent.sequence, sent.parcel_digest);
     }
-}
 
-#[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn add_section(counters: &mut FrameCounters, section: &[u8], pair_count: usize) {
-    let add_quantity = |quantity: usize, amounts: PackedVector| {
-        let (mut total, mut checksum) = (counters.totals[quantity], counters.lane_checksum);
-        let lanes = counters.lanes.as_mut_slice();
-        amounts.for_each(|pair, amount| {
-            let lane = quantity * pair_count + pair;
-            lanes[lane] = lanes[lane].wrapping_add(amount);
-            total = total.wrapping_add(amount);
-            checksum = checksum.wrapping_add(amount.wrapping_mul(get_lane_weight(lane)));
-        });
-        (counters.totals[quantity], counters.lane_checksum) = (total, checksum);
-    };
-    crate::codec::read_quantity_vectors(section, pair_count, add_quantity)
-        .expect("the section was validated");
+    fn update_sums(&mut self, quantity: usize, pair_count: usize, total: u64) {
+        let checksum =
+            compute_checksum(quantity, &self.lanes[quantity * pair_count..][..pair_count]);
+        let previous =
+            std::mem::replace(&mut self.sums[quantity], QuantitySums { total, checksum });
+        self.lane_checksum = self
+            .lane_checksum
+            .wrapping_add(checksum)
+            .wrapping_sub(previous.checksum);
+    }
 }

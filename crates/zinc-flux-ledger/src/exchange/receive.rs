@@ -287,7 +287,7 @@ impl LinkSession {
         if frame.base_distance.is_none() {
             let mut full = FrameCounters::default();
             (full.sequence, full.parcel_digest) = (counters.sequence, counters.parcel_digest);
-            full.grow(counters.totals.len(), pair_count);
+            full.grow(counters.sums.len(), pair_count);
             full.add_lanes(frame.lanes, pair_count);
             let mut lanes = full.lanes.iter().zip(&counters.lanes);
             if lanes.any(|(sent, &held)| sent.wrapping_sub(held) > MAX_ESCROW_BOUND) {

@@ -80,7 +80,7 @@ pub(crate) struct LinkSession {
 
 impl LinkSession {
     pub(super) fn new(link: &Link) -> Self {
-        let counters = FrameCounters::copy_from(&link.inbound.counters);
+        let counters = FrameCounters::copy_from(&link.inbound.counters, link.get_pair_count());
         Self {
             generation: link.generation,
             received: ReceivedTransfers {

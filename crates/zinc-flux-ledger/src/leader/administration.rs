@@ -104,7 +104,7 @@ impl RegionLeader {
         self.append_event(&Event::AddQuantity { definition, bound });
         self.live_columns
             .push(vec![0; self.logged.cell_count as usize]);
-        self.has_deferred_flow.push(false);
+        self.fields.push(Default::default());
     }
 
     /// Appends `marker`, unless the region has already reached its epoch.

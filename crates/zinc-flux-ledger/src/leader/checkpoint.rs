@@ -8,6 +8,27 @@ use super::RegionLeader;
 use crate::codec::{encode_signed_difference, mix_bits};
 use crate::record::write_checkpoint_header;
 
+/// Settling reads a lane's flow as a signed 64-bit value, which is exact for twice this many units.
+const MAX_UNSETTLED_UNITS: i128 = 1 << 61;
+
+/// What the leader tracks about one quantity's columns.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FieldStatus {
+    /// Whether the live column may hold interior flow that is not logged.
+    pub has_deferred_flow: bool,
+    /// The units that logged writes may still move before a logged border cell could wrap. While it
+    /// is not negative, the column need not be settled.
+    border_margin: i128,
+}
+
+impl FieldStatus {
+    /// Notes a logged write of `units` in total.
+    #[inline]
+    pub fn count_logged_units(&mut self, units: u128) {
+        self.border_margin = self.border_margin.saturating_sub_unsigned(units);
+    }
+}
+
 impl RegionLeader {
     /// Logs all deferred interior flow. Call it before a planned hand-over and at shutdown.
     pub fn checkpoint_fields(&mut self) {
@@ -30,13 +51,26 @@ impl RegionLeader {
 
     /// Checkpoints the groups in which a logged value wrapped, and checks the balance.
     pub(crate) fn checkpoint_wrapped_fields(&mut self) {
-        let groups: Vec<u16> = (self.logged.columns.list_wrapped_quantities())
-            .map(|quantity| self.logged.quantities[quantity].checkpoint_group)
+        let logged = &mut self.logged;
+        let mut quantities = Vec::new();
+        for (quantity, field) in self.fields.iter_mut().enumerate() {
+            if field.border_margin < -MAX_UNSETTLED_UNITS {
+                quantities.push(quantity);
+            }
+            if field.border_margin < 0 {
+                let margin = logged.columns.settle_column(quantity, &logged.links);
+                field.border_margin = i128::from(margin).min(MAX_UNSETTLED_UNITS);
+            }
+        }
+        quantities.extend(logged.columns.list_wrapped_quantities());
+        let groups: Vec<u16> = quantities
+            .iter()
+            .map(|&quantity| logged.quantities[quantity].checkpoint_group)
             .collect();
         if !groups.is_empty() {
             self.checkpoint_groups(|group| groups.contains(&group));
         }
-        if let Err(error) = self.logged.columns.check_balance() {
+        if let Err(error) = self.logged.columns.check_balance(&self.logged.links) {
             panic!(
                 "region {} produced an unbalanced record: {error}",
                 self.logged.id
@@ -45,19 +79,20 @@ impl RegionLeader {
     }
 
     fn checkpoint_groups(&mut self, is_selected: impl Fn(u16) -> bool) {
-        for (quantity, live_column) in self.live_columns.iter().enumerate() {
-            if self.has_deferred_flow[quantity]
-                && is_selected(self.logged.quantities[quantity].checkpoint_group)
+        let logged = &mut self.logged;
+        for (quantity, field) in self.fields.iter_mut().enumerate() {
+            if field.has_deferred_flow && is_selected(logged.quantities[quantity].checkpoint_group)
             {
-                self.has_deferred_flow[quantity] = false;
+                *field = FieldStatus::default();
                 let start = self.record.len();
                 write_checkpoint_header(quantity, &mut self.record);
+                let logged_values = logged.columns.get_settled_values(quantity, &logged.links);
                 encode_signed_difference(
-                    live_column,
-                    &self.logged.columns.values[quantity],
+                    &self.live_columns[quantity],
+                    logged_values,
                     &mut self.record,
                 );
-                self.logged.apply_own_entries(&self.record[start..]);
+                logged.apply_own_entries(&self.record[start..]);
             }
         }
     }

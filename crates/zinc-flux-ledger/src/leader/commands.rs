@@ -49,6 +49,14 @@ impl RegionLeader {
                 }
             }
         };
+        for undo in &self.undo_log[savepoint.undo_length..] {
+            if let Undo::Cell {
+                quantity, amount, ..
+            } = *undo
+            {
+                self.fields[quantity].count_logged_units(amount.into());
+            }
+        }
         let tick = self.logged.tick;
         self.logged.keys.insert(key, fingerprint, tick, &outcome);
         self.logged.command_count += 1;

@@ -4,12 +4,11 @@
 //! of the send order. The marker of a higher epoch precedes every use of the frame that carried it.
 
 use super::RegionLeader;
-use crate::codec::{PackedVector, Reader, encode_difference, encode_vector};
+use crate::codec::{encode_difference, encode_vector};
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::record::{
     Event, Sign, write_acknowledge_header, write_advance, write_event, write_lanes_header,
 };
-use crate::state::write_packed;
 use crate::{Direction, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
 /// A slower region logs the release of its parcels at once, and not with its next tick.
@@ -110,7 +109,7 @@ impl RegionLeader {
             received.counters.sequence - applied_sequence,
             &mut self.record,
         );
-        let result = (0..received.counters.totals.len())
+        let result = (0..received.counters.sums.len())
             .try_for_each(|quantity| self.credit_live_lanes(link, quantity, received));
         self.logged.apply_own_entries(&self.record[start..]);
         result?;
@@ -141,25 +140,30 @@ impl RegionLeader {
     ) -> Result<(), Refusal> {
         let link = &self.logged.links[link_index];
         let (applied, lanes) = (&link.inbound.counters, link.get_lane_range(quantity));
-        if received.counters.totals[quantity] == applied.lane_totals[quantity] as u64 {
+        let total = received.counters.sums[quantity]
+            .total
+            .wrapping_sub(applied.lane_totals[quantity] as u64);
+        if total == 0 {
             return Ok(());
         }
         write_lanes_header(link_index, Direction::Inbound, quantity, &mut self.record);
-        let start = self.record.len();
-        encode_difference(
+        let (sent_lanes, applied_lanes) = (
             &received.counters.lanes[lanes.clone()],
             &applied.lanes[lanes],
-            &mut self.record,
         );
-        let amounts = PackedVector::read(
-            &mut Reader::new(&self.record[start..]),
-            link.get_pair_count(),
-        )
-        .expect("the amounts were encoded above");
-        let column = &mut self.live_columns[quantity];
-        let (_, wrap_count) = write_packed(column, Sign::Credit, amounts, |pair, _| {
-            link.local_cells[pair] as usize
-        });
+        encode_difference(sent_lanes, applied_lanes, &mut self.record);
+        let amounts = sent_lanes
+            .iter()
+            .zip(applied_lanes)
+            .map(|(sent, &applied)| sent.wrapping_sub(applied));
+        let column = self.live_columns[quantity].as_mut_slice();
+        let mut wrap_count = 0;
+        for (&cell, amount) in link.local_cells.iter().zip(amounts.clone()) {
+            let (balance, has_wrapped) = column[cell as usize].overflowing_add(amount);
+            column[cell as usize] = balance;
+            wrap_count += u64::from(has_wrapped);
+        }
+        self.fields[quantity].count_logged_units(total.into());
         if wrap_count == 0 {
             return Ok(());
         }
@@ -167,7 +171,7 @@ impl RegionLeader {
             column,
             &link.local_cells,
             QuantityId(quantity as u16),
-            &amounts.to_vec(),
+            &amounts.collect::<Vec<_>>(),
         ))
     }
 }

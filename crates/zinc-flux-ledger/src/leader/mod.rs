@@ -10,6 +10,8 @@ mod checkpoint;
 mod commands;
 mod inbound;
 
+use checkpoint::FieldStatus;
+
 use crate::codec::FORMAT_VERSION;
 use crate::halo::HaloView;
 use crate::record::{Event, write_event};
@@ -43,8 +45,8 @@ pub struct RegionLeader {
     pub(crate) config: LedgerConfig,
     pub(crate) logged: RegionState,
     pub(crate) live_columns: Vec<Vec<u64>>,
-    /// Whether each quantity may have interior flow that is not logged.
-    pub(crate) has_deferred_flow: Vec<bool>,
+    /// Indexed by quantity.
+    pub(crate) fields: Vec<FieldStatus>,
     pub(crate) links: Vec<LeaderLink>,
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
@@ -65,8 +67,8 @@ impl RegionLeader {
         Self {
             config,
             logged,
-            live_columns: state.columns.values.clone(),
-            has_deferred_flow: vec![false; state.quantities.len()],
+            live_columns: state.copy_columns().collect(),
+            fields: vec![FieldStatus::default(); state.quantities.len()],
             links: links.collect(),
             record: vec![FORMAT_VERSION],
             undo_log: Vec::new(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::link::adjust_total;
 use super::{Execution, RegionState};
-use crate::codec::{DecodeError, PackedVector, Reader, check_field};
+use crate::codec::{DecodeError, PackedVector, Reader, Update, check_field};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Entry, Event, LaneWrite, ReasonWrite, Sign};
 use crate::{
@@ -81,7 +81,9 @@ fn apply_entries(
                 quantity,
                 differences,
             } => {
-                state.columns.apply_checkpoint(quantity, differences);
+                state
+                    .columns
+                    .apply_checkpoint(quantity, differences, &state.links);
             }
             Entry::Tick => {
                 state.tick = state.tick.wrapping_add(1);
@@ -112,7 +114,7 @@ impl RegionState {
     ) -> Result<AppliedRecord, RecordError> {
         let mut summary = AppliedRecord::default();
         apply_entries(self, Reader::open_versioned(record)?, &mut summary)?;
-        self.columns.check_balance()?;
+        self.columns.check_balance(&self.links)?;
         self.keys.evict_keys();
         self.applied_index = index;
         Ok(summary)
@@ -139,15 +141,13 @@ impl RegionState {
             link.bounds_at_send[quantity] = link.bounds[quantity];
         }
         let lane_range = link.get_lane_range(quantity);
-        let (end, cells) = link.split_end(direction);
-        let lanes = &mut end.counters.lanes[lane_range];
-        let total =
-            self.columns
-                .write_cells(quantity, direction.get_sign(), amounts, |pair, amount| {
-                    lanes[pair] = lanes[pair].wrapping_add(amount);
-                    cells[pair] as usize
-                });
-        adjust_total(&mut end.counters.lane_totals[quantity], Sign::Credit, total);
+        let counters = &mut link.get_end_mut(direction).counters;
+        let totals = amounts.update_targets(Update::Add, &mut counters.lanes[lane_range]);
+        adjust_total(
+            &mut counters.lane_totals[quantity],
+            Sign::Credit,
+            totals.sum,
+        );
     }
 
     #[inline(always)]
@@ -161,7 +161,7 @@ impl RegionState {
         } = write;
         let total = self
             .columns
-            .write_cells(quantity, sign, amounts, |index, _| first_cell + index);
+            .write_cells(quantity, first_cell, sign, amounts);
         self.add_reason_total(reason, QuantityId(quantity as u16), sign, total);
     }
 
@@ -193,7 +193,7 @@ impl RegionState {
     }
 
     pub(crate) fn advance_sequence(&mut self, link: usize, direction: Direction, step: u64) {
-        let counters = &mut self.links[link].split_end(direction).0.counters;
+        let counters = &mut self.links[link].get_end_mut(direction).counters;
         counters.sequence = counters.sequence.wrapping_add(step);
     }
 
@@ -204,7 +204,7 @@ impl RegionState {
         for (total, &sent_total) in totals.iter_mut().zip(&sent.lane_totals) {
             *total = sent_total as u64;
         }
-        escrow.for_each(|quantity, units| totals[quantity] = totals[quantity].wrapping_sub(units));
+        escrow.update_targets(Update::Subtract, totals);
         link.acknowledge_sequence(sent.sequence.wrapping_sub(lag));
     }
 
@@ -247,8 +247,8 @@ impl RegionState {
             !matches!(event, Event::Marker(_) | Event::Arrival { .. });
         match event {
             Event::Marker(marker) => {
-                self.columns.check_balance()?;
                 self.take_cut(marker);
+                self.columns.check_balance(&self.links)?;
                 summary.marker = Some(marker);
             }
             Event::SetTickRate(tick_rate) => self.tick_rate = tick_rate,
@@ -266,11 +266,12 @@ impl RegionState {
                 self.check_quantity_count(self.quantities.len() + 1)?;
                 check_bound(bound)?;
                 self.quantities.push(definition);
-                self.columns.values.push(vec![0; self.cell_count as usize]);
                 self.initial_totals.push(0);
                 self.links
                     .iter_mut()
                     .for_each(|link| link.add_quantity(bound));
+                self.columns
+                    .push_column(vec![0; self.cell_count as usize], &self.links);
             }
             Event::Arrival { link, parcel } => {
                 let link = check_link(link)?;
@@ -287,8 +288,7 @@ impl RegionState {
                 cause,
             } => {
                 self.links[check_link(link)?]
-                    .split_end(direction)
-                    .0
+                    .get_end_mut(direction)
                     .halt_cause = Some(cause);
             }
             Event::ReconcileOutbound { link, receiver } => {

@@ -1,118 +1,231 @@
-//! The logged cell columns and the balance check of a record.
+//! The logged cell columns and their balance check.
 //!
-//! Invariant: between records, no quantity is unbalanced. Within a record, a write that is valid
-//! for the live value may wrap the logged value; a later field checkpoint repairs it. Each wrap
-//! changes the true column sum by 2^64, so a record conserves a quantity exactly if its wraps and
-//! checkpoint differences add up to zero.
+//! Invariant: a cell's logged value is its stored value plus the unsettled flow of its lanes. A
+//! transfer changes only its lane counter, which is contiguous in memory. *Settling* a column folds
+//! `applied - sent` into the scattered border cells; a replica does so at each field checkpoint and
+//! marker, and on a copy for each read.
+//!
+//! Stored values use wrapping arithmetic, because a write that is valid for the live value may
+//! overdraw the stored one until the column is settled or checkpointed. Each wrap changes the true
+//! column sum by 2^64, so a quantity is conserved exactly if all such changes cancel.
 
 use std::collections::BTreeMap;
 
 use multiversion::multiversion;
 
-use crate::codec::{PackedVector, decode_zigzag};
+use super::Link;
+use crate::codec::{PackedVector, Update};
 use crate::record::Sign;
 use crate::{QuantityId, RecordError};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug)]
+struct Column {
+    stored_values: Vec<u64>,
+    /// The `applied - sent` that `stored_values` includes, for each cell pair of each link.
+    settled_lanes: Vec<u64>,
+    /// The exact sum of that flow, modulo 2^128.
+    settled_total: u128,
+}
+
+/// The result of settling a column.
+struct Settlement {
+    imbalance: i128,
+    has_wrapped: bool,
+    /// No border cell is closer than this to zero or to `u64::MAX`.
+    margin: u64,
+}
+
+fn list_net_flows(link: &Link, quantity: usize) -> impl Iterator<Item = u64> {
+    let applied = &link.inbound.counters.lanes[link.get_lane_range(quantity)];
+    let sent = &link.outbound.counters.lanes[link.get_lane_range(quantity)];
+    applied
+        .iter()
+        .zip(sent)
+        .map(|(applied, &sent)| applied.wrapping_sub(sent))
+}
+
+fn sum_net_flow(links: &[Link], quantity: usize) -> u128 {
+    links.iter().fold(0, |total: u128, link| {
+        (total.wrapping_add(link.inbound.counters.lane_totals[quantity]))
+            .wrapping_sub(link.outbound.counters.lane_totals[quantity])
+    })
+}
+
+impl Column {
+    /// Wraps `stored_values`, which include all flow that the counters of `links` state.
+    fn new(stored_values: Vec<u64>, links: &[Link], quantity: usize) -> Self {
+        let settled_lanes = links
+            .iter()
+            .flat_map(|link| list_net_flows(link, quantity))
+            .collect();
+        Self {
+            stored_values,
+            settled_lanes,
+            settled_total: sum_net_flow(links, quantity),
+        }
+    }
+
+    fn settle(&mut self, links: &[Link], quantity: usize) -> Settlement {
+        let (values, mut settled_lanes) = (
+            self.stored_values.as_mut_slice(),
+            self.settled_lanes.as_mut_slice(),
+        );
+        let (mut change, mut wrap_bits, mut margin) = (0, 0, u64::MAX);
+        for link in links {
+            let settled_flows = settled_lanes
+                .split_off_mut(..link.get_pair_count())
+                .expect("borders never change");
+            for ((flow, settled_flow), &cell) in list_net_flows(link, quantity)
+                .zip(settled_flows)
+                .zip(&link.local_cells)
+            {
+                let delta = flow.wrapping_sub(std::mem::replace(settled_flow, flow));
+                let old_value = values[cell as usize];
+                let new_value = old_value.wrapping_add(delta);
+                values[cell as usize] = new_value;
+                change += i128::from(new_value) - i128::from(old_value);
+                wrap_bits |= find_wrap_bit(old_value, delta.cast_signed());
+                margin = margin.min(new_value.min(!new_value));
+            }
+        }
+        let total = sum_net_flow(links, quantity);
+        let expected_change = total.wrapping_sub(std::mem::replace(&mut self.settled_total, total));
+        Settlement {
+            imbalance: change.wrapping_sub_unsigned(expected_change),
+            has_wrapped: wrap_bits != 0,
+            margin,
+        }
+    }
+}
+
+/// Returns 1 if `value + delta` is outside the range of `u64`, and otherwise 0, without a branch.
+#[inline(always)]
+pub(crate) fn find_wrap_bit(value: u64, delta: i64) -> u64 {
+    // A wrap flips the top bit of the value to the sign bit of the delta.
+    ((value ^ value.wrapping_add_signed(delta)) & (value ^ delta.cast_unsigned())) >> 63
+}
+
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Columns {
-    /// One column per quantity.
-    pub values: Vec<Vec<u64>>,
-    /// The unexplained change of each column that wrapped or was checkpointed in this record.
+    columns: Vec<Column>,
+    /// The unexplained change of each column in which a value wrapped during this record.
     imbalances: BTreeMap<usize, i128>,
 }
 
 impl Columns {
-    pub fn new(values: Vec<Vec<u64>>) -> Self {
-        Self {
-            values,
-            imbalances: BTreeMap::new(),
+    /// Adds the next quantity, whose logged values are `values`.
+    pub fn push_column(&mut self, values: Vec<u64>, links: &[Link]) {
+        self.columns
+            .push(Column::new(values, links, self.columns.len()));
+    }
+
+    /// Returns the logged values of `quantity`.
+    pub fn copy_logged_values(&self, quantity: usize, links: &[Link]) -> Vec<u64> {
+        let mut column = self.columns[quantity].clone();
+        column.settle(links, quantity);
+        column.stored_values
+    }
+
+    /// Settles `quantity` and returns its logged values.
+    pub fn get_settled_values(&mut self, quantity: usize, links: &[Link]) -> &[u64] {
+        self.settle_column(quantity, links);
+        &self.columns[quantity].stored_values
+    }
+
+    /// Settles `quantity`. Returns how many units can be written before a border cell could wrap.
+    pub fn settle_column(&mut self, quantity: usize, links: &[Link]) -> u64 {
+        let settlement = self.columns[quantity].settle(links, quantity);
+        self.record_imbalance(quantity, settlement.imbalance, settlement.has_wrapped);
+        settlement.margin
+    }
+
+    /// Changes the counters of `links` without changing any cell.
+    pub fn rewrite_counters(&mut self, links: &mut [Link], rewrite: impl FnOnce(&mut [Link])) {
+        for quantity in 0..self.columns.len() {
+            self.settle_column(quantity, links);
+        }
+        rewrite(links);
+        for column in std::mem::take(&mut self.columns) {
+            self.push_column(column.stored_values, links);
         }
     }
 
     pub fn write_cell(&mut self, quantity: usize, cell: usize, sign: Sign, amount: u64) {
-        let value = &mut self.values[quantity][cell];
+        let value = &mut self.columns[quantity].stored_values[cell];
         let (new_value, has_wrapped) = sign.apply(*value, amount);
         *value = new_value;
         self.record_wraps(quantity, sign, u64::from(has_wrapped));
     }
 
-    /// Writes each amount to the cell that `select_cell(index, amount)` returns. Returns their sum.
-    #[inline(always)]
+    /// Writes `amounts` to the cells from `first_cell` on. Returns their sum.
     pub fn write_cells(
         &mut self,
         quantity: usize,
+        first_cell: usize,
         sign: Sign,
         amounts: PackedVector,
-        select_cell: impl FnMut(usize, u64) -> usize,
     ) -> u128 {
-        let (total, wrap_count) =
-            write_packed(&mut self.values[quantity], sign, amounts, select_cell);
-        self.record_wraps(quantity, sign, wrap_count);
-        total
+        let update = if sign == Sign::Credit {
+            Update::Add
+        } else {
+            Update::Subtract
+        };
+        let totals = amounts.update_targets(
+            update,
+            &mut self.columns[quantity].stored_values[first_cell..],
+        );
+        self.record_wraps(quantity, sign, totals.wrap_count);
+        totals.sum
     }
 
-    #[inline(always)]
-    pub fn apply_checkpoint(&mut self, quantity: usize, differences: PackedVector) {
-        let column = self.values[quantity].as_mut_slice();
-        let mut change = 0;
-        differences.for_each(|cell, difference| {
-            let value = column[cell].wrapping_add(decode_zigzag(difference));
-            change += i128::from(value) - i128::from(column[cell]);
-            column[cell] = value;
-        });
-        if change != 0 {
-            *self.imbalances.entry(quantity).or_default() += change;
-        }
+    pub fn apply_checkpoint(&mut self, quantity: usize, differences: PackedVector, links: &[Link]) {
+        let totals = differences.update_targets(
+            Update::AddSignedDifference,
+            &mut self.columns[quantity].stored_values,
+        );
+        self.record_imbalance(
+            quantity,
+            totals.sum.cast_signed() - (i128::from(totals.wrap_count) << 64),
+            false,
+        );
+        self.settle_column(quantity, links);
     }
 
-    #[inline(always)]
     fn record_wraps(&mut self, quantity: usize, sign: Sign, wrap_count: u64) {
-        if wrap_count != 0 {
-            let change = i128::from(wrap_count) << 64;
-            *self.imbalances.entry(quantity).or_default() +=
-                if sign == Sign::Debit { change } else { -change };
+        let change = i128::from(wrap_count) << 64;
+        self.record_imbalance(
+            quantity,
+            if sign == Sign::Debit { change } else { -change },
+            false,
+        );
+    }
+
+    fn record_imbalance(&mut self, quantity: usize, change: i128, has_wrapped: bool) {
+        if change != 0 || has_wrapped {
+            let imbalance = self.imbalances.entry(quantity).or_default();
+            *imbalance = imbalance.wrapping_add(change);
         }
     }
 
-    /// Returns the quantities that need a field checkpoint before the record ends.
+    /// Returns the quantities that may need a field checkpoint before the record ends.
     pub fn list_wrapped_quantities(&self) -> impl Iterator<Item = usize> {
         self.imbalances.keys().copied()
     }
 
-    /// Checks that the writes since the previous call conserved every quantity.
-    pub fn check_balance(&mut self) -> Result<(), RecordError> {
-        while let Some((quantity, imbalance)) = self.imbalances.pop_first() {
+    /// Checks that every wrap since the previous call has been repaired.
+    pub fn check_balance(&mut self, links: &[Link]) -> Result<(), RecordError> {
+        while let Some((quantity, change)) = self.imbalances.pop_first() {
+            let imbalance =
+                change.wrapping_add(self.columns[quantity].settle(links, quantity).imbalance);
             if imbalance != 0 {
-                let quantity = QuantityId(quantity as u16);
                 return Err(RecordError::Unbalanced {
-                    quantity,
+                    quantity: QuantityId(quantity as u16),
                     imbalance,
                 });
             }
         }
         Ok(())
     }
-}
-
-/// Writes `amounts` with wrapping arithmetic. Returns their sum and the number of wraps.
-#[inline(always)]
-pub(crate) fn write_packed(
-    column: &mut [u64],
-    sign: Sign,
-    amounts: PackedVector,
-    mut select_cell: impl FnMut(usize, u64) -> usize,
-) -> (u128, u64) {
-    // `!(!balance + amount)` is `balance - amount`, so one branch-free loop serves both signs.
-    let inversion = if sign == Sign::Debit { u64::MAX } else { 0 };
-    let (mut total, mut wrap_count) = (0, 0);
-    amounts.for_each(|index, amount| {
-        let value = &mut column[select_cell(index, amount)];
-        let (sum, has_wrapped) = (*value ^ inversion).overflowing_add(amount);
-        *value = sum ^ inversion;
-        total += u128::from(amount);
-        wrap_count += u64::from(has_wrapped);
-    });
-    (total, wrap_count)
 }
 
 /// Returns the exact sum of fewer than 2^32 values. Summing the halves separately vectorizes.

@@ -85,13 +85,17 @@ impl RegionState {
             (id.to_string(), balances.collect())
         });
         CutContents {
-            cells: self.columns.values.clone(),
+            cells: self.copy_columns().collect(),
             accounts: accounts.collect(),
         }
     }
 
     /// Recomputes the sums of this state from its cells and accounts.
     pub fn build_cut_report(&self) -> CutReport {
+        self.complete_cut_report(self.sum_cells())
+    }
+
+    fn complete_cut_report(&self, cell_totals: Vec<u128>) -> CutReport {
         let reason_totals = self.reasons.iter().flat_map(|(reason, quantities)| {
             quantities.iter().map(|(&quantity, totals)| ReasonTotal {
                 quantity,
@@ -119,7 +123,7 @@ impl RegionState {
             region: self.id,
             epoch: self.marker.epoch,
             tick: self.tick,
-            cell_totals: self.sum_cells(),
+            cell_totals,
             account_totals: self.sum_accounts(),
             initial_totals: self.initial_totals.clone(),
             reason_totals: reason_totals.collect(),
@@ -131,6 +135,9 @@ impl RegionState {
     /// Advances to `marker` and retains its cut.
     pub(super) fn take_cut(&mut self, marker: CutMarker) {
         let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
+        let cell_totals = (0..self.quantities.len())
+            .map(|quantity| sum_values(self.columns.get_settled_values(quantity, &self.links)))
+            .collect();
         let snapshot = marker.retains_state.then(|| {
             self.release_cut_snapshots();
             Bytes::from(self.encode_snapshot())
@@ -139,17 +146,15 @@ impl RegionState {
             self.cuts.pop_front();
         }
         self.cuts.push_back(Cut {
-            report: self.build_cut_report(),
+            report: self.complete_cut_report(cell_totals),
             snapshot,
             previous_epoch,
         });
     }
 
     pub(super) fn sum_cells(&self) -> Vec<u128> {
-        self.columns
-            .values
-            .iter()
-            .map(|column| sum_values(column))
+        self.copy_columns()
+            .map(|column| sum_values(&column))
             .collect()
     }
 

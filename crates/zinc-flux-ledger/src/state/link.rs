@@ -194,12 +194,11 @@ impl Link {
         }
     }
 
-    /// Returns one end for writing, and this region's border cells.
     #[inline]
-    pub fn split_end(&mut self, direction: Direction) -> (&mut LinkEnd, &[u32]) {
+    pub fn get_end_mut(&mut self, direction: Direction) -> &mut LinkEnd {
         match direction {
-            Direction::Outbound => (&mut self.outbound, &self.local_cells),
-            Direction::Inbound => (&mut self.inbound, &self.local_cells),
+            Direction::Outbound => &mut self.outbound,
+            Direction::Inbound => &mut self.inbound,
         }
     }
 

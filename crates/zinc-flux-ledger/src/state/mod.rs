@@ -5,7 +5,6 @@
 //! before the record that it reflects has committed.
 
 mod apply;
-mod changes;
 mod columns;
 mod cut;
 mod execution;
@@ -21,9 +20,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;
-pub use changes::RecordChanges;
 use columns::Columns;
-pub(crate) use columns::{sum_values, write_packed};
+pub(crate) use columns::{find_wrap_bit, sum_values};
 pub use cut::{Cut, CutError, CutMarker};
 pub(crate) use execution::Execution;
 pub use link::{Direction, HaltCause, LinkCounters};
@@ -46,7 +44,10 @@ pub(crate) struct ReasonTotals {
 
 /// A region's state at one log index. Cell values are the logged ones: they exclude interior flow
 /// since the latest field checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// Store and transmit it with [`encode_snapshot`](Self::encode_snapshot). The serde traits serve
+/// that codec only: they omit the cells and validate nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegionState {
     pub(crate) id: RegionId,
     pub(crate) cell_count: u32,
@@ -76,6 +77,15 @@ pub struct RegionState {
     #[serde(skip)]
     pub(crate) cuts: VecDeque<Cut>,
 }
+
+/// Replicas settle their columns at different times, so states compare by their snapshots.
+impl PartialEq for RegionState {
+    fn eq(&self, other: &Self) -> bool {
+        self.encode_snapshot() == other.encode_snapshot()
+    }
+}
+
+impl Eq for RegionState {}
 
 impl RegionState {
     /// Returns the region's ID.
@@ -122,12 +132,15 @@ impl RegionState {
         self.tick_rate
     }
 
-    /// Returns the logged column of `quantity`, if it is registered.
-    pub fn get_cells(&self, quantity: QuantityId) -> Option<&[u64]> {
-        self.columns
-            .values
-            .get(usize::from(quantity.0))
-            .map(Vec::as_slice)
+    /// Returns a copy of the logged column of `quantity`, if it is registered.
+    pub fn get_cells(&self, quantity: QuantityId) -> Option<Vec<u64>> {
+        let index = usize::from(quantity.0);
+        (index < self.quantities.len()).then(|| self.columns.copy_logged_values(index, &self.links))
+    }
+
+    /// Returns a copy of each logged column.
+    pub(crate) fn copy_columns(&self) -> impl Iterator<Item = Vec<u64>> {
+        (0..self.quantities.len()).map(|index| self.columns.copy_logged_values(index, &self.links))
     }
 
     /// Returns the neighbors, in [`LinkId`] order.

@@ -199,11 +199,15 @@ impl RegionState {
             self.links[link].get_pair_count(),
         )?;
         self.log_discrepancies(Sign::Credit, &plan.reconciliation.source_totals);
+        let sent_sequence = plan.sent.sequence;
+        self.columns.rewrite_counters(&mut self.links, |links| {
+            links[link].outbound.counters = plan.sent
+        });
         let link = &mut self.links[link];
         link.acknowledge_sequence(plan.delivered_sequence);
         link.parcels
             .iter_mut()
-            .for_each(|parcel| parcel.sequence = plan.sent.sequence);
+            .for_each(|parcel| parcel.sequence = sent_sequence);
         link.acknowledged_sequence = plan.applied.sequence;
         link.acknowledged_totals = plan
             .applied
@@ -211,7 +215,6 @@ impl RegionState {
             .iter()
             .map(|&total| total as u64)
             .collect();
-        link.outbound.counters = plan.sent;
         link.outbound.halt_cause = None;
         link.generation = link.generation.wrapping_add(1);
         // A rolled-back receiver returns units to escrow, which may then exceed the bound.

@@ -68,15 +68,15 @@ impl RegionState {
             columns.len(),
         )?;
         columns.resize(state.quantities.len(), Vec::new());
-        for column in &mut columns {
+        for mut column in columns {
             check_field(
                 [0, cell_count].contains(&column.len()),
                 "column length",
                 column.len(),
             )?;
             column.resize(cell_count, 0);
+            state.columns.push_column(column, &state.links);
         }
-        state.columns = Columns::new(columns);
         let totals = state.sum_cells().into_iter().zip(state.sum_accounts());
         state.initial_totals = totals.map(|(cells, accounts)| cells + accounts).collect();
         state.recount_bytes();
@@ -106,8 +106,8 @@ impl RegionState {
         let mut snapshot = Vec::with_capacity(self.quantities.len() * self.cell_count as usize * 4);
         snapshot.push(FORMAT_VERSION);
         write_value(self, &mut snapshot);
-        for column in &self.columns.values {
-            encode_vector(column, &mut snapshot);
+        for column in self.copy_columns() {
+            encode_vector(&column, &mut snapshot);
         }
         snapshot.shrink_to_fit();
         snapshot
@@ -122,7 +122,9 @@ impl RegionState {
             .map(|_| PackedVector::read(&mut reader, state.cell_count as usize))
             .collect::<Result<Vec<_>, _>>()?;
         reader.check_end()?;
-        state.columns = Columns::new(columns.into_iter().map(PackedVector::to_vec).collect());
+        for column in columns {
+            state.columns.push_column(column.to_vec(), &state.links);
+        }
         state.recount_bytes();
         Ok(state)
     }

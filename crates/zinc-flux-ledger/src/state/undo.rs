@@ -4,10 +4,10 @@
 //! are therefore reverted from their record entries, in any order, and need no undo log. Writes
 //! that replace a value leave an [`Undo`], and those are reverted newest first.
 
+use super::RegionState;
 use super::link::adjust_total;
 use super::parcel::ArrivalUndo;
-use super::{RegionState, write_packed};
-use crate::codec::Reader;
+use crate::codec::{Reader, Update};
 use crate::record::{Entry, LaneWrite, ReasonWrite, Sign};
 use crate::{AccountId, CommandKey, QuantityId, StateEntry, TickRate};
 
@@ -156,16 +156,14 @@ impl RegionState {
             amounts,
         } = write;
         let sign = direction.get_sign().invert();
-        let lane_range = self.links[link].get_lane_range(quantity);
-        let (end, cells) = self.links[link].split_end(direction);
-        let lanes = &mut end.counters.lanes[lane_range];
-        amounts.for_each(|pair, amount| lanes[pair] = lanes[pair].wrapping_sub(amount));
-        let select_cell = |pair: usize, _| cells[pair] as usize;
-        write_packed(live_column, sign, amounts, select_cell);
-        let total = self
-            .columns
-            .write_cells(quantity, sign, amounts, select_cell);
-        adjust_total(&mut end.counters.lane_totals[quantity], Sign::Debit, total);
+        let link = &mut self.links[link];
+        for (&cell, amount) in link.local_cells.iter().zip(amounts.to_vec()) {
+            live_column[cell as usize] = sign.apply(live_column[cell as usize], amount).0;
+        }
+        let lane_range = link.get_lane_range(quantity);
+        let counters = &mut link.get_end_mut(direction).counters;
+        let totals = amounts.update_targets(Update::Subtract, &mut counters.lanes[lane_range]);
+        adjust_total(&mut counters.lane_totals[quantity], Sign::Debit, totals.sum);
     }
 
     fn revert_reason(&mut self, write: ReasonWrite, live_column: &mut [u64]) {
@@ -176,11 +174,12 @@ impl RegionState {
             first_cell,
             amounts,
         } = write;
-        let select_cell = |index, _| first_cell + index;
-        write_packed(live_column, sign.invert(), amounts, select_cell);
+        for (balance, amount) in live_column[first_cell..].iter_mut().zip(amounts.to_vec()) {
+            *balance = sign.invert().apply(*balance, amount).0;
+        }
         let total = self
             .columns
-            .write_cells(quantity, sign.invert(), amounts, select_cell);
+            .write_cells(quantity, first_cell, sign.invert(), amounts);
         self.add_reason_total(
             reason,
             QuantityId(quantity as u16),

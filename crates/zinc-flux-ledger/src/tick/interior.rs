@@ -10,6 +10,7 @@ use multiversion::multiversion;
 
 use super::OpenTick;
 use crate::record::Sign;
+use crate::state::find_wrap_bit;
 use crate::{Location, QuantityId, Refusal, WriteError};
 
 /// A move between two cells.
@@ -148,7 +149,7 @@ impl OpenTick {
             first_cell: cells.start,
             range,
         });
-        self.leader.has_deferred_flow[index] = true;
+        self.leader.fields[index].has_deferred_flow = true;
         Ok(())
     }
 
@@ -189,7 +190,7 @@ impl OpenTick {
             quantity: index,
             range,
         });
-        self.leader.has_deferred_flow[index] |= !fluxes.is_empty();
+        self.leader.fields[index].has_deferred_flow |= !fluxes.is_empty();
         Ok(())
     }
 
@@ -232,16 +233,14 @@ fn revert_fluxes(column: &mut [u64], fluxes: &[Flux]) {
 fn add_deltas(values: &mut [u64], deltas: &[i64]) -> (i128, bool) {
     let (mut low_sum, mut high_sum, mut wrap_bits) = (0i64, 0i64, 0u64);
     for (value, &delta) in values.iter_mut().zip(deltas) {
-        let new_value = value.wrapping_add_signed(delta);
-        // A wrap flips the top bit of the value to the sign bit of the delta.
-        wrap_bits |= (*value ^ new_value) & (*value ^ delta.cast_unsigned());
-        *value = new_value;
+        wrap_bits |= find_wrap_bit(*value, delta);
+        *value = value.wrapping_add_signed(delta);
         low_sum = low_sum.wrapping_add(delta & 0xffff_ffff);
         high_sum = high_sum.wrapping_add(delta >> 32);
     }
     (
         (i128::from(high_sum) << 32) + i128::from(low_sum),
-        wrap_bits >> 63 != 0,
+        wrap_bits != 0,
     )
 }
 

@@ -3,7 +3,7 @@
 //! Invariant: the bound is enforced before the debit, and what is not accepted stays in its cell.
 
 use super::OpenTick;
-use crate::codec::{encode_vector, for_each_nonzero, mix_bits};
+use crate::codec::{encode_vector, mix_bits};
 use crate::record::{write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
@@ -52,16 +52,7 @@ impl OpenTick {
             leader.live_columns[quantity].as_mut_slice(),
             state.local_cells.as_slice(),
         );
-        let (mut total, mut transfer_count) = (0u128, 0);
-        accepted_amounts.fill(0);
-        for_each_nonzero(amounts, |pair, amount| {
-            let balance = &mut column[cells[pair] as usize];
-            let amount = amount.min(*balance);
-            *balance -= amount;
-            accepted_amounts[pair] = amount;
-            total += u128::from(amount);
-            transfer_count += u32::from(amount != 0);
-        });
+        let (total, mut transfer_count) = debit_cells(column, cells, amounts, accepted_amounts);
         let capacity = state.get_capacity(quantity);
         let refused_total = total.saturating_sub(capacity.into());
         if refused_total > 0 {
@@ -80,6 +71,7 @@ impl OpenTick {
             leader.links[link_index].is_throttled = true;
         }
         if transfer_count > 0 {
+            leader.fields[quantity].count_logged_units(total - refused_total);
             self.append_send(link_index, quantity, accepted_amounts);
         }
         Ok(SendSummary {
@@ -106,6 +98,29 @@ impl OpenTick {
             encode_vector(amounts, record);
         });
     }
+}
+
+/// Debits each amount, limited to its cell's balance. Returns the sum and the non-zero count.
+fn debit_cells(
+    column: &mut [u64],
+    cells: &[u32],
+    amounts: &[u64],
+    debited_amounts: &mut [u64],
+) -> (u128, u32) {
+    let (mut total, mut transfer_count) = (0, 0);
+    if amounts.iter().fold(0, |bits, amount| bits | amount) == 0 {
+        debited_amounts.fill(0);
+        return (total, transfer_count);
+    }
+    // Skipping the zeros would cost more in mispredicted branches than it saves.
+    for ((&cell, &amount), debited_amount) in cells.iter().zip(amounts).zip(debited_amounts) {
+        let balance = &mut column[cell as usize];
+        *debited_amount = amount.min(*balance);
+        *balance -= *debited_amount;
+        total += u128::from(*debited_amount);
+        transfer_count += u32::from(*debited_amount != 0);
+    }
+    (total, transfer_count)
 }
 
 /// Divides `capacity` exactly among amounts that sum to `total`, by carrying the remainder from

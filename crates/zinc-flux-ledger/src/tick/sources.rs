@@ -9,6 +9,7 @@ use super::OpenTick;
 use crate::codec::encode_vector;
 use crate::limits::MAX_NAME_BYTES;
 use crate::record::{Sign, write_reason_header};
+use crate::state::sum_values;
 use crate::{Location, QuantityId, WriteError};
 
 impl OpenTick {
@@ -65,6 +66,7 @@ impl OpenTick {
                 .expect("a value wrapped")
                 .into());
         }
+        self.leader.fields[index].count_logged_units(sum_values(amounts));
         self.leader.append_entries(|_, record| {
             write_reason_header(sign, index, reason, cells, record);
             encode_vector(amounts, record);

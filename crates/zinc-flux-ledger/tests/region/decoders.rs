@@ -64,7 +64,7 @@ fn corrupt_record_is_rejected_or_still_balances() {
     for record in list_corruptions(&region.uncommitted_records[0]) {
         let mut state = region.state.clone();
         match state.apply_record(9, &record) {
-            Ok(_) => assert!(!has_region_drift(&state) && state.describe_record(&record).is_ok()),
+            Ok(_) => assert!(!has_region_drift(&state)),
             Err(error) => {
                 unbalanced_count += usize::from(matches!(error, RecordError::Unbalanced { .. }))
             }
@@ -95,7 +95,7 @@ fn corrupt_frame_never_credits_other_amounts() {
             (result, receiver)
         };
         let (unchanged, credited) = (run_receiver(&[]).1, run_receiver(&frame.bytes).1);
-        let get_balances = |region: &Region| (region.get_ore().to_vec(), region.get_player_ore());
+        let get_balances = |region: &Region| (region.get_ore(), region.get_player_ore());
         assert_ne!(get_balances(&unchanged), get_balances(&credited));
         for bytes in list_corruptions(&frame.bytes) {
             match run_receiver(&bytes) {

@@ -210,7 +210,7 @@ impl Region {
         };
     }
 
-    pub fn get_ore(&self) -> &[u64] {
+    pub fn get_ore(&self) -> Vec<u64> {
         self.state.get_cells(ORE).unwrap()
     }
 

@@ -273,7 +273,7 @@ impl Schedule {
             });
             assert_eq!(
                 (region.get_ore(), region.state.get_accounts()),
-                (&cells[..], &accounts),
+                (cells, &accounts),
                 "seed {}",
                 self.seed
             );

@@ -112,7 +112,7 @@ fn rejected_writes_name_their_cause_and_change_nothing() {
     world.regions[0]
         .commit_command(&[create_ore(Location::Cell(7), u64::MAX - INITIAL_BALANCE)])
         .unwrap();
-    let expected_cells = world.regions[0].get_ore().to_vec();
+    let expected_cells = world.regions[0].get_ore();
     for (write, expected_message) in cases {
         world.regions[0].commit_tick(|tick| {
             let message = write(tick).unwrap_err().to_string();
@@ -205,29 +205,4 @@ fn rolled_back_tick_leaves_no_trace() {
         (records, world.regions[0].state.encode_snapshot())
     };
     assert_eq!(run(2), run(0));
-}
-
-#[test]
-fn record_description_lists_new_values() {
-    let mut world = World::create_pair();
-    let region = &mut world.regions[0];
-    let command = build_command(1, &[mine_ore(5, 10)]);
-    region.run_tick(|tick| {
-        send_ore(tick, [0, 0, 1, 2]);
-        tick.apply_sources(HEAT, "sun", 3, &[0, 4]).unwrap();
-        tick.execute_command(&command, UNIX_TIME_MS).unwrap();
-    });
-    let record = region.uncommitted_records[0].clone();
-    let summary = region.commit_record().unwrap();
-    assert_eq!((summary.tick, summary.command_count), (Some(1), 1));
-    let changes = region.state.describe_record(&record).unwrap();
-    assert_eq!(
-        changes.cells,
-        [(ORE, vec![(2, 997), (5, 990)]), (HEAT, vec![(4, 1004)])].into()
-    );
-    assert_eq!(
-        changes.accounts[&PLAYER].as_ref().unwrap().get_balance(ORE),
-        10
-    );
-    assert_eq!(changes.commands[0].command, command);
 }

@@ -1,0 +1,233 @@
+//! AVX-512 versions of the block kernels, which handle eight values per step without a branch.
+//!
+//! Invariant: the load and store helpers mask off every element beyond their slice, so the kernels
+//! are memory-safe for any input.
+
+use std::arch::x86_64::*;
+use std::sync::LazyLock;
+
+use super::block::{BlockLayout, BlockSummary, CompactValues, Encoding, Update, UpdateTotals};
+
+/// Proof that the processor supports the kernels.
+#[derive(Clone, Copy)]
+pub(super) struct Avx512(());
+
+impl Avx512 {
+    #[inline(always)]
+    pub fn detect() -> Option<Self> {
+        static IS_SUPPORTED: LazyLock<bool> = LazyLock::new(|| {
+            is_x86_feature_detected!("avx512f")
+                && is_x86_feature_detected!("avx512bw")
+                && is_x86_feature_detected!("avx512vbmi")
+                && is_x86_feature_detected!("bmi2")
+                && is_x86_feature_detected!("popcnt")
+        });
+        IS_SUPPORTED.then_some(Self(()))
+    }
+
+    #[inline(always)]
+    pub fn compact_block(
+        self,
+        values: &[u64],
+        bases: &[u64],
+        encoding: Encoding,
+        compact: &mut CompactValues,
+    ) -> BlockSummary {
+        // SAFETY: `self` exists only if `detect` found the function's target features.
+        unsafe { compact_block(values, bases, encoding, compact) }
+    }
+
+    #[inline(always)]
+    pub fn update_targets(
+        self,
+        layout: &BlockLayout,
+        bytes: &[u8],
+        update: Update,
+        targets: &mut [u64],
+    ) -> UpdateTotals {
+        // SAFETY: `self` exists only if `detect` found the function's target features.
+        unsafe { update_targets(layout, bytes, update, targets) }
+    }
+}
+
+/// Returns a mask of the first `length` elements of a vector.
+#[inline]
+#[target_feature(enable = "bmi2")]
+fn mask_prefix(length: usize) -> u64 {
+    _bzhi_u64(u64::MAX, length.min(64) as u32)
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn load_bytes(bytes: &[u8]) -> __m512i {
+    // SAFETY: the mask limits the access to the slice, and the load needs no alignment.
+    unsafe { _mm512_maskz_loadu_epi8(mask_prefix(bytes.len()), bytes.as_ptr().cast()) }
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,bmi2")]
+fn load_values(values: &[u64]) -> __m512i {
+    // SAFETY: the mask limits the access to the slice, and the load needs no alignment.
+    unsafe { _mm512_maskz_loadu_epi64(mask_prefix(values.len()) as u8, values.as_ptr().cast()) }
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,bmi2")]
+fn store_values(targets: &mut [u64], values: __m512i) {
+    let mask = mask_prefix(targets.len()) as u8;
+    // SAFETY: the mask limits the access to the slice, and the store needs no alignment.
+    unsafe { _mm512_mask_storeu_epi64(targets.as_mut_ptr().cast(), mask, values) }
+}
+
+#[target_feature(enable = "avx512f,bmi2,popcnt")]
+fn compact_block(
+    values: &[u64],
+    bases: &[u64],
+    encoding: Encoding,
+    compact: &mut CompactValues,
+) -> BlockSummary {
+    let (mut bitmap, mut all_bits, mut value_count) = (0, _mm512_setzero_si512(), 0);
+    for first in (0..values.len()).step_by(8) {
+        let mut encoded = load_values(&values[first..]);
+        if encoding != Encoding::Value {
+            encoded = _mm512_sub_epi64(encoded, load_values(&bases[first..]));
+        }
+        if encoding == Encoding::SignedDifference {
+            encoded = _mm512_xor_si512(
+                _mm512_slli_epi64::<1>(encoded),
+                _mm512_srai_epi64::<63>(encoded),
+            );
+        }
+        let nonzero = _mm512_test_epi64_mask(encoded, encoded);
+        store_values(
+            &mut compact[value_count..value_count + 8],
+            _mm512_maskz_compress_epi64(nonzero, encoded),
+        );
+        value_count += nonzero.count_ones() as usize;
+        bitmap |= u64::from(nonzero) << first;
+        all_bits = _mm512_or_si512(all_bits, encoded);
+    }
+    BlockSummary {
+        bitmap,
+        all_bits: _mm512_reduce_or_epi64(all_bits).cast_unsigned(),
+    }
+}
+
+/// Returns, in each element, at least 57 bits of `bytes` from that element's bit offset on.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi")]
+fn extract_bits(bytes: __m512i, bit_offsets: __m512i) -> __m512i {
+    let broadcast_low_byte = _mm512_broadcast_i32x4(_mm_set_epi64x(0x0808_0808_0808_0808, 0));
+    let first_bytes = _mm512_shuffle_epi8(_mm512_srli_epi64::<3>(bit_offsets), broadcast_low_byte);
+    let byte_indexes = _mm512_add_epi8(first_bytes, _mm512_set1_epi64(0x0706_0504_0302_0100));
+    let words = _mm512_permutexvar_epi8(byte_indexes, bytes);
+    _mm512_srlv_epi64(words, _mm512_and_si512(bit_offsets, _mm512_set1_epi64(7)))
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,bmi2,popcnt")]
+fn update_targets(
+    layout: &BlockLayout,
+    bytes: &[u8],
+    update: Update,
+    targets: &mut [u64],
+) -> UpdateTotals {
+    let zero = _mm512_setzero_si512();
+    let value_offsets = _mm512_mul_epu32(
+        _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7),
+        _mm512_set1_epi64(layout.width as i64),
+    );
+    let value_mask = _mm512_set1_epi64(mask_prefix(layout.width).cast_signed());
+    // `!(!target + value)` is `target - value`, and it carries exactly when that borrows.
+    let inversion = _mm512_set1_epi64(-i64::from(update == Update::Subtract));
+    let (mut wrapped_sums, mut high_sums, mut wrap_count) = (zero, zero, 0);
+    let mut bit_offset = layout.values_offset * 8;
+    for first in (0..targets.len()).step_by(8) {
+        let nonzero = (layout.bitmap >> first) as u8;
+        let bit_offsets =
+            _mm512_add_epi64(value_offsets, _mm512_set1_epi64((bit_offset % 8) as i64));
+        let packed = extract_bits(load_bytes(&bytes[bit_offset / 8..]), bit_offsets);
+        bit_offset += nonzero.count_ones() as usize * layout.width;
+        let mut values = _mm512_maskz_expand_epi64(nonzero, _mm512_and_si512(packed, value_mask));
+        if update == Update::AddSignedDifference {
+            let signs = _mm512_srai_epi64::<63>(_mm512_slli_epi64::<63>(values));
+            values = _mm512_xor_si512(_mm512_srli_epi64::<1>(values), signs);
+        }
+        let targets = &mut targets[first..];
+        let results = _mm512_add_epi64(_mm512_xor_si512(load_values(targets), inversion), values);
+        store_values(targets, _mm512_xor_si512(results, inversion));
+        wrap_count += u64::from(_mm512_cmplt_epu64_mask(results, values).count_ones());
+        wrapped_sums = _mm512_add_epi64(wrapped_sums, values);
+        high_sums = _mm512_add_epi64(high_sums, _mm512_srli_epi64::<32>(values));
+    }
+    let wrapped_sum = _mm512_reduce_add_epi64(wrapped_sums).cast_unsigned();
+    if layout.width < 64 && update != Update::AddSignedDifference {
+        // 64 values of at most 56 bits cannot wrap their sum.
+        return UpdateTotals {
+            sum: wrapped_sum.into(),
+            wrap_count,
+        };
+    }
+    let high_sum = _mm512_reduce_add_epi64(high_sums).cast_unsigned();
+    let low_sum = wrapped_sum.wrapping_sub(high_sum << 32);
+    UpdateTotals {
+        sum: (u128::from(high_sum) << 32) + u128::from(low_sum),
+        wrap_count,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::block::{compact_block_portable, encode_block};
+    use super::*;
+
+    /// Without AVX-512, every other test already runs on the portable kernels.
+    #[test]
+    fn kernels_match_the_portable_ones() {
+        let Some(kernels) = Avx512::detect() else {
+            return;
+        };
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let (length, max_value, density) = (
+                random.usize(1..=64),
+                u64::MAX >> random.u32(..64),
+                random.f64() * 1.5,
+            );
+            let mut draw_value = || {
+                if random.f64() < density {
+                    random.u64(..=max_value)
+                } else {
+                    0
+                }
+            };
+            let [values, bases]: [Vec<u64>; 2] =
+                [(); 2].map(|()| (0..length).map(|_| draw_value()).collect());
+            let encoding = [
+                Encoding::Value,
+                Encoding::Difference,
+                Encoding::SignedDifference,
+            ][random.usize(..3)];
+            let (mut compact, mut expected_compact) = ([0; _], [0; _]);
+            let summary = kernels.compact_block(&values, &bases, encoding, &mut compact);
+            assert_eq!(
+                summary,
+                compact_block_portable(&values, &bases, encoding, &mut expected_compact)
+            );
+            let value_count = summary.bitmap.count_ones() as usize;
+            assert_eq!(compact[..value_count], expected_compact[..value_count]);
+
+            let mut bytes = Vec::new();
+            encode_block(&values, &bases, encoding, &mut compact, &mut bytes);
+            let layout = BlockLayout::read(&bytes, 0, length);
+            for update in [Update::Add, Update::Subtract, Update::AddSignedDifference] {
+                let (mut targets, mut expected_targets) = (bases.clone(), bases.clone());
+                let totals = kernels.update_targets(&layout, &bytes, update, &mut targets);
+                assert_eq!(
+                    totals,
+                    layout.update_targets_portable(&bytes, update, &mut expected_targets)
+                );
+                assert_eq!(targets, expected_targets);
+            }
+        }
+    }
+}
