@@ -22,6 +22,7 @@ mod halo;
 mod ids;
 mod leader;
 pub mod limits;
+mod prefetch;
 mod record;
 mod state;
 mod tick;

@@ -6,7 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, PackedVector, Reader, check_field, write_index, write_value};
+use crate::codec::{
+    DecodeError, PackedVector, Reader, check_field, write_index, write_integer, write_value,
+};
 use crate::state::Parcel;
 use crate::{
     CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
@@ -166,11 +168,11 @@ impl<'a> Entry<'a> {
                 Self::Advance {
                     link: read_link(reader)?,
                     direction,
-                    step: reader.read_value()?,
+                    step: reader.read_integer()?,
                 }
             }
             TAG_ACKNOWLEDGE => {
-                let (link, lag) = (read_link(reader)?, reader.read_value()?);
+                let (link, lag) = (read_link(reader)?, reader.read_integer()?);
                 let length = reader.read_index("quantity count", state.quantities.len() + 1)?;
                 Self::Acknowledge {
                     link,
@@ -247,7 +249,7 @@ pub(crate) fn write_advance(link: usize, direction: Direction, step: u64, record
         TAG_ADVANCE_INBOUND
     });
     write_index(link, record);
-    write_value(&step, record);
+    write_integer(step, record);
 }
 
 /// Starts an [`Entry::Acknowledge`]. The packed escrow of `quantity_count` quantities follows.
@@ -259,7 +261,7 @@ pub(crate) fn write_acknowledge_header(
 ) {
     record.push(TAG_ACKNOWLEDGE);
     write_index(link, record);
-    write_value(&lag, record);
+    write_integer(lag, record);
     write_index(quantity_count, record);
 }
 

@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use super::block::{BlockLayout, BlockSummary, CompactValues, Encoding, Update, UpdateTotals};
+use super::block::{BlockLayout, BlockSummary, Encoding, Update, UpdateTotals};
 
 /// Proof that the processor supports the kernels.
 #[derive(Clone, Copy)]
@@ -26,15 +26,14 @@ impl Avx512 {
     }
 
     #[inline(always)]
-    pub fn compact_block(
-        self,
-        values: &[u64],
-        bases: &[u64],
-        encoding: Encoding,
-        compact: &mut CompactValues,
-    ) -> BlockSummary {
-        // SAFETY: `self` exists only if `detect` found the function's target features.
-        unsafe { compact_block(values, bases, encoding, compact) }
+    pub fn scan_block(self, values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
+        let kernel = match encoding {
+            Encoding::Value => scan_block::<false, false>,
+            Encoding::Difference => scan_block::<true, false>,
+            Encoding::SignedDifference => scan_block::<true, true>,
+        };
+        // SAFETY: `self` exists only if `detect` found the kernel's target features.
+        unsafe { kernel(values, bases) }
     }
 
     #[inline(always)]
@@ -45,8 +44,13 @@ impl Avx512 {
         update: Update,
         targets: &mut [u64],
     ) -> UpdateTotals {
-        // SAFETY: `self` exists only if `detect` found the function's target features.
-        unsafe { update_targets(layout, bytes, update, targets) }
+        let kernel = match update {
+            Update::Add => update_targets::<false, false>,
+            Update::Subtract => update_targets::<true, false>,
+            Update::AddSignedDifference => update_targets::<false, true>,
+        };
+        // SAFETY: `self` exists only if `detect` found the kernel's target features.
+        unsafe { kernel(layout, bytes, targets) }
     }
 }
 
@@ -79,33 +83,31 @@ fn store_values(targets: &mut [u64], values: __m512i) {
     unsafe { _mm512_mask_storeu_epi64(targets.as_mut_ptr().cast(), mask, values) }
 }
 
-#[target_feature(enable = "avx512f,bmi2,popcnt")]
-fn compact_block(
+#[target_feature(enable = "avx512f,bmi2")]
+fn scan_block<const HAS_BASES: bool, const IS_SIGNED: bool>(
     values: &[u64],
     bases: &[u64],
-    encoding: Encoding,
-    compact: &mut CompactValues,
 ) -> BlockSummary {
-    let (mut bitmap, mut all_bits, mut value_count) = (0, _mm512_setzero_si512(), 0);
-    for first in (0..values.len()).step_by(8) {
-        let mut encoded = load_values(&values[first..]);
-        if encoding != Encoding::Value {
-            encoded = _mm512_sub_epi64(encoded, load_values(&bases[first..]));
+    let (mut bitmap, mut all_bits) = (0, _mm512_setzero_si512());
+    let mut prepend_group = |values: &[u64], bases: &[u64]| {
+        let mut encoded = load_values(values);
+        if HAS_BASES {
+            encoded = _mm512_sub_epi64(encoded, load_values(bases));
         }
-        if encoding == Encoding::SignedDifference {
+        if IS_SIGNED {
             encoded = _mm512_xor_si512(
                 _mm512_slli_epi64::<1>(encoded),
                 _mm512_srai_epi64::<63>(encoded),
             );
         }
-        let nonzero = _mm512_test_epi64_mask(encoded, encoded);
-        store_values(
-            &mut compact[value_count..value_count + 8],
-            _mm512_maskz_compress_epi64(nonzero, encoded),
-        );
-        value_count += nonzero.count_ones() as usize;
-        bitmap |= u64::from(nonzero) << first;
+        bitmap = bitmap << 8 | u64::from(_mm512_test_epi64_mask(encoded, encoded));
         all_bits = _mm512_or_si512(all_bits, encoded);
+    };
+    let (value_groups, value_tail) = values.as_chunks::<8>();
+    let (base_groups, base_tail) = bases[..values.len()].as_chunks::<8>();
+    prepend_group(value_tail, base_tail);
+    for (values, bases) in value_groups.iter().zip(base_groups).rev() {
+        prepend_group(values, bases);
     }
     BlockSummary {
         bitmap,
@@ -125,42 +127,43 @@ fn extract_bits(bytes: __m512i, bit_offsets: __m512i) -> __m512i {
 }
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi,bmi2,popcnt")]
-fn update_targets(
+fn update_targets<const SUBTRACTS: bool, const IS_SIGNED: bool>(
     layout: &BlockLayout,
     bytes: &[u8],
-    update: Update,
     targets: &mut [u64],
 ) -> UpdateTotals {
-    let zero = _mm512_setzero_si512();
+    let (zero, ones) = (_mm512_setzero_si512(), _mm512_set1_epi64(-1));
     let value_offsets = _mm512_mul_epu32(
         _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7),
         _mm512_set1_epi64(layout.width as i64),
     );
     let value_mask = _mm512_set1_epi64(mask_prefix(layout.width).cast_signed());
     // `!(!target + value)` is `target - value`, and it carries exactly when that borrows.
-    let inversion = _mm512_set1_epi64(-i64::from(update == Update::Subtract));
-    let (mut wrapped_sums, mut high_sums, mut wrap_count) = (zero, zero, 0);
-    let mut bit_offset = layout.values_offset * 8;
-    for first in (0..targets.len()).step_by(8) {
-        let nonzero = (layout.bitmap >> first) as u8;
+    let inversion = if SUBTRACTS { ones } else { zero };
+    let (mut wrapped_sums, mut high_sums, mut wrap_counts) = (zero, zero, zero);
+    let (mut bitmap, mut bit_offset) = (layout.bitmap, layout.values_offset * 8);
+    for group in targets.chunks_mut(8) {
+        let nonzero = bitmap as u8;
+        bitmap >>= 8;
         let bit_offsets =
             _mm512_add_epi64(value_offsets, _mm512_set1_epi64((bit_offset % 8) as i64));
         let packed = extract_bits(load_bytes(&bytes[bit_offset / 8..]), bit_offsets);
         bit_offset += nonzero.count_ones() as usize * layout.width;
         let mut values = _mm512_maskz_expand_epi64(nonzero, _mm512_and_si512(packed, value_mask));
-        if update == Update::AddSignedDifference {
+        if IS_SIGNED {
             let signs = _mm512_srai_epi64::<63>(_mm512_slli_epi64::<63>(values));
             values = _mm512_xor_si512(_mm512_srli_epi64::<1>(values), signs);
         }
-        let targets = &mut targets[first..];
-        let results = _mm512_add_epi64(_mm512_xor_si512(load_values(targets), inversion), values);
-        store_values(targets, _mm512_xor_si512(results, inversion));
-        wrap_count += u64::from(_mm512_cmplt_epu64_mask(results, values).count_ones());
+        let results = _mm512_add_epi64(_mm512_xor_si512(load_values(group), inversion), values);
+        store_values(group, _mm512_xor_si512(results, inversion));
+        let carries = _mm512_cmplt_epu64_mask(results, values);
+        wrap_counts = _mm512_mask_sub_epi64(wrap_counts, carries, wrap_counts, ones);
         wrapped_sums = _mm512_add_epi64(wrapped_sums, values);
         high_sums = _mm512_add_epi64(high_sums, _mm512_srli_epi64::<32>(values));
     }
+    let wrap_count = _mm512_reduce_add_epi64(wrap_counts).cast_unsigned();
     let wrapped_sum = _mm512_reduce_add_epi64(wrapped_sums).cast_unsigned();
-    if layout.width < 64 && update != Update::AddSignedDifference {
+    if layout.width < 64 && !IS_SIGNED {
         // 64 values of at most 56 bits cannot wrap their sum.
         return UpdateTotals {
             sum: wrapped_sum.into(),
@@ -177,7 +180,7 @@ fn update_targets(
 
 #[cfg(test)]
 mod tests {
-    use super::super::block::{compact_block_portable, encode_block};
+    use super::super::block::{encode_block, scan_block_portable};
     use super::*;
 
     /// Without AVX-512, every other test already runs on the portable kernels.
@@ -207,17 +210,13 @@ mod tests {
                 Encoding::Difference,
                 Encoding::SignedDifference,
             ][random.usize(..3)];
-            let (mut compact, mut expected_compact) = ([0; _], [0; _]);
-            let summary = kernels.compact_block(&values, &bases, encoding, &mut compact);
             assert_eq!(
-                summary,
-                compact_block_portable(&values, &bases, encoding, &mut expected_compact)
+                kernels.scan_block(&values, &bases, encoding),
+                scan_block_portable(&values, &bases, encoding)
             );
-            let value_count = summary.bitmap.count_ones() as usize;
-            assert_eq!(compact[..value_count], expected_compact[..value_count]);
 
             let mut bytes = Vec::new();
-            encode_block(&values, &bases, encoding, &mut compact, &mut bytes);
+            encode_block(&values, &bases, encoding, &mut bytes, |_, _| {});
             let layout = BlockLayout::read(&bytes, 0, length);
             for update in [Update::Add, Update::Subtract, Update::AddSignedDifference] {
                 let (mut targets, mut expected_targets) = (bases.clone(), bases.clone());

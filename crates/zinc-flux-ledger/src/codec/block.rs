@@ -17,16 +17,29 @@ pub(super) const DENSE_FLAG: u8 = 0x80;
 /// A wider value at an odd bit offset would not fit one 8-byte load, so it takes 64 bits.
 pub(super) const MAX_UNALIGNED_WIDTH: usize = 56;
 
-/// The non-zero values of a block, and slack for one more vector store.
-pub(super) type CompactValues = [u64; BLOCK_LENGTH + 8];
+/// A block with fewer non-zero values is faster to apply one value at a time.
+#[cfg(target_arch = "x86_64")]
+const MIN_VECTORIZED_COUNT: u32 = 10;
 
 /// What is encoded for a value and its base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Encoding {
+pub(crate) enum Encoding {
     Value,
     Difference,
     /// The zigzag encoding of the signed difference.
     SignedDifference,
+}
+
+impl Encoding {
+    #[inline(always)]
+    fn encode_value(self, value: u64, base: u64) -> u64 {
+        let difference = value.wrapping_sub(base);
+        match self {
+            Self::Value => value,
+            Self::Difference => difference,
+            Self::SignedDifference => (difference << 1) ^ (difference >> 63).wrapping_neg(),
+        }
+    }
 }
 
 /// How a packed value changes its target. All arithmetic wraps.
@@ -45,7 +58,7 @@ pub(crate) struct UpdateTotals {
     pub wrap_count: u64,
 }
 
-/// The result of compacting a block.
+/// Which encoded values of a block are non-zero, and how wide they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct BlockSummary {
     pub bitmap: u64,
@@ -61,16 +74,18 @@ pub(super) struct BlockLayout {
     pub end_offset: usize,
 }
 
-/// Appends the `encoding` of `values` and `bases`. `compact` is scratch space.
+/// Appends the `encoding` of `values` and `bases`, and calls `visit(index, encoded_value)` for each
+/// non-zero result.
 #[inline(always)]
 pub(super) fn encode_block(
     values: &[u64],
     bases: &[u64],
     encoding: Encoding,
-    compact: &mut CompactValues,
     output: &mut Vec<u8>,
+    mut visit: impl FnMut(usize, u64),
 ) {
-    let BlockSummary { bitmap, all_bits } = compact_block(values, bases, encoding, compact);
+    let bases = &bases[..values.len()];
+    let BlockSummary { bitmap, all_bits } = scan_block(values, bases, encoding);
     let width = match (u64::BITS - all_bits.leading_zeros()) as usize {
         0 => return output.push(0),
         width @ ..=MAX_UNALIGNED_WIDTH => width,
@@ -90,61 +105,49 @@ pub(super) fn encode_block(
     bytes[0] = width as u8 | flag;
     bytes[1..9].copy_from_slice(&bitmap.to_le_bytes());
     let (mut offset, mut word, mut used_bits) = (1 + bitmap_size, 0u64, 0);
-    for value in &compact[..value_count] {
-        word |= value << used_bits;
-        bytes[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
-        used_bits += width;
-        offset += used_bits / 8;
-        word = word.unbounded_shr(used_bits as u32 & !7);
-        used_bits %= 8;
-    }
+    for_each_set_bit(
+        bitmap,
+        #[inline(always)]
+        |index| {
+            let value = encoding.encode_value(values[index], bases[index]);
+            visit(index, value);
+            word |= value << used_bits;
+            bytes[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
+            used_bits += width;
+            offset += used_bits / 8;
+            word = word.unbounded_shr(used_bits as u32 & !7);
+            used_bits %= 8;
+        },
+    );
     output.truncate(end);
 }
 
 #[inline(always)]
-fn compact_block(
-    values: &[u64],
-    bases: &[u64],
-    encoding: Encoding,
-    compact: &mut CompactValues,
-) -> BlockSummary {
+pub(super) fn scan_block(values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
     #[cfg(target_arch = "x86_64")]
     if let Some(kernels) = Avx512::detect() {
-        return kernels.compact_block(values, bases, encoding, compact);
+        return kernels.scan_block(values, bases, encoding);
     }
-    compact_block_portable(values, bases, encoding, compact)
+    scan_block_portable(values, bases, encoding)
 }
 
-/// Writes the non-zero encoded values to the start of `compact`.
 #[inline(always)]
-pub(super) fn compact_block_portable(
+pub(super) fn scan_block_portable(
     values: &[u64],
     bases: &[u64],
     encoding: Encoding,
-    compact: &mut CompactValues,
 ) -> BlockSummary {
     let mut summary = BlockSummary::default();
-    for (index, ((encoded, &value), &base)) in compact.iter_mut().zip(values).zip(bases).enumerate()
-    {
-        let difference = value.wrapping_sub(base);
-        *encoded = match encoding {
-            Encoding::Value => value,
-            Encoding::Difference => difference,
-            Encoding::SignedDifference => (difference << 1) ^ (difference >> 63).wrapping_neg(),
-        };
-        summary.bitmap |= u64::from(*encoded != 0) << index;
-        summary.all_bits |= *encoded;
+    for (index, (&value, &base)) in values.iter().zip(bases).enumerate() {
+        let encoded = encoding.encode_value(value, base);
+        summary.bitmap |= u64::from(encoded != 0) << index;
+        summary.all_bits |= encoded;
     }
-    let mut value_count = 0;
-    for_each_set_bit(summary.bitmap, |index| {
-        compact[value_count] = compact[index];
-        value_count += 1;
-    });
     summary
 }
 
 #[inline(always)]
-fn for_each_set_bit(mut bitmap: u64, mut visit: impl FnMut(usize)) {
+pub(super) fn for_each_set_bit(mut bitmap: u64, mut visit: impl FnMut(usize)) {
     while bitmap != 0 {
         visit(bitmap.trailing_zeros() as usize);
         bitmap &= bitmap - 1;
@@ -153,7 +156,7 @@ fn for_each_set_bit(mut bitmap: u64, mut visit: impl FnMut(usize)) {
 
 /// Reads the little-endian word at `offset`. Bytes past the end are zero.
 #[inline(always)]
-fn load_word(bytes: &[u8], offset: usize) -> u64 {
+pub(super) fn load_word(bytes: &[u8], offset: usize) -> u64 {
     match bytes.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
         Some(word) => u64::from_le_bytes(*word),
         None => load_partial_word(bytes, offset),
@@ -197,7 +200,9 @@ impl BlockLayout {
         targets: &mut [u64],
     ) -> UpdateTotals {
         #[cfg(target_arch = "x86_64")]
-        if let Some(kernels) = Avx512::detect() {
+        if self.bitmap.count_ones() >= MIN_VECTORIZED_COUNT
+            && let Some(kernels) = Avx512::detect()
+        {
             return kernels.update_targets(self, bytes, update, targets);
         }
         self.update_targets_portable(bytes, update, targets)

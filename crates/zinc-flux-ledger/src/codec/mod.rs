@@ -7,8 +7,11 @@ mod avx512;
 mod block;
 mod packed;
 
-pub(crate) use block::Update;
-pub(crate) use packed::{PackedVector, encode_difference, encode_signed_difference, encode_vector};
+pub(crate) use block::{Encoding, Update};
+pub(crate) use packed::{
+    PackedVector, encode_and_visit, encode_difference, encode_signed_difference, encode_vector,
+    for_each_nonzero,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_QUANTITY_COUNT;
@@ -94,6 +97,31 @@ impl<'a> Reader<'a> {
         Ok(index)
     }
 
+    /// Reads an integer written by [`write_integer`].
+    #[inline(always)]
+    pub fn read_integer(&mut self) -> Result<u64, DecodeError> {
+        // Most fields always fit one byte, and a predicted branch shortens the dependency chain.
+        if let [byte, rest @ ..] = self.bytes
+            && byte & 1 == 1
+        {
+            self.bytes = rest;
+            return Ok(u64::from(byte >> 1));
+        }
+        let word = block::load_word(self.bytes, 0);
+        let byte_count = (word | 0x100).trailing_zeros() + 1;
+        let bytes = self.read_bytes(byte_count.into())?;
+        Ok(match byte_count {
+            9 => block::load_word(bytes, 1),
+            _ => (word >> byte_count) & ((1 << (7 * byte_count)) - 1),
+        })
+    }
+
+    #[inline(always)]
+    pub fn read_bytes(&mut self, length: u64) -> Result<&'a [u8], DecodeError> {
+        let length = usize::try_from(length).map_err(|_| DecodeError::Truncated)?;
+        self.bytes.split_off(..length).ok_or(DecodeError::Truncated)
+    }
+
     /// Reads a value written by [`write_value`].
     #[inline]
     pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, DecodeError> {
@@ -137,6 +165,20 @@ pub(crate) fn write_index(index: usize, output: &mut Vec<u8>) {
     }
 }
 
+/// Appends `value` in 1 to 9 bytes. The trailing zeros of the first byte count the further bytes,
+/// so unlike LEB128 it is read without a branch per byte.
+#[inline]
+pub(crate) fn write_integer(value: u64, output: &mut Vec<u8>) {
+    let byte_count = (value | 1).ilog2() as usize / 7 + 1;
+    if byte_count > 8 {
+        output.push(0);
+        output.extend(value.to_le_bytes());
+    } else {
+        output.extend(((value << 1 | 1) << (byte_count - 1)).to_le_bytes());
+        output.truncate(output.len() - 8 + byte_count);
+    }
+}
+
 /// Appends the postcard encoding of `value`.
 pub(crate) fn write_value(value: &impl Serialize, output: &mut Vec<u8>) {
     postcard::to_io(value, output).expect("ledger types always serialize into a Vec");
@@ -149,4 +191,30 @@ pub(crate) const fn mix_bits(value: u64) -> u64 {
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ (bits >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integers_round_trip_at_every_length_boundary() {
+        for value in (0..64)
+            .flat_map(|shift| [(1 << shift) - 1, 1 << shift])
+            .chain([u64::MAX])
+        {
+            let mut bytes = Vec::new();
+            write_integer(value, &mut bytes);
+            let mut reader = Reader::new(&bytes);
+            assert_eq!(
+                (reader.read_integer(), reader.is_empty()),
+                (Ok(value), true)
+            );
+            bytes.pop();
+            assert_eq!(
+                Reader::new(&bytes).read_integer(),
+                Err(DecodeError::Truncated)
+            );
+        }
+    }
 }

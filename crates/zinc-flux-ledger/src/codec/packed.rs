@@ -7,34 +7,59 @@ use multiversion::multiversion;
 
 use super::block::{
     BLOCK_LENGTH, BlockLayout, Encoding, MAX_UNALIGNED_WIDTH, Update, UpdateTotals, encode_block,
+    for_each_set_bit, scan_block,
 };
 use super::{DecodeError, Reader, check_field};
 
 /// Appends `values`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
-    encode_blocks(values, values, Encoding::Value, output);
+    encode_and_visit(values, values, Encoding::Value, output, |_, _| {});
 }
 
 /// Appends the wrapping differences `values - bases`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_difference(values: &[u64], bases: &[u64], output: &mut Vec<u8>) {
-    encode_blocks(values, bases, Encoding::Difference, output);
+    encode_and_visit(values, bases, Encoding::Difference, output, |_, _| {});
 }
 
 /// Appends the differences `values - bases`, for [`Update::AddSignedDifference`].
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_signed_difference(values: &[u64], bases: &[u64], output: &mut Vec<u8>) {
-    encode_blocks(values, bases, Encoding::SignedDifference, output);
+    encode_and_visit(values, bases, Encoding::SignedDifference, output, |_, _| {});
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn encode_blocks(values: &[u64], bases: &[u64], encoding: Encoding, output: &mut Vec<u8>) {
-    assert_eq!(
-        values.len(),
-        bases.len(),
-        "values and bases differ in length"
-    );
-    let mut compact = [0; _];
-    for (values, bases) in values.chunks(BLOCK_LENGTH).zip(bases.chunks(BLOCK_LENGTH)) {
-        encode_block(values, bases, encoding, &mut compact, output);
+/// Appends the `encoding` of `values` and `bases`, and calls `visit(index, encoded_value)` for each
+/// non-zero result.
+#[inline(always)]
+pub(crate) fn encode_and_visit(
+    values: &[u64],
+    bases: &[u64],
+    encoding: Encoding,
+    output: &mut Vec<u8>,
+    mut visit: impl FnMut(usize, u64),
+) {
+    let mut first_index = 0;
+    for block in values.chunks(BLOCK_LENGTH) {
+        encode_block(
+            block,
+            &bases[first_index..],
+            encoding,
+            output,
+            |index, value| visit(first_index + index, value),
+        );
+        first_index += BLOCK_LENGTH;
+    }
+}
+
+/// Calls `visit(index, value)` for each non-zero value, without a branch per zero.
+#[inline(always)]
+pub(crate) fn for_each_nonzero(values: &[u64], mut visit: impl FnMut(usize, u64)) {
+    let mut first_index = 0;
+    for block in values.chunks(BLOCK_LENGTH) {
+        let bitmap = scan_block(block, block, Encoding::Value).bitmap;
+        for_each_set_bit(bitmap, |index| visit(first_index + index, block[index]));
+        first_index += BLOCK_LENGTH;
     }
 }
 

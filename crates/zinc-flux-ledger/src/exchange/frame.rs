@@ -4,16 +4,14 @@
 //! the quantities that changed, and an absent quantity contributes zero.
 
 use multiversion::multiversion;
-use serde::{Deserialize, Serialize};
 
 use crate::codec::{
     DecodeError, FORMAT_VERSION, Reader, Update, encode_difference, encode_vector, mix_bits,
-    read_quantity_vectors, write_index, write_value,
+    read_quantity_vectors, write_index, write_integer,
 };
 use crate::{CutMarker, LinkCounters};
 
 /// One message between the leaders of two adjacent regions. It serves both links of the border.
-#[derive(Serialize, Deserialize)]
 pub(super) struct Frame<'a> {
     /// The log index that the frame reflects. It orders halos and schedules.
     pub log_index: u64,
@@ -30,7 +28,6 @@ pub(super) struct Frame<'a> {
     /// `sequence - base_sequence` in a delta frame, and `None` in a full frame, whose base is zero.
     pub base_distance: Option<u64>,
     /// The checksum of the counters at `sequence`.
-    #[serde(with = "postcard::fixint::le")]
     pub checksum: u64,
 
     /// The committed `applied` sequence number of the reverse link.
@@ -38,39 +35,87 @@ pub(super) struct Frame<'a> {
     /// How many later sends of the reverse link the sender holds in memory.
     pub held_send_count: u64,
     /// The quantity count and the packed `applied` totals; empty if they were already reported.
-    #[serde(serialize_with = "serialize_bytes")]
     pub acknowledged_totals: &'a [u8],
 
     /// For each changed quantity, its index and the packed differences from the base.
-    #[serde(serialize_with = "serialize_bytes")]
     pub lanes: &'a [u8],
     /// The unacknowledged parcels above the base.
-    #[serde(serialize_with = "serialize_bytes")]
     pub parcels: &'a [u8],
     /// In a first or requested full frame, the sender's quantities and their bounds.
-    #[serde(serialize_with = "serialize_bytes")]
     pub registry: &'a [u8],
-    #[serde(serialize_with = "serialize_bytes")]
     pub halo: &'a [u8],
 }
 
-/// Copies a slice at once. By default, serde would serialize it element by element.
-fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
+const RETAINS_STATE_FLAG: u8 = 1;
+const REQUESTS_FULL_FRAME_FLAG: u8 = 2;
+const REQUESTS_REPLY_FLAG: u8 = 4;
+
+#[inline(always)]
+fn read_section<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    let length = reader.read_integer()?;
+    reader.read_bytes(length)
 }
 
 impl<'a> Frame<'a> {
-    #[inline]
+    /// Reads the fields in the order in which [`encode`](Self::encode) writes them.
+    #[inline(always)]
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let mut reader = Reader::open_versioned(bytes)?;
-        let frame = reader.read_value()?;
+        let reader = &mut Reader::open_versioned(bytes)?;
+        let flags = reader.read_byte()?;
+        let frame = Self {
+            requests_full_frame: flags & REQUESTS_FULL_FRAME_FLAG != 0,
+            requests_reply: flags & REQUESTS_REPLY_FLAG != 0,
+            acknowledged_totals: read_section(reader)?,
+            lanes: read_section(reader)?,
+            parcels: read_section(reader)?,
+            registry: read_section(reader)?,
+            halo: read_section(reader)?,
+            marker: CutMarker {
+                epoch: reader.read_integer()?,
+                retains_state: flags & RETAINS_STATE_FLAG != 0,
+            },
+            log_index: reader.read_integer()?,
+            tick_period_us: reader.read_integer()?,
+            next_tick_us: reader.read_integer()?.checked_sub(1),
+            sequence: reader.read_integer()?,
+            base_distance: reader.read_integer()?.checked_sub(1),
+            acknowledged_sequence: reader.read_integer()?,
+            held_send_count: reader.read_integer()?,
+            checksum: reader.read_integer()?,
+        };
         reader.check_end()?;
         Ok(frame)
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
-        output.push(FORMAT_VERSION);
-        write_value(self, output);
+        let flags = (u8::from(self.marker.retains_state) * RETAINS_STATE_FLAG)
+            | (u8::from(self.requests_full_frame) * REQUESTS_FULL_FRAME_FLAG)
+            | (u8::from(self.requests_reply) * REQUESTS_REPLY_FLAG);
+        output.extend([FORMAT_VERSION, flags]);
+        for section in [
+            self.acknowledged_totals,
+            self.lanes,
+            self.parcels,
+            self.registry,
+            self.halo,
+        ] {
+            write_integer(section.len() as u64, output);
+            output.extend_from_slice(section);
+        }
+        let encode_option = |option: Option<u64>| option.map_or(0, |value| value.saturating_add(1));
+        for integer in [
+            self.marker.epoch,
+            self.log_index,
+            self.tick_period_us,
+            encode_option(self.next_tick_us),
+            self.sequence,
+            encode_option(self.base_distance),
+            self.acknowledged_sequence,
+            self.held_send_count,
+            self.checksum,
+        ] {
+            write_integer(integer, output);
+        }
     }
 }
 

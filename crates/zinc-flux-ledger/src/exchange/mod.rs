@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use session::{Acknowledgement, LinkSession, ReceivedTransfers};
 pub use transmit::OutgoingFrame;
 
+use crate::prefetch::prefetch_slice;
 use crate::{
     CutMarker, HaltCause, LedgerConfig, LinkId, QuantityDefinition, Refusal, RegionId,
     RegionLeader, RegionState, TickRate,
@@ -189,6 +190,8 @@ impl LinkExchange {
             return;
         }
         for session in &mut self.links {
+            prefetch_slice(&session.base.sums);
+            prefetch_slice(&session.base.lanes);
             session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
         }
         while let Some((_, halos)) = self

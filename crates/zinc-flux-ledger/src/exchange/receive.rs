@@ -11,6 +11,7 @@ use super::{Acknowledgement, LinkExchange, LinkSession};
 use crate::codec::{DecodeError, PackedVector, Reader, check_field, read_quantity_vectors};
 use crate::halo::read_halo;
 use crate::limits::{MAX_ESCROW_BOUND, MAX_FRAME_BYTES, MAX_PARCEL_COUNT, MAX_QUANTITY_COUNT};
+use crate::prefetch::prefetch_slice;
 use crate::state::{Link, Parcel};
 use crate::{HaltCause, LinkId, QuantityDefinition, RegionId, RegionState};
 
@@ -69,6 +70,10 @@ impl LinkExchange {
 
         let held_sequence = session.received.counters.sequence;
         let can_advance = session.can_advance(&frame, link);
+        if can_advance {
+            prefetch_slice(&link.outbound.counters.lane_totals);
+            session.prefetch_inbound();
+        }
         let payload = can_advance
             .then(|| read_payload(&frame, link, held_sequence))
             .transpose()?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::frame::FrameCounters;
 use super::schedule::TickSchedule;
+use crate::prefetch::prefetch_slice;
 use crate::state::{Link, Parcel};
 use crate::{Direction, HaltCause, LinkCounters, Refusal};
 
@@ -112,6 +113,13 @@ impl LinkSession {
             is_probing: false,
             probed_sequence: 0,
         }
+    }
+
+    /// Prefetches what the peer's frames update.
+    pub fn prefetch_inbound(&self) {
+        prefetch_slice(&self.acknowledgement.totals);
+        prefetch_slice(&self.received.counters.sums);
+        prefetch_slice(&self.received.counters.lanes);
     }
 
     /// Discards what the committed `link` has made obsolete.

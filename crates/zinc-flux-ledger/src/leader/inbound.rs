@@ -3,11 +3,13 @@
 //! Invariant: a link's backlog is credited whole or not at all, so applied state is always a prefix
 //! of the send order. The marker of a higher epoch precedes every use of the frame that carried it.
 
+use multiversion::multiversion;
+
 use super::RegionLeader;
-use crate::codec::{encode_difference, encode_vector};
+use crate::codec::{Encoding, encode_and_visit, encode_vector};
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::record::{
-    Event, Sign, write_acknowledge_header, write_advance, write_event, write_lanes_header,
+    Event, write_acknowledge_header, write_advance, write_event, write_lanes_header,
 };
 use crate::{Direction, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
@@ -102,17 +104,12 @@ impl RegionLeader {
 
     fn append_credits(&mut self, link: usize, received: &ReceivedTransfers) -> Result<(), Refusal> {
         let applied_sequence = self.logged.links[link].inbound.counters.sequence;
-        let start = self.record.len();
-        write_advance(
-            link,
-            Direction::Inbound,
-            received.counters.sequence - applied_sequence,
-            &mut self.record,
-        );
-        let result = (0..received.counters.sums.len())
-            .try_for_each(|quantity| self.credit_live_lanes(link, quantity, received));
-        self.logged.apply_own_entries(&self.record[start..]);
-        result?;
+        let step = received.counters.sequence - applied_sequence;
+        write_advance(link, Direction::Inbound, step, &mut self.record);
+        self.logged.advance_sequence(link, Direction::Inbound, step);
+        for quantity in 0..received.counters.sums.len() {
+            self.credit_lanes(link, quantity, received)?;
+        }
         for parcel in received
             .parcels
             .iter()
@@ -130,71 +127,71 @@ impl RegionLeader {
         Ok(())
     }
 
-    /// Encodes `received - applied` for one quantity and adds it to the live column, even if that
-    /// wraps, so that a rollback can treat every entry alike.
-    fn credit_live_lanes(
+    /// Logs and credits `received - applied` for one quantity.
+    fn credit_lanes(
         &mut self,
         link_index: usize,
         quantity: usize,
         received: &ReceivedTransfers,
     ) -> Result<(), Refusal> {
-        let link = &self.logged.links[link_index];
+        let link = &mut self.logged.links[link_index];
         let (applied, lanes) = (&link.inbound.counters, link.get_lane_range(quantity));
-        let total = received.counters.sums[quantity]
-            .total
-            .wrapping_sub(applied.lane_totals[quantity] as u64);
-        if total == 0 {
+        if received.counters.sums[quantity].total == applied.lane_totals[quantity] as u64 {
             return Ok(());
         }
         write_lanes_header(link_index, Direction::Inbound, quantity, &mut self.record);
-        let (sent_lanes, applied_lanes) = (
-            &received.counters.lanes[lanes.clone()],
-            &applied.lanes[lanes],
-        );
-        encode_difference(sent_lanes, applied_lanes, &mut self.record);
-        let amounts = sent_lanes
-            .iter()
-            .zip(applied_lanes)
-            .map(|(sent, &applied)| sent.wrapping_sub(applied));
-        let column = self.live_columns[quantity].as_mut_slice();
-        let mut wrap_count = 0;
-        for (&cell, amount) in link.local_cells.iter().zip(amounts.clone()) {
-            let (balance, has_wrapped) = column[cell as usize].overflowing_add(amount);
-            column[cell as usize] = balance;
-            wrap_count += u64::from(has_wrapped);
-        }
-        self.fields[quantity].count_logged_units(total.into());
-        if wrap_count == 0 {
-            return Ok(());
-        }
-        Err(explain_overflow(
+        let sent_lanes = &received.counters.lanes[lanes.clone()];
+        let column = &mut self.live_columns[quantity];
+        let (total, overflow) = credit_cells(
             column,
             &link.local_cells,
-            QuantityId(quantity as u16),
-            &amounts.collect::<Vec<_>>(),
-        ))
+            sent_lanes,
+            &applied.lanes[lanes],
+            &mut self.record,
+        );
+        link.increase_lanes(Direction::Inbound, quantity, |applied_lanes| {
+            applied_lanes.copy_from_slice(sent_lanes);
+            total
+        });
+        self.fields[quantity].count_logged_units(total);
+        let Some((cell, amount, balance)) = overflow else {
+            return Ok(());
+        };
+        let (location, quantity) = (Location::Cell(cell), QuantityId(quantity as u16));
+        Err(Refusal::BalanceOverflow {
+            location,
+            quantity,
+            amount,
+            balance,
+        })
     }
 }
 
-/// Names a cell of `column` that wrapped when `amounts` were added to `cells`.
-#[cold]
-fn explain_overflow(
-    column: &[u64],
+/// Appends `sent_lanes - applied_lanes` to `record` and adds it to `cells`, even where that wraps,
+/// so that a rollback can treat every entry alike. Returns the sum, and the cell, amount and
+/// balance of an overflow.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn credit_cells(
+    column: &mut [u64],
     cells: &[u32],
-    quantity: QuantityId,
-    amounts: &[u64],
-) -> Refusal {
-    let mut balances = std::collections::BTreeMap::new();
-    let mut refusals = cells
-        .iter()
-        .zip(amounts)
-        .rev()
-        .filter_map(|(&cell, &amount)| {
-            let balance = balances.entry(cell).or_insert(column[cell as usize]);
-            *balance = balance.wrapping_sub(amount);
-            Sign::Credit
-                .apply_checked(Location::Cell(cell), quantity, *balance, amount)
-                .err()
-        });
-    refusals.next().expect("a credit wrapped")
+    sent_lanes: &[u64],
+    applied_lanes: &[u64],
+    record: &mut Vec<u8>,
+) -> (u128, Option<(u32, u64, u64)>) {
+    let (mut total, mut overflow) = (0, None);
+    encode_and_visit(
+        sent_lanes,
+        applied_lanes,
+        Encoding::Difference,
+        record,
+        |pair, amount| {
+            let balance = &mut column[cells[pair] as usize];
+            if balance.checked_add(amount).is_none() {
+                overflow = Some((cells[pair], amount, *balance));
+            }
+            *balance = balance.wrapping_add(amount);
+            total += u128::from(amount);
+        },
+    );
+    (total, overflow)
 }

@@ -7,14 +7,18 @@ use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use super::link::adjust_total;
-use super::{Execution, RegionState};
+use super::{Execution, Link, RegionState};
 use crate::codec::{DecodeError, PackedVector, Reader, Update, check_field};
 use crate::limits::MAX_ESCROW_BOUND;
+use crate::prefetch::prefetch_slice;
 use crate::record::{Entry, Event, LaneWrite, ReasonWrite, Sign};
 use crate::{
     AccountId, CommandKey, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId,
     ReconcileError, Refusal, RegionId,
 };
+
+/// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
+const MIN_BUSY_LINK_BYTES: usize = 64;
 
 /// An account that a parcel delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +116,10 @@ impl RegionState {
         index: u64,
         record: &[u8],
     ) -> Result<AppliedRecord, RecordError> {
+        if record.len() > self.links.len() * MIN_BUSY_LINK_BYTES {
+            prefetch_slice(&self.links);
+            self.links.iter().for_each(Link::prefetch_counters);
+        }
         let mut summary = AppliedRecord::default();
         apply_entries(self, Reader::open_versioned(record)?, &mut summary)?;
         self.columns.check_balance(&self.links)?;
@@ -130,23 +138,11 @@ impl RegionState {
 
     #[inline(always)]
     fn apply_lanes(&mut self, write: LaneWrite) {
-        let LaneWrite {
-            link,
-            direction,
-            quantity,
-            amounts,
-        } = write;
-        let link = &mut self.links[link];
-        if direction == Direction::Outbound {
-            link.bounds_at_send[quantity] = link.bounds[quantity];
-        }
-        let lane_range = link.get_lane_range(quantity);
-        let counters = &mut link.get_end_mut(direction).counters;
-        let totals = amounts.update_targets(Update::Add, &mut counters.lanes[lane_range]);
-        adjust_total(
-            &mut counters.lane_totals[quantity],
-            Sign::Credit,
-            totals.sum,
+        self.links[write.link].increase_lanes(
+            write.direction,
+            write.quantity,
+            #[inline(always)]
+            |lanes| write.amounts.update_targets(Update::Add, lanes).sum,
         );
     }
 

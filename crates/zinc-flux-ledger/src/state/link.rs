@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::execution::measure_state;
 use crate::codec::mix_bits;
 use crate::limits::{MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
+use crate::prefetch::prefetch_slice;
 use crate::record::Sign;
 use crate::{Account, AccountId, LinkDefinition, RegionId};
 
@@ -202,6 +203,23 @@ impl Link {
         }
     }
 
+    /// Lets `increase` add to the lanes of `quantity` at one end. It returns the sum that it added.
+    #[inline(always)]
+    pub fn increase_lanes(
+        &mut self,
+        direction: Direction,
+        quantity: usize,
+        increase: impl FnOnce(&mut [u64]) -> u128,
+    ) {
+        if direction == Direction::Outbound {
+            self.bounds_at_send[quantity] = self.bounds[quantity];
+        }
+        let lane_range = self.get_lane_range(quantity);
+        let counters = &mut self.get_end_mut(direction).counters;
+        let total = increase(&mut counters.lanes[lane_range]);
+        adjust_total(&mut counters.lane_totals[quantity], Sign::Credit, total);
+    }
+
     /// Returns `sent - acknowledged` over the lanes of `quantity`.
     pub fn get_escrow(&self, quantity: usize) -> u64 {
         let sent_total = self.outbound.counters.lane_totals[quantity] as u64;
@@ -213,6 +231,21 @@ impl Link {
         match self.outbound.halt_cause {
             Some(_) => 0,
             None => self.bounds[quantity].saturating_sub(self.get_escrow(quantity)),
+        }
+    }
+
+    /// Prefetches what a tick reads and writes.
+    pub fn prefetch_counters(&self) {
+        for values in [
+            &self.acknowledged_totals,
+            &self.bounds,
+            &self.bounds_at_send,
+        ] {
+            prefetch_slice(values);
+        }
+        for end in [&self.inbound, &self.outbound] {
+            prefetch_slice(&end.counters.lane_totals);
+            prefetch_slice(&end.counters.lanes);
         }
     }
 

@@ -2,8 +2,10 @@
 //!
 //! Invariant: the bound is enforced before the debit, and what is not accepted stays in its cell.
 
+use multiversion::multiversion;
+
 use super::OpenTick;
-use crate::codec::{encode_vector, mix_bits};
+use crate::codec::{Encoding, encode_and_visit, for_each_nonzero, mix_bits};
 use crate::record::{write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
@@ -70,37 +72,52 @@ impl OpenTick {
             }
             leader.links[link_index].is_throttled = true;
         }
-        if transfer_count > 0 {
-            leader.fields[quantity].count_logged_units(total - refused_total);
-            self.append_send(link_index, quantity, accepted_amounts);
+        let accepted_total = (total - refused_total) as u64;
+        if accepted_total > 0 {
+            self.append_send(
+                link_index,
+                quantity,
+                accepted_amounts,
+                accepted_total.into(),
+            );
         }
         Ok(SendSummary {
             transfer_count,
-            accepted_total: (total - refused_total) as u64,
+            accepted_total,
             refused_total,
         })
     }
 
-    fn append_send(&mut self, link: usize, quantity: usize, amounts: &[u64]) {
+    fn append_send(&mut self, link_index: usize, quantity: usize, amounts: &[u64], total: u128) {
         let leader = &mut *self.leader;
-        let state = &leader.logged.links[link];
-        if state.bounds_at_send[quantity] != state.bounds[quantity] {
+        let link = &leader.logged.links[link_index];
+        if link.bounds_at_send[quantity] != link.bounds[quantity] {
             leader
                 .undo_log
-                .push(leader.logged.save_bounds(link, quantity));
+                .push(leader.logged.save_bounds(link_index, quantity));
         }
-        let has_sent = std::mem::replace(&mut leader.links[link].has_sent, true);
-        leader.append_entries(|_, record| {
-            if !has_sent {
-                write_advance(link, Direction::Outbound, 1, record);
-            }
-            write_lanes_header(link, Direction::Outbound, quantity, record);
-            encode_vector(amounts, record);
+        if !std::mem::replace(&mut leader.links[link_index].has_sent, true) {
+            write_advance(link_index, Direction::Outbound, 1, &mut leader.record);
+            leader
+                .logged
+                .advance_sequence(link_index, Direction::Outbound, 1);
+        }
+        write_lanes_header(
+            link_index,
+            Direction::Outbound,
+            quantity,
+            &mut leader.record,
+        );
+        leader.logged.links[link_index].increase_lanes(Direction::Outbound, quantity, |lanes| {
+            log_sends(amounts, lanes, &mut leader.record);
+            total
         });
+        leader.fields[quantity].count_logged_units(total);
     }
 }
 
 /// Debits each amount, limited to its cell's balance. Returns the sum and the non-zero count.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn debit_cells(
     column: &mut [u64],
     cells: &[u32],
@@ -108,19 +125,26 @@ fn debit_cells(
     debited_amounts: &mut [u64],
 ) -> (u128, u32) {
     let (mut total, mut transfer_count) = (0, 0);
-    if amounts.iter().fold(0, |bits, amount| bits | amount) == 0 {
-        debited_amounts.fill(0);
-        return (total, transfer_count);
-    }
-    // Skipping the zeros would cost more in mispredicted branches than it saves.
-    for ((&cell, &amount), debited_amount) in cells.iter().zip(amounts).zip(debited_amounts) {
-        let balance = &mut column[cell as usize];
-        *debited_amount = amount.min(*balance);
-        *balance -= *debited_amount;
-        total += u128::from(*debited_amount);
-        transfer_count += u32::from(*debited_amount != 0);
-    }
+    debited_amounts.copy_from_slice(amounts);
+    for_each_nonzero(amounts, |pair, mut amount| {
+        let balance = &mut column[cells[pair] as usize];
+        if amount > *balance {
+            amount = *balance;
+            debited_amounts[pair] = amount;
+        }
+        *balance -= amount;
+        total += u128::from(amount);
+        transfer_count += u32::from(amount != 0);
+    });
     (total, transfer_count)
+}
+
+/// Appends `amounts` to `record` and adds them to `sent_lanes`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn log_sends(amounts: &[u64], sent_lanes: &mut [u64], record: &mut Vec<u8>) {
+    encode_and_visit(amounts, amounts, Encoding::Value, record, |pair, amount| {
+        sent_lanes[pair] = sent_lanes[pair].wrapping_add(amount);
+    });
 }
 
 /// Divides `capacity` exactly among amounts that sum to `total`, by carrying the remainder from
