@@ -119,7 +119,7 @@ impl Simulation {
     }
 }
 
-fn get_cells(state: &RegionState, quantity: usize) -> &[u64] {
+fn get_cells(state: &RegionState, quantity: usize) -> Vec<u64> {
     state.get_cells(QuantityId(quantity as u16)).unwrap()
 }
 

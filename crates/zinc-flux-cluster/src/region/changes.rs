@@ -190,7 +190,7 @@ impl ChangeTracker {
                     values.len()
                 ]
             };
-            for (cell, &value) in self
+            for (cell, value) in self
                 .columns
                 .entry(quantity)
                 .or_insert_with(create_column)

@@ -157,7 +157,7 @@ pub(super) fn select_quantities(
     let quantities: Vec<QuantityId> = quantities.unwrap_or_else(list_all);
     if let Some(&quantity) = quantities
         .iter()
-        .find(|&&quantity| state.get_cells(quantity).is_none())
+        .find(|&&quantity| usize::from(quantity.0) >= state.get_quantities().len())
     {
         return Err(RequestError::from_invalid(Refusal::UnknownQuantity {
             quantity,
