@@ -3,9 +3,15 @@
 //! A node cycles through far more region state than its caches hold, so each tick finds its
 //! counters in main memory. Requesting them together overlaps misses that would otherwise be serial.
 
-const CACHE_LINE_BYTES: usize = 64;
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher handles the remainder of a longer slice, if it is used at all.
 const MAX_PREFETCH_BYTES: usize = 2 << 10;
+
+/// Starts loading `item` into the cache. It has no observable effect.
+#[inline(always)]
+pub(crate) fn prefetch_item(item: &u64) {
+    prefetch_line(std::ptr::from_ref(item).cast());
+}
 
 /// Starts loading the beginning of `items` into the cache. It has no observable effect.
 #[inline(always)]

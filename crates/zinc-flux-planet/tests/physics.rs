@@ -107,7 +107,6 @@ impl Simulation {
         self.regions
             .iter()
             .flat_map(|region| get_cells(&region.state, quantity))
-            .copied()
             .collect()
     }
 

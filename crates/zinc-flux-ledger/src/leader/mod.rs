@@ -14,10 +14,12 @@ use checkpoint::FieldStatus;
 
 use crate::codec::FORMAT_VERSION;
 use crate::halo::HaloView;
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_item, prefetch_slice};
 use crate::record::{Event, write_event};
 use crate::state::Undo;
 use crate::{
-    LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
+    LedgerConfig, LinkExchange, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate,
+    WriteError,
 };
 
 /// What the leader knows about one border beyond the logged state.
@@ -48,6 +50,8 @@ pub struct RegionLeader {
     /// Indexed by quantity.
     pub(crate) fields: Vec<FieldStatus>,
     pub(crate) links: Vec<LeaderLink>,
+    /// One border cell of each cache line that holds any.
+    border_line_cells: Vec<u32>,
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
     pub(crate) undo_log: Vec<Undo>,
@@ -59,6 +63,13 @@ impl RegionLeader {
         let mut logged = state.clone();
         logged.feed = Default::default();
         logged.cuts = Default::default();
+        let mut border_line_cells: Vec<u32> = state
+            .links
+            .iter()
+            .flat_map(|link| link.local_cells.clone())
+            .collect();
+        border_line_cells.sort_unstable();
+        border_line_cells.dedup_by_key(|cell| *cell as usize * size_of::<u64>() / CACHE_LINE_BYTES);
         let links = state.links.iter().map(|link| LeaderLink {
             has_sent: false,
             is_throttled: false,
@@ -70,6 +81,7 @@ impl RegionLeader {
             live_columns: state.copy_columns().collect(),
             fields: vec![FieldStatus::default(); state.quantities.len()],
             links: links.collect(),
+            border_line_cells,
             record: vec![FORMAT_VERSION],
             undo_log: Vec::new(),
         }
@@ -103,6 +115,27 @@ impl RegionLeader {
     /// Seals and returns the open record, unless it is empty.
     pub fn take_record(&mut self) -> Option<Vec<u8>> {
         (self.get_open_record_bytes() > 0).then(|| self.seal_record())
+    }
+
+    /// Prefetches the counters and border cells that a tick writes.
+    pub(crate) fn prefetch_tick_state(&self, exchange: &LinkExchange) {
+        const MAX_BORDER_LINE_COUNT: usize = 4096;
+        prefetch_slice(&self.logged.links);
+        prefetch_slice(&exchange.links);
+        prefetch_slice(&self.links);
+        prefetch_slice(&self.fields);
+        if self.live_columns.len() * self.border_line_cells.len() <= MAX_BORDER_LINE_COUNT {
+            for column in &self.live_columns {
+                for &cell in &self.border_line_cells {
+                    prefetch_item(&column[cell as usize]);
+                }
+            }
+        }
+        for (link, session) in self.logged.links.iter().zip(&exchange.links) {
+            prefetch_slice(&link.local_cells);
+            link.prefetch_counters();
+            session.prefetch_inbound();
+        }
     }
 
     pub(crate) fn seal_record(&mut self) -> Vec<u8> {

@@ -10,35 +10,78 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_OUTCOME_BYTES, MIN_KEY_COUNT};
 use crate::{CommandError, CommandKey, CommandOutcome, CommandReply, OperationOutput};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 struct StoredResult {
     /// A hash of the operations, which detects a key that is reused with another body.
-    #[serde(with = "postcard::fixint::le")]
     fingerprint: u64,
     tick: u64,
-    /// `None` is the common case: applied, without outputs.
-    outcome: Option<Box<CommandOutcome>>,
 }
 
-impl StoredResult {
-    fn measure_outcome(&self) -> usize {
-        let measure_output = |output: &OperationOutput| match output {
-            OperationOutput::Read {
-                entry: Some(entry), ..
-            } => size_of_val(output) + entry.value.len(),
-            _ => size_of_val(output),
-        };
-        match self.outcome.as_deref() {
-            None => 0,
-            Some(CommandOutcome::Refused { .. }) => size_of::<CommandOutcome>(),
-            Some(CommandOutcome::Applied { outputs }) => outputs.iter().map(measure_output).sum(),
+/// Serializes results as fixed-size rows, which is several times faster than field by field.
+mod result_rows {
+    use std::collections::BTreeMap;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{CommandKey, StoredResult};
+
+    pub fn serialize<S: Serializer>(
+        results: &BTreeMap<CommandKey, StoredResult>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let rows = results.iter().map(|(key, result)| {
+            [
+                key.0,
+                u128::from(result.tick) << 64 | u128::from(result.fingerprint),
+            ]
+            .map(u128::to_le_bytes)
+        });
+        serializer.serialize_bytes(rows.collect::<Vec<_>>().as_flattened().as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<BTreeMap<CommandKey, StoredResult>, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        let (rows, _) = bytes.as_chunks::<16>().0.as_chunks::<2>();
+        if size_of_val(rows) != bytes.len() {
+            return Err(D::Error::invalid_length(bytes.len(), &"whole rows"));
         }
+        let results = rows.iter().map(|row| {
+            let [key, result] = row.map(u128::from_le_bytes);
+            (
+                CommandKey(key),
+                StoredResult {
+                    fingerprint: result as u64,
+                    tick: (result >> 64) as u64,
+                },
+            )
+        });
+        Ok(results.collect())
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+fn measure_outcome(outcome: &CommandOutcome) -> usize {
+    let measure_output = |output: &OperationOutput| match output {
+        OperationOutput::Read {
+            entry: Some(entry), ..
+        } => size_of_val(output) + entry.value.len(),
+        _ => size_of_val(output),
+    };
+    size_of_val(outcome)
+        + match outcome {
+            CommandOutcome::Refused { .. } => 0,
+            CommandOutcome::Applied { outputs } => outputs.iter().map(measure_output).sum(),
+        }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct KeyTable {
+    #[serde(with = "result_rows")]
     results: BTreeMap<CommandKey, StoredResult>,
+    /// Refusals and outputs. Any other command was applied and has no output.
+    outcomes: BTreeMap<CommandKey, CommandOutcome>,
     /// The greatest evicted key.
     watermark: Option<CommandKey>,
     #[serde(skip)]
@@ -61,7 +104,7 @@ impl KeyTable {
         if result.fingerprint != fingerprint {
             return Err(CommandError::KeyReused { key });
         }
-        let outcome = result.outcome.as_deref().cloned();
+        let outcome = self.outcomes.get(&key).cloned();
         let outcome = outcome.unwrap_or(CommandOutcome::Applied {
             outputs: Vec::new(),
         });
@@ -81,30 +124,34 @@ impl KeyTable {
         outcome: &CommandOutcome,
     ) -> bool {
         let is_plain = matches!(outcome, CommandOutcome::Applied { outputs } if outputs.is_empty());
-        let outcome = (!is_plain).then(|| Box::new(outcome.clone()));
-        let result = StoredResult {
-            fingerprint,
-            tick,
-            outcome,
-        };
-        self.outcome_bytes += result.measure_outcome();
+        if !is_plain {
+            self.outcome_bytes += measure_outcome(outcome);
+            self.outcomes.insert(key, outcome.clone());
+        }
+        let result = StoredResult { fingerprint, tick };
         self.results.insert(key, result).is_none() && self.watermark < Some(key)
     }
 
     /// Reverts an [`insert`](Self::insert).
     pub fn remove(&mut self, key: CommandKey) {
+        self.results.remove(&key);
+        self.remove_outcome(key);
+    }
+
+    fn remove_outcome(&mut self, key: CommandKey) {
         self.outcome_bytes -= self
-            .results
+            .outcomes
             .remove(&key)
-            .map_or(0, |result| result.measure_outcome());
+            .as_ref()
+            .map_or(0, measure_outcome);
     }
 
     /// Evicts the smallest keys until the table is within its limits. Runs at the end of a record.
     pub fn evict_keys(&mut self) {
         while self.is_over_limit()
-            && let Some((key, result)) = self.results.pop_first()
+            && let Some((key, _)) = self.results.pop_first()
         {
-            self.outcome_bytes -= result.measure_outcome();
+            self.remove_outcome(key);
             self.watermark = Some(key);
         }
     }
@@ -121,10 +168,6 @@ impl KeyTable {
 
     /// Recomputes what a snapshot omits.
     pub fn recount_bytes(&mut self) {
-        self.outcome_bytes = self
-            .results
-            .values()
-            .map(StoredResult::measure_outcome)
-            .sum();
+        self.outcome_bytes = self.outcomes.values().map(measure_outcome).sum();
     }
 }

@@ -16,7 +16,6 @@ pub use send::SendSummary;
 
 use crate::halo::encode_halo;
 use crate::leader::Savepoint;
-use crate::prefetch::prefetch_slice;
 use crate::record::write_tick;
 use crate::{
     Command, CommandError, CommandReply, LinkExchange, LinkId, QuantityId, RegionLeader, TickRate,
@@ -52,15 +51,7 @@ impl OpenTick {
         exchange: &mut LinkExchange,
         now: Duration,
     ) -> Self {
-        prefetch_slice(&leader.logged.links);
-        prefetch_slice(&exchange.links);
-        prefetch_slice(&leader.links);
-        prefetch_slice(&leader.fields);
-        for (link, session) in leader.logged.links.iter().zip(&exchange.links) {
-            prefetch_slice(&link.local_cells);
-            link.prefetch_counters();
-            session.prefetch_inbound();
-        }
+        leader.prefetch_tick_state(exchange);
         leader.record.reserve(INITIAL_RECORD_BYTES);
         leader.apply_control_input(exchange);
         let savepoint = leader.create_savepoint();
