@@ -208,6 +208,22 @@ impl Plan {
         link_rates.sum::<f64>() * self.world.quantities.len() as f64
     }
 
+    /// Returns the receiver and the expected transfer count of each link of `region` in `frame`.
+    pub fn list_link_loads(
+        &self,
+        region: RegionId,
+        frame: u64,
+    ) -> impl Iterator<Item = (RegionId, f64)> {
+        let tiers = self.schedule.get_stage(frame).link_tiers[region.0 as usize];
+        let quantity_count = self.world.quantities.len() as f64;
+        let transfer_counts =
+            tiers.map(|tier| self.get_mean_active_lane_count(tier) * quantity_count);
+        self.neighbors[region.0 as usize]
+            .iter()
+            .copied()
+            .zip(transfer_counts)
+    }
+
     pub(crate) fn get_group_index(&self, quantity_index: usize) -> usize {
         self.world.quantities[quantity_index]
             .checkpoint_group

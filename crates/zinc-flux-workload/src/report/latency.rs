@@ -22,8 +22,9 @@ pub(super) fn to_milliseconds(time_us: u64) -> f64 {
     time_us as f64 / 1e3
 }
 
+/// Collects the samples of a [`Latency`].
 #[derive(Clone)]
-pub(super) struct LatencyHistogram(Histogram<u64>);
+pub struct LatencyHistogram(Histogram<u64>);
 
 impl Default for LatencyHistogram {
     fn default() -> Self {
@@ -32,12 +33,14 @@ impl Default for LatencyHistogram {
 }
 
 impl LatencyHistogram {
+    /// Adds one sample.
     pub fn record_sample(&mut self, latency_us: u64) {
         if self.0.record(latency_us).is_err() {
             self.0.saturating_record(latency_us);
         }
     }
 
+    /// Summarizes the samples.
     pub fn calculate_percentiles(&self) -> Latency {
         let get_quantile = |quantile| to_milliseconds(self.0.value_at_quantile(quantile));
         Latency {
