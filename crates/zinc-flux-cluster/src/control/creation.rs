@@ -13,6 +13,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 
 use super::directory::DirectoryState;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
+use super::placement::REPLICA_COUNT;
 use super::protocol::{PeerRequest, format_nodes};
 use super::replica::summarize_replica;
 use super::view::encode_value;
@@ -33,7 +34,7 @@ impl Control {
         reply_to: ReplyTo,
         plan: Arc<WorldPlan>,
     ) -> Outcome {
-        validate_plan(&plan).map_err(ControlError::Invalid)?;
+        validate_plan(&plan, context.config.seed_peers.len()).map_err(ControlError::Invalid)?;
         if self.agent.has_world(context) {
             self.place_world(context, reply_to, plan);
         } else {
@@ -87,12 +88,12 @@ impl Control {
     pub(super) fn create_directory(&mut self, context: &mut Context, boot_id: u64) -> Outcome {
         self.require_boot_id(context, &[boot_id])?;
         if !self.agent.has_world(context) {
-            create_group(
-                context,
-                GroupId::DIRECTORY,
-                encode_value(&DirectoryState::default()),
-                &[context.config.node_id],
-            )?;
+            // The first entry names the other seeds. Otherwise a disk that is rolled back to the
+            // time when the directory had one voter would restart as a second directory.
+            let mut nodes = get_seed_nodes(context);
+            nodes.truncate(REPLICA_COUNT);
+            let snapshot = encode_value(&DirectoryState::default());
+            create_group(context, GroupId::DIRECTORY, snapshot, &nodes)?;
         }
         Ok(Some(ControlResponse::Done))
     }
@@ -214,7 +215,7 @@ pub(super) fn build_unreachable_error(survey: &SurveyResult) -> ControlError {
     ))
 }
 
-fn validate_plan(plan: &WorldPlan) -> Result<(), String> {
+fn validate_plan(plan: &WorldPlan, seed_count: usize) -> Result<(), String> {
     plan.definition
         .validate()
         .map_err(|error| error.to_string())?;
@@ -222,6 +223,11 @@ fn validate_plan(plan: &WorldPlan) -> Result<(), String> {
         return Err(format!(
             "node_count is {}; a world needs 1 node or at least 3",
             plan.node_count
+        ));
+    }
+    if plan.node_count > 1 && seed_count < REPLICA_COUNT {
+        return Err(format!(
+            "seed_peers has {seed_count} entries; a world of several nodes needs {REPLICA_COUNT}"
         ));
     }
     let (leader_count, region_count) = (plan.initial_leaders.len(), plan.definition.regions.len());

@@ -37,7 +37,12 @@ impl Control {
         is_dry_run: bool,
     ) -> Outcome {
         let view = self.agent.get_view();
-        view.get_member(context.config.node_id)?;
+        if view.world.is_none() {
+            return Err(ControlError::Unavailable(format!(
+                "node {} has no view of the cluster yet",
+                context.config.node_id
+            )));
+        }
         view.get_group_nodes(group)?;
         let (nodes, purpose) = (
             self.list_surveyed_nodes(context),
@@ -197,6 +202,7 @@ fn plan_recovery(
             recipients: voter_nodes,
         });
     }
+    view.get_member(survivor)?;
     let (last_log_id, nodes) = (
         newest.last_log_id,
         choose_new_nodes(view, group, survivor, survey),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::{ControlError, ControlRequest};
 use zinc_flux_ledger::RegionId;
+use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots, start_world};
@@ -73,6 +74,21 @@ fn refuses_a_snapshot_of_another_region_or_a_malformed_one() {
         assert!(matches!(error, ControlError::Invalid(_)), "{error}");
     }
     cluster.create_world(&plan, &snapshots);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn a_disk_from_the_start_of_the_creation_does_not_start_a_second_directory() {
+    let mut cluster = TestCluster::new(3, |_| {});
+    let plan = build_plan(3, 3, 10.0);
+    cluster.expect_refusal(0, ControlRequest::BeginWorld(plan.clone()));
+    let old_image = cluster.nodes[0].disk.capture_image();
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    cluster.kill_node(0);
+    cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_image);
+    cluster.start_node(0);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.wait_for_full_replication(0, 10);
     cluster.assert_balanced(0);
 }
 

@@ -164,7 +164,7 @@ impl Scheduler {
             .filter(|nodes| !nodes.is_empty())?;
         let can_lead = |node: &NodeId| {
             voter_nodes.contains(node)
-                && observations.is_healthy(group, *node)
+                && (view.world.is_none() || observations.is_healthy(group, *node))
                 && accepts_leadership(observations, *node)
         };
         if !target_nodes.contains(&leader) {
