@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, NodeId};
+use crate::{LogId, NodeId, ReplicaId};
 
 /// Where a group is, as far as this node knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +38,10 @@ pub struct GroupStatus {
     pub route: Route,
     /// The nodes that hold learners.
     pub learners: Vec<NodeId>,
-    /// Whether this replica is the replacement of a voter that its node has lost.
-    pub replaces_lost_voter: bool,
+    /// The ID of this replica.
+    pub replica: ReplicaId,
+    /// The node and ID of each voter. After a disk fault, a node holds another replica than this.
+    pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     /// Whether a membership change is under way.
     pub is_reconfiguring: bool,
     /// On the leader, the voters that are reachable, rejoined and replicating, itself included.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
 
 use super::view::ViewUpdate;
 use super::{ControlRequest, ControlResponse, NodeDescriptor, ReplicaNodes, WorldPlan};
@@ -121,8 +121,8 @@ pub(super) struct ReplicaSummary {
     pub is_leader: bool,
     /// Whether the replica is a voter that has finished its rejoin.
     pub can_vote: bool,
-    /// Whether the replica replaces a voter that its node has lost.
-    pub replaces_lost_voter: bool,
+    pub id: ReplicaId,
+    pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.
     pub reaches_all_voters: bool,

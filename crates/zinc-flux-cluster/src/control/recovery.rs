@@ -11,7 +11,7 @@ use super::creation::build_unreachable_error;
 use super::operation::{SurveyPurpose, SurveyResult};
 use super::placement::Topology;
 use super::protocol::{PeerRequest, PeerResponse, describe_group, format_nodes};
-use super::replica::summarize_replica;
+use super::replica::{holds_voter, summarize_replica};
 use super::{
     ClusterView, Control, ControlError, ControlResponse, MemberState, Outcome, RecoveryReport,
     ReplicaNodes,
@@ -160,9 +160,9 @@ fn plan_recovery(
         )));
     };
     let is_quorum = |count: usize| count * 2 > newest.voter_nodes.len();
-    let voters = replicas.iter().filter(|(node, _, replica)| {
-        newest.voter_nodes.contains(node) && !replica.replaces_lost_voter
-    });
+    let voters = replicas
+        .iter()
+        .filter(|(node, _, replica)| holds_voter(&newest.voter_replicas, *node, replica.id));
     if is_quorum(
         voters
             .clone()

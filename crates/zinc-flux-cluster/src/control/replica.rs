@@ -1,6 +1,6 @@
 //! The Raft state of this node's replicas, as the control plane sees it.
 
-use zinc_flux_replication::{GroupError, GroupId, RejoinStatus};
+use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus, ReplicaId};
 
 use super::protocol::ReplicaSummary;
 use crate::context::Context;
@@ -9,16 +9,34 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
     let status = context.replication.get_group_status(group)?;
     Some(ReplicaSummary {
         is_leader: context.replication.is_leader(group),
-        replaces_lost_voter: status.replaces_lost_voter,
+
         can_vote: status.rejoin == RejoinStatus::Finished
-            && !status.replaces_lost_voter
-            && status.route.voters.contains(&context.config.node_id),
+            && holds_voter(
+                &status.voter_replicas,
+                context.config.node_id,
+                status.replica,
+            ),
+        id: status.replica,
+        voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,
         reaches_all_voters: status.healthy_voters.len() == status.route.voters.len(),
         term: status.route.term,
         last_log_id: status.last_log_id,
         voter_nodes: status.route.voters[..].into(),
     })
+}
+
+/// Whether `replica` is the voter that `voters` expects on `node`, and not its replacement or, on
+/// an old disk, its predecessor.
+pub(super) fn holds_voter(
+    voters: &[(NodeId, ReplicaId)],
+    node: NodeId,
+    replica: ReplicaId,
+) -> bool {
+    voters
+        .iter()
+        .filter(|voter| voter.0 == node)
+        .eq([&(node, replica)])
 }
 
 pub(super) fn can_vote(context: &Context, group: GroupId) -> bool {

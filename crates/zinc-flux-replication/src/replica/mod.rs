@@ -135,9 +135,12 @@ impl Replica {
         GroupStatus {
             route: self.get_route(),
             learners: collect_nodes(&self.membership.learners),
-            replaces_lost_voter: self.membership.iter_voters().any(|voter| {
-                voter.node == context.config.node_id && voter.replica != self.get_id()
-            }),
+            replica: self.get_id(),
+            voter_replicas: self
+                .membership
+                .iter_voters()
+                .map(|voter| (voter.node, voter.replica))
+                .collect(),
             is_reconfiguring: self.is_reconfiguring(),
             healthy_voters: collect_voters(Readiness::Following),
             ready_voters: collect_voters(Readiness::ReadyToLead),
