@@ -17,6 +17,8 @@ use zinc_flux_workload::{Plan, Workload};
 pub enum Arguments {
     /// Run a workload with one process per node.
     Run(RunArguments),
+    /// Run a workload deterministically in virtual time, in this process.
+    Simulate(WorkloadArguments),
     /// Check a saved history and compute its report.
     Check {
         /// The directory that `--history` wrote.

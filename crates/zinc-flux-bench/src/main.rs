@@ -10,6 +10,7 @@ mod history_file;
 mod node;
 mod output;
 mod run;
+mod simulate;
 
 use std::process::ExitCode;
 
@@ -32,6 +33,9 @@ fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             output::execute_workload(&arguments.workload, |plan, tuning, recorder| {
                 run::run_workload(plan, tuning, &arguments, recorder)
             })
+        }
+        Arguments::Simulate(arguments) => {
+            output::execute_workload(&arguments, simulate::simulate_workload)
         }
         Arguments::Check { history, report } => {
             let (plan, history) = history_file::load_history(&history)?;

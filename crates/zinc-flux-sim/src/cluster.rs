@@ -13,8 +13,8 @@ use rayon::prelude::*;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
+use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{RegionEvent, RegionObservation};
-use zinc_flux_workload::{History, Observation};
 
 use crate::Coverage;
 use crate::node::{Environment, Input, MIN_NETWORK_LATENCY, Node, NodeContext};
@@ -27,7 +27,8 @@ pub(crate) struct Cluster {
     /// The true time since the start of the simulation.
     pub time: Duration,
     pub rng: Rng,
-    pub history: History,
+    /// Observations that the executor has not yet passed on.
+    pub observations: Vec<Observation>,
     pub coverage: Coverage,
     /// If set, receives a copy of every delivered packet.
     pub captured_packets: Option<Vec<Bytes>>,
@@ -47,7 +48,7 @@ impl Cluster {
             time: Duration::ZERO,
             rng: Rng::with_seed(environment.plan.workload.run.seed).fork(),
             environment,
-            history: History::default(),
+            observations: Vec::new(),
             coverage: Coverage::default(),
             captured_packets: None,
             nodes: Vec::new(),
@@ -69,6 +70,18 @@ impl Cluster {
 
     pub fn get_nodes(&self) -> &[Node] {
         &self.nodes
+    }
+
+    /// Returns the node that most recently acquired `region`.
+    pub fn find_leader(&self, region: RegionId) -> NodeId {
+        let latest = self
+            .leaders
+            .range((region, 0)..=(region, u64::MAX))
+            .next_back();
+        NodeId(latest.map_or_else(
+            || self.environment.plan.get_initial_leader(region),
+            |(_, &node)| node,
+        ))
     }
 
     /// Changes one node at the current time.
@@ -146,7 +159,7 @@ impl Cluster {
         }
         for observation in outputs.observations.drain(..) {
             self.check_single_leader(&observation);
-            self.history.record(observation);
+            self.observations.push(observation);
         }
         self.nodes[index].context.outputs = outputs;
     }
@@ -164,7 +177,7 @@ impl Cluster {
                 let message = format!(
                     "region {region}: nodes {first_leader} and {node} both led term {term}"
                 );
-                self.history.record(Observation::Error(message));
+                self.observations.push(Observation::Error(message));
             }
         }
     }

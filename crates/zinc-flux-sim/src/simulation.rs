@@ -41,6 +41,7 @@ impl Simulation {
     /// Advances `cluster` until `main_task` returns. Other tasks are cancelled then.
     pub fn run_to_completion<T: 'static>(
         cluster: Cluster,
+        mut record_observation: impl FnMut(Observation),
         main_task: impl AsyncFnOnce(Self) -> T + 'static,
     ) -> T {
         let mut pool = LocalPool::new();
@@ -54,6 +55,11 @@ impl Simulation {
         simulation.spawn_task(task);
         loop {
             pool.run_until_stalled();
+            simulation
+                .get_cluster()
+                .observations
+                .drain(..)
+                .for_each(&mut record_observation);
             if let Some(result) = (&mut result).now_or_never() {
                 return result;
             }
@@ -124,7 +130,7 @@ impl Simulation {
     }
 
     pub fn record_observation(&self, observation: Observation) {
-        self.get_cluster().history.record(observation);
+        self.get_cluster().observations.push(observation);
     }
 
     pub fn record_error(&self, message: String) {
@@ -137,12 +143,7 @@ impl Simulation {
 
     /// Returns the node that most recently acquired `region`.
     pub fn find_leader(&self, region: RegionId) -> NodeId {
-        NodeId(
-            self.get_cluster()
-                .history
-                .find_leader(region)
-                .unwrap_or_else(|| self.plan.get_initial_leader(region)),
-        )
+        self.get_cluster().find_leader(region)
     }
 
     /// Returns a random node, preferably one that runs.

@@ -15,8 +15,8 @@ use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::{
-    Conditions, FaultSchedule, History, Plan, StopMode, TickGenerator, Workload, WorkloadError,
-    check_history,
+    Conditions, FaultSchedule, History, Observation, Plan, StopMode, TickGenerator, Workload,
+    WorkloadError, check_history,
 };
 
 use crate::cluster::Cluster;
@@ -27,8 +27,12 @@ use crate::{Action, Coverage, SimulationOptions, tasks};
 /// Above this many nodes, logs are compacted earlier so that all disks fit in memory.
 const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
 
-/// Runs a workload in virtual time and returns what hosts and clients observed.
-pub fn simulate_workload(plan: Arc<Plan>, tuning: Tuning) -> History {
+/// Runs a workload in virtual time and passes on what hosts and clients observe.
+pub fn simulate_workload(
+    plan: Arc<Plan>,
+    tuning: Tuning,
+    record_observation: impl FnMut(Observation),
+) {
     let mut options = SimulationOptions {
         tunings: vec![tuning],
         ..SimulationOptions::default()
@@ -39,7 +43,8 @@ pub fn simulate_workload(plan: Arc<Plan>, tuning: Tuning) -> History {
             options.storage.snapshot_size_multiple,
         ) = (4 << 20, 2);
     }
-    Simulation::run_to_completion(start_cluster(plan, options, 0), async |simulation| {
+    let cluster = start_cluster(plan, options, 0);
+    Simulation::run_to_completion(cluster, record_observation, async |simulation| {
         if start_load(&simulation, tasks::create_world(&simulation).await) {
             let deadline = FaultSchedule::calculate_drain_deadline(&simulation.plan);
             futures::join!(
@@ -49,8 +54,8 @@ pub fn simulate_workload(plan: Arc<Plan>, tuning: Tuning) -> History {
             simulation.sleep_until(simulation.plan.get_load_end()).await;
             tasks::take_final_cut(&simulation, deadline).await;
         }
-        stop_cluster(&mut simulation.get_cluster())
-    })
+        stop_cluster(&mut simulation.get_cluster());
+    });
 }
 
 /// A workload, with the actions and hardware settings that a workload file cannot express.
@@ -104,14 +109,19 @@ impl Scenario {
     /// If an assertion in a node fails.
     pub fn run(self) -> Result<Outcome, WorkloadError> {
         let plan = Arc::new(Plan::new(self.workload.clone())?);
-        let cluster = start_cluster(plan, self.options.clone(), self.spare_node_count);
-        Ok(Simulation::run_to_completion(
-            cluster,
-            async move |simulation| {
+        let cluster = start_cluster(plan.clone(), self.options.clone(), self.spare_node_count);
+        let mut history = History::default();
+        let record_observation = |observation| history.record(observation);
+        let (coverage, trace_checksum) =
+            Simulation::run_to_completion(cluster, record_observation, async move |simulation| {
                 self.run_phases(&simulation).await;
-                build_outcome(&mut simulation.get_cluster())
-            },
-        ))
+                stop_cluster(&mut simulation.get_cluster())
+            });
+        Ok(Outcome {
+            failures: list_failures(&plan, &history),
+            coverage,
+            trace_checksum,
+        })
     }
 
     /// Runs the scenario and returns its packets.
@@ -119,7 +129,7 @@ impl Scenario {
         let plan = Arc::new(Plan::new(self.workload.clone()).expect("the workload is valid"));
         let mut cluster = start_cluster(plan, self.options.clone(), self.spare_node_count);
         cluster.captured_packets = Some(Vec::new());
-        Simulation::run_to_completion(cluster, async move |simulation| {
+        Simulation::run_to_completion(cluster, drop, async move |simulation| {
             self.run_phases(&simulation).await;
             simulation
                 .get_cluster()
@@ -239,14 +249,19 @@ fn start_load(simulation: &Simulation, creation: Result<(), String>) -> bool {
     true
 }
 
-fn stop_cluster(cluster: &mut Cluster) -> History {
+/// Returns the coverage and the trace checksum.
+fn stop_cluster(cluster: &mut Cluster) -> (Coverage, u32) {
     cluster.update_nodes(|node, environment| node.stop_process(environment, StopMode::Kill));
-    std::mem::take(&mut cluster.history)
+    let (mut coverage, mut trace_hasher) = (cluster.coverage.clone(), crc32fast::Hasher::new());
+    for node in cluster.get_nodes() {
+        coverage.merge(&node.context.coverage);
+        trace_hasher.combine(&node.context.trace_hasher);
+    }
+    (coverage, trace_hasher.finalize())
 }
 
-fn build_outcome(cluster: &mut Cluster) -> Outcome {
-    let history = stop_cluster(cluster);
-    let correctness = check_history(&cluster.environment.plan, &history);
+fn list_failures(plan: &Plan, history: &History) -> Vec<String> {
+    let correctness = check_history(plan, history);
     let fields = correctness
         .list_fields()
         .into_iter()
@@ -254,14 +269,5 @@ fn build_outcome(cluster: &mut Cluster) -> Outcome {
     let mut failures = history.get_errors().to_vec();
     failures.extend(fields.map(|(name, value)| format!("{name} is {value}")));
     failures.extend(correctness.findings);
-    let (mut coverage, mut trace_hasher) = (cluster.coverage.clone(), crc32fast::Hasher::new());
-    for node in cluster.get_nodes() {
-        coverage.merge(&node.context.coverage);
-        trace_hasher.combine(&node.context.trace_hasher);
-    }
-    Outcome {
-        failures,
-        coverage,
-        trace_checksum: trace_hasher.finalize(),
-    }
+    failures
 }

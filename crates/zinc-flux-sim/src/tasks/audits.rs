@@ -64,10 +64,11 @@ pub(crate) async fn take_final_cut(simulation: &Simulation, deadline: Duration) 
 
 async fn run_audit(simulation: &Simulation, retains_state: bool) -> Option<AuditResult> {
     let start_us = to_microseconds(simulation.get_run_time());
-    let result = match simulation
+    let response = simulation
         .submit_control_request(ControlRequest::Audit { retains_state })
-        .await
-    {
+        .await;
+    tracing::debug!(start_us, ?response, "audit");
+    let result = match response {
         Ok(ControlResponse::Audit(record)) => Some(record.result),
         _ => None,
     };
@@ -117,7 +118,8 @@ async fn export_region(
     let request = RegionRequest::ReadCutSnapshot { epoch };
     let response = simulation
         .submit_region_request(simulation.find_leader(region), region, request)
-        .await?;
+        .await
+        .inspect_err(|error| tracing::debug!(%region, epoch, %error, "export"))?;
     let RegionResponse::Snapshot(snapshot) = response else {
         panic!("ReadCutSnapshot received {response:?}")
     };

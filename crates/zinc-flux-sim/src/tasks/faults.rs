@@ -43,7 +43,9 @@ pub(crate) async fn inject_faults(simulation: &Simulation, enforces_fault_model:
 
 fn apply_action(cluster: &mut Cluster, action: FaultAction) {
     match action {
-        FaultAction::Record(observation) => cluster.history.record(Observation::Fault(observation)),
+        FaultAction::Record(observation) => {
+            cluster.observations.push(Observation::Fault(observation))
+        }
         FaultAction::SetConditions(conditions) => {
             cluster.update_environment(|environment| environment.conditions = conditions)
         }

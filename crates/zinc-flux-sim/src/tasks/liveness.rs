@@ -19,21 +19,21 @@ use crate::simulation::Simulation;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HEALING_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long the operator waits before releasing a blocked group.
-const RECOVERY_DELAY: Duration = Duration::from_secs(5);
+/// A node that has lost its disk cannot serve a recovery, so the operator tries several.
+const MAX_RECOVERY_ATTEMPT_COUNT: usize = 6;
+/// How long the operator waits before intervening.
+const OPERATOR_DELAY: Duration = Duration::from_secs(5);
 
 /// `allows_recovery` states whether the schedule destroyed a replica and restarted another node.
 pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: bool) {
     let is_healed = |cluster: &Cluster| list_degraded_groups(cluster).is_empty();
-    if allows_recovery && !wait_until(simulation, RECOVERY_DELAY, is_healed).await {
-        recover_blocked_groups(simulation).await;
+    if allows_recovery {
+        simulation.spawn_task(recover_blocked_groups(simulation.clone()));
     }
     simulation.spawn_task(reactivate_members(simulation.clone()));
     if !wait_until(simulation, HEALING_TIMEOUT, is_healed).await {
-        let description = describe_degraded_group(&simulation.get_cluster());
-        return simulation.record_error(format!(
-            "not healed within {HEALING_TIMEOUT:?}: {description}"
-        ));
+        let group = list_degraded_groups(&simulation.get_cluster())[0];
+        return record_timeout(simulation, group, "heal");
     }
     futures::future::join_all(
         simulation
@@ -47,7 +47,7 @@ pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: boo
 /// Cancels the drains whose cancellation failed during a fault. They may leave too few machines.
 async fn reactivate_members(simulation: Simulation) {
     loop {
-        simulation.sleep(RECOVERY_DELAY).await;
+        simulation.sleep(OPERATOR_DELAY).await;
         let Ok(ControlResponse::View(view)) = simulation
             .submit_control_request(ControlRequest::GetView)
             .await
@@ -96,9 +96,7 @@ async fn check_region(simulation: &Simulation, region: RegionId) {
         );
     }
     if !wait_until(simulation, HEALING_TIMEOUT, has_ticked).await {
-        simulation.record_error(format!(
-            "region {region} did not tick within {HEALING_TIMEOUT:?}"
-        ));
+        record_timeout(simulation, GroupId(region.0), "tick");
     }
     if has_diverged(&simulation.get_cluster(), region) {
         simulation.record_error(format!(
@@ -167,40 +165,54 @@ pub(super) fn list_degraded_groups(cluster: &Cluster) -> Vec<GroupId> {
         .collect()
 }
 
-async fn recover_blocked_groups(simulation: &Simulation) {
-    let groups = list_degraded_groups(&simulation.get_cluster());
-    for group in groups {
-        let is_blocked = list_cores(&simulation.get_cluster())
-            .filter_map(|core| core.get_replication().get_group_status(group))
-            .any(|status| matches!(status.rejoin, RejoinStatus::Waiting { .. }));
-        if is_blocked {
-            let result = simulation
-                .submit_control_request(ControlRequest::RecoverGroup {
-                    group,
-                    is_dry_run: false,
-                })
-                .await;
-            tracing::info!(?group, ?result, "recovery");
-            if let Ok(ControlResponse::Recovery(_)) = result {
-                simulation.mark_path(FaultPath::GroupRecovered);
-            }
+/// Releases each group in which a replica waits for a lost one, periodically.
+async fn recover_blocked_groups(simulation: Simulation) {
+    loop {
+        simulation.sleep(OPERATOR_DELAY).await;
+        let groups = list_degraded_groups(&simulation.get_cluster());
+        futures::future::join_all(
+            groups
+                .into_iter()
+                .map(|group| recover_group(&simulation, group)),
+        )
+        .await;
+    }
+}
+
+async fn recover_group(simulation: &Simulation, group: GroupId) {
+    let is_blocked = list_cores(&simulation.get_cluster())
+        .filter_map(|core| core.get_replication().get_group_status(group))
+        .any(|status| matches!(status.rejoin, RejoinStatus::Waiting { .. }));
+    if !is_blocked {
+        return;
+    }
+    for _ in 0..MAX_RECOVERY_ATTEMPT_COUNT {
+        let result = simulation
+            .submit_control_request(ControlRequest::RecoverGroup {
+                group,
+                is_dry_run: false,
+            })
+            .await;
+        tracing::info!(?group, ?result, "recovery");
+        if result.is_ok() {
+            return simulation.mark_path(FaultPath::GroupRecovered);
         }
     }
 }
 
-fn describe_degraded_group(cluster: &Cluster) -> String {
-    let groups = list_degraded_groups(cluster);
-    let replicas = cluster.get_nodes().iter().filter_map(|node| {
-        Some(format!(
-            "\n    node {}: {:?}",
-            node.context.id.0,
-            node.get_core()?
-                .get_replication()
-                .get_group_status(*groups.first()?)?
-        ))
-    });
-    format!(
-        "{groups:?}; replicas of the first:{}",
-        replicas.collect::<String>()
-    )
+fn record_timeout(simulation: &Simulation, group: GroupId, expected_event: &str) {
+    let mut lines = vec![format!(
+        "{group} did not {expected_event} within {HEALING_TIMEOUT:?}"
+    )];
+    lines.extend(
+        simulation
+            .get_cluster()
+            .get_nodes()
+            .iter()
+            .filter_map(|node| {
+                let status = node.get_core()?.get_replication().get_group_status(group)?;
+                Some(format!("node {}: {status:?}", node.context.id.0))
+            }),
+    );
+    simulation.record_error(lines.join("\n    "));
 }
