@@ -19,6 +19,9 @@ use crate::history::FaultObservation;
 /// How long after its end a fault is held responsible, unless another fault starts earlier.
 const RECOVERY_TIME_US: u64 = 5_000_000;
 
+/// A fault also interrupts ticks that began up to this long before it.
+const IN_FLIGHT_TICK_US: u64 = 50_000;
+
 /// The effect of one fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultReport {
@@ -42,6 +45,8 @@ pub struct FaultReport {
 pub(super) struct FaultMeter<'a> {
     fault: &'a FaultObservation,
     interval_us: Range<u64>,
+    /// The start of the first fault after the end of this one.
+    next_fault_us: u64,
     affected_regions: BTreeSet<RegionId>,
     max_pause_us: u64,
     catch_up_us: u64,
@@ -55,11 +60,13 @@ impl<'a> FaultMeter<'a> {
             .faults
             .values()
             .map(|other| other.start_us);
-        let later_start_times = start_times.filter(|&start_us| start_us > fault.end_us);
+        let next_fault_us = start_times
+            .filter(|&start_us| start_us > fault.end_us + 2 * IN_FLIGHT_TICK_US)
+            .fold(u64::MAX, u64::min);
         Self {
             fault,
-            interval_us: fault.start_us
-                ..later_start_times.fold(fault.end_us + RECOVERY_TIME_US, u64::min),
+            interval_us: fault.start_us..next_fault_us.min(fault.end_us + RECOVERY_TIME_US),
+            next_fault_us,
             affected_regions: BTreeSet::new(),
             max_pause_us: 0,
             catch_up_us: 0,
@@ -70,7 +77,12 @@ impl<'a> FaultMeter<'a> {
     /// Adds the pauses of one region. All regions must be added before the first link.
     pub fn add_pauses(&mut self, region: RegionId, pauses: &[Pause]) {
         for pause in pauses {
-            if pause.end_us > self.interval_us.start && pause.start_us < self.interval_us.end {
+            let belongs_to_next_fault = pause.end_us > self.next_fault_us
+                && pause.start_us + IN_FLIGHT_TICK_US > self.next_fault_us;
+            if pause.end_us > self.interval_us.start
+                && pause.start_us < self.interval_us.end
+                && !belongs_to_next_fault
+            {
                 self.max_pause_us = self
                     .max_pause_us
                     .max(pause.end_us - pause.start_us.max(self.interval_us.start));

@@ -84,6 +84,10 @@ pub struct Report {
 pub struct SecondReport {
     /// The 99th percentile of the border latency of the ticks scheduled in this second.
     pub border_p99_ms: f64,
+    /// The highest border latency of those ticks.
+    pub border_max_ms: f64,
+    /// Bytes sent between nodes.
+    pub network_bytes: u64,
     /// The longest pause that started in this second.
     pub max_region_pause_ms: f64,
     /// The highest resident set size of a running node so far.
@@ -120,7 +124,7 @@ pub fn build_report(plan: &Plan, history: &History) -> Report {
         .filter_map(|meter| meter.build_report(&timelines))
         .collect();
     report.measure_throttling(&timelines);
-    report.measure_gauges(&timelines);
+    report.measure_resources(&timelines);
     report.measure_audits(history);
     report.check_expectations(&plan.workload.expected);
     report
@@ -205,7 +209,8 @@ impl Report {
             }
         }
         for (second, histogram) in self.time_series.iter_mut().zip(latency_series) {
-            second.border_p99_ms = histogram.calculate_percentiles().p99;
+            let latency = histogram.calculate_percentiles();
+            (second.border_p99_ms, second.border_max_ms) = (latency.p99, latency.max);
         }
         self.whole_run = whole_run.build_report(run_end_us);
         self.performance = fault_free.map_or_else(
@@ -233,7 +238,7 @@ impl Report {
             refused_units as f64 / (accepted_units + refused_units).max(1) as f64;
     }
 
-    fn measure_gauges(&mut self, timelines: &Timelines<'_>) {
+    fn measure_resources(&mut self, timelines: &Timelines<'_>) {
         let find_maxima = |window_us: &_, gauge| {
             NodeValues::find_maxima(timelines, window_us, gauge).calculate_distribution()
         };
@@ -245,6 +250,9 @@ impl Report {
         for (index, second) in self.time_series.iter_mut().enumerate() {
             let start_us = to_microseconds(timelines.plan.to_run_time(index as f64));
             let window_us = start_us..start_us + 1_000_000;
+            second.network_bytes =
+                NodeValues::measure_rates(timelines, &window_us, |sample| sample.network_bytes)
+                    .calculate_sum() as u64;
             second.max_node_rss_bytes =
                 find_maxima(&window_us, |sample| sample.peak_rss_bytes).max as u64;
             second.max_node_disk_bytes =

@@ -7,7 +7,11 @@
 use zinc_flux_ledger::RegionId;
 
 use crate::check::timeline::Timelines;
+use crate::file::FaultKind;
 use crate::history::{RegionEvent, to_microseconds};
+
+/// A fault takes effect slightly after its scheduled start, so a commit may follow that start.
+const MAX_INJECTION_DELAY_US: u64 = 50_000;
 
 pub(super) struct Pause {
     pub start_us: u64,
@@ -60,6 +64,35 @@ fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evide
     evidence
 }
 
+/// Returns the start times of the faults that can have disabled `leader` since `proof_us`.
+fn list_leader_failures(
+    timelines: &Timelines<'_>,
+    leader: u32,
+    proof_us: u64,
+) -> impl Iterator<Item = u64> {
+    let faults = timelines.history.faults.values().filter(move |fault| {
+        let kind = timelines
+            .plan
+            .workload
+            .faults
+            .get(fault.fault_index)
+            .map(|fault| fault.kind);
+        let keeps_committing = matches!(
+            kind,
+            Some(
+                FaultKind::DiskLatency { .. }
+                    | FaultKind::NetworkDegradation(_)
+                    | FaultKind::RollingRestart { .. }
+                    | FaultKind::WallClockStep { .. }
+            )
+        );
+        !keeps_committing
+            && fault.nodes.contains(&leader)
+            && proof_us <= fault.start_us + MAX_INJECTION_DELAY_US
+    });
+    faults.map(|fault| fault.start_us)
+}
+
 /// Lists the pauses of `region`; the commit latency of an ordinary tick is a short pause.
 pub(super) fn list_pauses(
     timelines: &Timelines<'_>,
@@ -95,11 +128,7 @@ pub(super) fn list_pauses(
             Evidence::Committed { .. } if release_us < end_us && end_us < run_end_us => continue,
             Evidence::Committed { frame, .. } => next_frame = frame + 1,
             Evidence::Acquired { node } => {
-                let faults = timelines.history.faults.values();
-                let causes = faults
-                    .filter(|fault| fault.nodes.contains(&leader) && fault.end_us >= proof_us);
-                pause.start_us = causes
-                    .map(|fault| fault.start_us)
+                pause.start_us = list_leader_failures(timelines, leader, proof_us)
                     .fold(pause.start_us, u64::min);
                 pause.has_leader_change = true;
                 (leader, timing, release_us) = (node, plan.get_node_timing(node), u64::MAX);

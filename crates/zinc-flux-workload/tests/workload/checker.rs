@@ -1,0 +1,207 @@
+//! Each test alters a correct history and expects exactly the matching fields to be non-zero.
+
+use zinc_flux_ledger::RegionId;
+use zinc_flux_workload::Observation;
+use zinc_flux_workload::history::{
+    CutObservation, LinkObservation, PlayerAction, RegionEvent, RegionObservation,
+    ReplyObservation, ReplyOutcome,
+};
+
+use crate::reference_run::{CENTER, ReferenceRun, Scenario};
+
+#[track_caller]
+fn assert_violations(run: &ReferenceRun, expected_fields: &[&str]) {
+    let report = run.build_report();
+    let fields = report.correctness.list_fields().into_iter();
+    let violated_fields: Vec<_> = fields
+        .filter(|&(_, value)| value > 0)
+        .map(|(name, _)| name)
+        .collect();
+    assert_eq!(
+        violated_fields, expected_fields,
+        "{:#?}",
+        report.correctness.findings
+    );
+    assert_eq!(report.failures.len(), expected_fields.len());
+}
+
+fn find_center_cut(run: &mut ReferenceRun) -> &mut CutObservation {
+    let cut = run
+        .observations
+        .iter_mut()
+        .find_map(|observation| match observation {
+            Observation::Cut(cut) if cut.region == CENTER => Some(cut),
+            _ => None,
+        });
+    cut.unwrap()
+}
+
+fn find_center_link(run: &mut ReferenceRun, tick_number: u64) -> &mut LinkObservation {
+    let link = run
+        .observations
+        .iter_mut()
+        .find_map(|observation| match observation {
+            Observation::Tick(tick) if (tick.region, tick.tick_number) == (CENTER, tick_number) => {
+                Some(&mut tick.links[0])
+            }
+            _ => None,
+        });
+    link.unwrap()
+}
+
+/// Adds `factor` times the largest mine of one account to its final balance, without drift.
+fn repeat_mine(run: &mut ReferenceRun, factor: i128) {
+    let account = find_center_cut(run).accounts[0].0;
+    let mines = run
+        .observations
+        .iter()
+        .filter_map(|observation| match observation {
+            Observation::Command(command) if command.account == account => match command.action {
+                PlayerAction::Mine {
+                    quantity, amount, ..
+                } => Some((i128::from(amount), usize::from(quantity.0))),
+                _ => None,
+            },
+            _ => None,
+        });
+    let (amount, quantity) = mines.max().unwrap();
+    let cut = find_center_cut(run);
+    cut.accounts[0].1[quantity] += factor * amount;
+    cut.cell_totals[quantity] -= factor * amount;
+}
+
+#[test]
+fn accepts_correct_histories() {
+    for scenario in [Scenario::FaultFree, Scenario::Failover] {
+        let run = ReferenceRun::record(scenario, &[]);
+        assert_violations(&run, &[]);
+        let correctness = run.build_report().correctness;
+        assert_eq!(
+            (
+                correctness.verified_account_count,
+                correctness.unverified_link_state_count
+            ),
+            (200, 0)
+        );
+        assert!(correctness.verified_link_state_count > 5000);
+    }
+}
+
+#[test]
+fn detects_each_altered_observation() {
+    type Mutation = fn(&mut ReferenceRun);
+    let mutations: [(&str, Mutation); 11] = [
+        ("conservation_error_units", |run| {
+            find_center_cut(run).cell_totals[1] += 1
+        }),
+        ("negative_cell_count", |run| {
+            find_center_cut(run).negative_cell_count = 1
+        }),
+        ("duplicate_transfer_count", |run| {
+            find_center_link(run, 30).applied.units += 1
+        }),
+        ("lost_transfer_count", |run| {
+            find_center_link(run, 30).applied.units -= 1
+        }),
+        ("lost_transfer_count", |run| {
+            find_center_link(run, 30).sent.units += 1
+        }),
+        ("reordered_transfer_count", |run| {
+            find_center_link(run, 30).applied.checksum ^= 1
+        }),
+        ("reordered_transfer_count", |run| {
+            let LinkObservation {
+                applied_sequence,
+                applied,
+                ..
+            } = *find_center_link(run, 10);
+            let link = find_center_link(run, 30);
+            (link.applied_sequence, link.applied) = (applied_sequence, applied);
+        }),
+        ("duplicate_command_effect_count", |run| repeat_mine(run, 1)),
+        ("lost_acknowledged_command_count", |run| {
+            repeat_mine(run, -1)
+        }),
+        ("duplicate_command_effect_count", |run| {
+            let reply = run
+                .observations
+                .iter()
+                .find_map(|observation| match observation {
+                    Observation::Reply(reply) => Some(ReplyObservation {
+                        outcome: ReplyOutcome::Refused,
+                        ..*reply
+                    }),
+                    _ => None,
+                });
+            run.observations.extend(reply.map(Observation::Reply));
+        }),
+        ("missing_observation_count", |run| {
+            drop(run.observations.pop())
+        }),
+    ];
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+    let observations = run.observations.clone();
+    for (field, mutate) in mutations {
+        run.observations.clone_from(&observations);
+        mutate(&mut run);
+        assert_violations(&run, &[field]);
+    }
+}
+
+#[test]
+fn detects_send_before_commit() {
+    let report = ReferenceRun::record(Scenario::SendBeforeCommit, &["players.player_count=0"])
+        .build_report();
+    assert!(
+        report.correctness.applied_before_durable_count > 0,
+        "{:#?}",
+        report.correctness
+    );
+}
+
+#[test]
+fn detects_rollback_of_confirmed_tick() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &[]);
+    let event = RegionEvent::Resolved {
+        term: 1,
+        is_committed: Some(true),
+    };
+    run.observations
+        .push(Observation::Region(RegionObservation {
+            region: CENTER,
+            node: 2,
+            time_us: 2_000_000,
+            event,
+        }));
+    assert_violations(&run, &["lost_transfer_count"]);
+}
+
+#[test]
+fn reports_undrained_escrow_and_exceeded_bound() {
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &["run.drain_timeout_s=0"]);
+    assert_violations(&run, &["escrow_units_after_drain"]);
+    find_center_cut(&mut run)
+        .outbound
+        .get_mut(&RegionId(1))
+        .unwrap()
+        .bounds
+        .fill(0);
+    assert_violations(&run, &["escrow_units_after_drain", "exceeded_bound_count"]);
+}
+
+#[test]
+fn tolerates_missing_ticks_only_after_a_host_failure_and_resumes_checking() {
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+    run.observations.retain(|observation| {
+        !matches!(observation, Observation::Tick(tick) if tick.region == CENTER && (20..25).contains(&tick.tick_number))
+    });
+    assert_violations(&run, &["missing_observation_count"]);
+    run.observations.push(Observation::Truncated {
+        host_index: 1,
+        host_count: 3,
+    });
+    assert_violations(&run, &[]);
+    assert!(run.build_report().correctness.unverified_link_state_count > 0);
+    find_center_link(&mut run, 60).sent.units += 1;
+    assert_violations(&run, &["lost_transfer_count"]);
+}

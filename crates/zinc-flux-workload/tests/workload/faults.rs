@@ -1,0 +1,110 @@
+use std::time::Duration;
+
+use zinc_flux_workload::FaultAction::{self, *};
+use zinc_flux_workload::{DiskDamage, FaultSchedule, StopMode};
+
+use crate::build_plan;
+
+const LEADER: u32 = 3;
+
+/// Returns each action with its time in seconds after warm-up.
+fn list_actions(faults: &str) -> Vec<(u64, FaultAction)> {
+    let mut schedule = FaultSchedule::new(build_plan(&[
+        &format!("faults=[{faults}]"),
+        "run.warmup_s=0",
+    ]));
+    let mut actions = Vec::new();
+    while let Some(time) = schedule.get_next_timeout() {
+        while let Some(action) = schedule.poll_action(time, |_, _| LEADER) {
+            actions.push((time.as_secs(), action));
+        }
+    }
+    actions.retain(|(_, action)| !matches!(action, Record(_)));
+    actions
+}
+
+#[test]
+fn node_restarts_after_the_last_overlapping_fault() {
+    let actions = list_actions(
+        "{at_s=2, kind='power_loss', node_index=0, restart_after_s=1},
+         {at_s=1, kind='process_kill', node_index=0, restart_after_s=3}",
+    );
+    assert_eq!(
+        actions,
+        [
+            (1, StopNode(0, StopMode::Kill)),
+            (2, StopNode(0, StopMode::PowerLoss)),
+            (4, StartNode(0))
+        ]
+    );
+}
+
+#[test]
+fn rolling_restart_does_not_start_a_lost_machine() {
+    let mut actions = list_actions(
+        "{at_s=0, kind='machine_loss', machine_of_region=[0, 0]},
+         {at_s=1, kind='rolling_restart', node_range=[1, 4], interval_s=2, restart_after_s=1}",
+    );
+    actions.retain(|(_, action)| matches!(action, StartNode(_)));
+    assert_eq!(actions, [(2, StartNode(1)), (8, StartNode(4))]);
+}
+
+#[test]
+fn rollback_retains_every_candidate_disk_and_restores_the_leader() {
+    let mut actions = list_actions(
+        "{at_s=3, kind='disk_rollback', owner_of_region=[1, 1], age_s=2, restart_after_s=1}",
+    );
+    assert!((0..6).all(|node| actions.contains(&(1, CreateRestorePoint(node, 0)))));
+    actions
+        .retain(|(_, action)| !matches!(action, CreateRestorePoint(..) | DeleteRestorePoint(..)));
+    let damage = DamageDisk(LEADER, DiskDamage::Rollback(0));
+    assert_eq!(
+        actions,
+        [
+            (3, StopNode(LEADER, StopMode::Kill)),
+            (3, damage),
+            (4, StartNode(LEADER))
+        ]
+    );
+}
+
+#[test]
+fn ending_one_network_fault_leaves_the_others() {
+    let actions = list_actions(
+        "{at_s=0, kind='partition', isolated_node_range=[0, 1], duration_s=2},
+         {at_s=1, kind='one_way_partition', source_node_range=[1, 1], destination_node_range=[2, 3], duration_s=3},
+         {at_s=1, kind='network_degradation', node_index=5, duplicate_percent=200, duration_s=3}",
+    );
+    let [
+        _,
+        _,
+        (1, SetConditions(overlapping)),
+        (2, SetConditions(remaining)),
+        ..,
+    ] = actions.as_slice()
+    else {
+        panic!("unexpected actions {actions:?}");
+    };
+    let mut rng = fastrand::Rng::with_seed(1);
+    let pairs = [(0, 1), (0, 2), (1, 2), (2, 1), (4, 5)];
+    for (conditions, expected_counts) in
+        [(overlapping, [1, 0, 0, 0, 3]), (remaining, [1, 1, 0, 1, 3])]
+    {
+        let copy_counts = pairs.map(|(source, destination)| {
+            conditions
+                .draw_delivery(source, destination, &mut rng)
+                .copy_count
+        });
+        assert_eq!(copy_counts, expected_counts);
+    }
+}
+
+#[test]
+fn drain_timeout_starts_after_the_last_fault() {
+    let plan =
+        build_plan(&["faults=[{at_s=3, kind='process_pause', node_index=0, duration_s=10}]"]);
+    assert_eq!(
+        FaultSchedule::calculate_drain_deadline(&plan),
+        Duration::from_secs(1 + 3 + 10 + 5)
+    );
+}

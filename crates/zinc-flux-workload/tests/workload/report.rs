@@ -1,0 +1,109 @@
+use zinc_flux_workload::Observation;
+use zinc_flux_workload::history::{RegionEvent, RegionObservation, ResourceSample};
+
+use crate::assert_close;
+use crate::reference_run::{BORDER_LATENCY, CENTER, ReferenceRun, Scenario};
+
+const MACHINE_LOSS: &str = "faults=[{at_s=1, kind='machine_loss', node_index=2}]";
+
+#[test]
+fn measures_nominal_load_and_known_latency() {
+    let report = ReferenceRun::record(Scenario::FaultFree, &[]).build_report();
+    let performance = &report.performance;
+    // 7 regions at 20 Hz, 3 at 5 Hz and 2 at 1 Hz, with 6 links of 16 lanes each.
+    assert_close(
+        report.nominal_transfers_per_s,
+        157.0 * 6.0 * 16.0 * 0.65,
+        1e-9,
+    );
+    assert_close(
+        performance.transfers_per_s,
+        report.nominal_transfers_per_s,
+        0.02,
+    );
+    assert_close(performance.commands_per_s, 2000.0, 0.05);
+    assert_close(
+        performance.border_latency_ms.p99,
+        BORDER_LATENCY.as_secs_f64() * 1e3,
+        0.01,
+    );
+    assert_close(performance.command_latency_ms.p50, 25.0, 0.1);
+    assert_eq!(
+        (
+            performance.on_time_tick_fraction,
+            report.throttled_link_count
+        ),
+        (1.0, 0)
+    );
+}
+
+#[test]
+fn reports_throttling_without_losses() {
+    let overrides = [
+        "escrow.bound_s=0.1",
+        "expected.minimum_throttled_link_count=1",
+    ];
+    let report = ReferenceRun::record(Scenario::FaultFree, &overrides).build_report();
+    assert!(
+        report.refused_outflow_fraction > 0.05,
+        "{}",
+        report.refused_outflow_fraction
+    );
+    assert_eq!(report.failures, [""; 0]);
+    let report = ReferenceRun::record(Scenario::FaultFree, &overrides[1..]).build_report();
+    assert_eq!(
+        report.failures,
+        ["throttled_link_count is 0, expected at least 1"]
+    );
+}
+
+#[test]
+fn measures_failover_pause_outside_the_fault_free_window() {
+    let expected = "expected={fault_free_window_s=[0, 1], maximum_pause_after_machine_loss_ms=250}";
+    let report = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS, expected]).build_report();
+    assert_close(report.faults[0].max_region_pause_ms, 280.0, 0.001);
+    assert_eq!(report.performance.on_time_tick_fraction, 1.0);
+    assert_close(
+        report.whole_run.on_time_tick_fraction,
+        1.0 - 6.0 / (157.0 * 4.0),
+        1e-9,
+    );
+    assert!(
+        matches!(report.failures.as_slice(), [failure] if failure.contains("at most 250")),
+        "{:?}",
+        report.failures
+    );
+}
+
+#[test]
+fn measures_catch_up_of_delayed_links() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS]);
+    for observation in &mut run.observations {
+        if let Observation::Region(RegionObservation {
+            region: CENTER,
+            time_us: time_us @ 1_500_000..2_700_000,
+            event: RegionEvent::Held { .. },
+            ..
+        }) = observation
+        {
+            *time_us = 2_700_000;
+        }
+    }
+    assert_close(run.build_report().faults[0].catch_up_ms, 700.0, 0.001);
+}
+
+#[test]
+fn sums_cpu_over_the_processes_of_a_restarted_node() {
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &["players.player_count=0"]);
+    // The load spans seconds 1 to 5: one busy second before the restart and one after it.
+    for (process_id, time_s, cpu_s) in [(1, 0, 7), (1, 2, 9), (2, 3, 0), (2, 7, 2)] {
+        let (time_us, cpu_us) = (time_s * 1_000_000, cpu_s * 1_000_000);
+        run.observations.push(Observation::Sample(ResourceSample {
+            process_id,
+            time_us,
+            cpu_us,
+            ..ResourceSample::default()
+        }));
+    }
+    assert_close(run.build_report().performance.cpu_cores, 0.5, 1e-9);
+}
