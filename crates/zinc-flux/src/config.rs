@@ -105,6 +105,9 @@ pub struct HttpConfig {
     pub url: String,
     /// A token with every scope, which works without the directory.
     pub bootstrap_token: Option<String>,
+    /// The bounds on what clients can consume.
+    #[serde(default, skip_serializing_if = "crate::HttpLimits::is_default")]
+    pub limits: crate::HttpLimits,
 }
 
 /// Why a configuration cannot be used.
@@ -306,6 +309,7 @@ impl HttpConfig {
             listen_address,
             url,
             bootstrap_token: None,
+            limits: crate::HttpLimits::default(),
         }
     }
 

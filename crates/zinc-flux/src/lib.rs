@@ -16,6 +16,7 @@ mod driver;
 mod environment;
 mod event_queue;
 mod handle;
+mod http;
 mod layout;
 mod node;
 mod poller;
@@ -32,6 +33,7 @@ pub use creation::CreateWorldError;
 pub use driver::{IoMetrics, NodeFailure};
 pub use environment::{Clock, Environment, PacketFilter, SystemClock};
 pub use handle::NodeHandle;
+pub use http::HttpLimits;
 pub use layout::{
     ClusterLayout, LayoutError, NodeLayout, add_node_config, generate_world_id,
     get_node_config_path, load_node_configs,

@@ -18,6 +18,7 @@ use zinc_flux_storage::{FileSystem, OpenError, Recovered, StorageConfig, Wal, Wa
 use crate::certificates::Credentials;
 use crate::driver::{Driver, IO_THREAD_COUNT};
 use crate::environment::generate_seed;
+use crate::http::HttpServer;
 use crate::poller::Poller;
 use crate::transport::Transport;
 use crate::{CertificateError, ConfigError, Environment, NodeConfig, NodeFailure, NodeHandle};
@@ -59,6 +60,7 @@ pub enum StartError {
 pub struct Node {
     handle: NodeHandle,
     io_threads: Vec<JoinHandle<()>>,
+    http_server: Option<HttpServer>,
 }
 
 impl Node {
@@ -105,7 +107,7 @@ impl Node {
             )?);
         }
         let http_address = config.http.as_ref().map(|http| http.listen_address);
-        let _http_listener = http_address
+        let http_listener = http_address
             .map(|address| bind_listener("http.listen_address", address))
             .transpose()?;
 
@@ -124,12 +126,16 @@ impl Node {
         let mut node = Self {
             handle: NodeHandle::new(config, driver, credentials),
             io_threads: Vec::new(),
+            http_server: None,
         };
         for index in 0..IO_THREAD_COUNT {
             let handle = node.get_handle();
             let builder = thread::Builder::new().name(format!("flux-io-{index}"));
             node.io_threads
                 .push(builder.spawn(move || handle.get_driver().run_io_thread())?);
+        }
+        if let Some(listener) = http_listener {
+            node.http_server = Some(HttpServer::start(node.get_handle(), listener)?);
         }
         Ok(node)
     }

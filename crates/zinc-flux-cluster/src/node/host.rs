@@ -104,6 +104,11 @@ impl NodeCore {
         self.regions.get_status(region)
     }
 
+    /// Returns the node that most likely leads `group`.
+    pub fn get_leader_hint(&self, group: crate::GroupId) -> Option<crate::NodeId> {
+        self.context.routes.get_target(group)
+    }
+
     /// Releases every region, logs its deferred flow and hands its leadership over.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.context.set_time(now);

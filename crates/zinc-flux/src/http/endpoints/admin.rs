@@ -1,0 +1,187 @@
+//! Changes to nodes, regions and links.
+
+use axum::extract::Path;
+use axum::response::NoContent;
+use axum::{Extension, Json};
+use zinc_flux_api::{
+    CheckResult, LinkDiscrepancy, MoveProgress, MoveRequest, NodeProgress, NodeState,
+    NodeStateRequest, ReconciliationReport, RecoveryReport, RepairRequest, ReplicaLog,
+    TickRateRequest,
+};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, RequestError};
+use zinc_flux_ledger::{RegionId, TickRate};
+
+use super::status::encode_node_state;
+use super::{
+    ApiError, ApiResult, JsonBody, JsonResult, NodeId, Session, encode_nodes, expect_response,
+};
+
+/// Drains, removes or reactivates a node. Repeat the request to follow its progress.
+#[utoipa::path(put, path = "/v1/nodes/{node}/state", request_body = NodeStateRequest,
+    responses((status = OK, body = NodeProgress)))]
+pub async fn set_node_state(
+    Extension(session): Extension<Session>,
+    Path(node): Path<u32>,
+    JsonBody(body): JsonBody<NodeStateRequest>,
+) -> JsonResult<NodeProgress> {
+    let state = match body.state {
+        NodeState::Active => MemberState::Active,
+        NodeState::Draining => MemberState::Draining,
+        NodeState::Removed => MemberState::Removed,
+    };
+    let response = session
+        .call_control(ControlRequest::SetMemberState {
+            node: NodeId(node),
+            state,
+        })
+        .await?;
+    expect_response!(
+        ControlResponse::Member {
+            state,
+            replica_count
+        } = response
+    );
+    Ok(Json(NodeProgress {
+        state: encode_node_state(state),
+        replica_count,
+    }))
+}
+
+/// Lists the reasons why restarting the node would stop a group; none if it is safe.
+#[utoipa::path(get, path = "/v1/nodes/{node}/restart-check",
+    responses((status = OK, body = CheckResult)))]
+pub async fn check_restart(
+    Extension(session): Extension<Session>,
+    Path(node): Path<u32>,
+) -> JsonResult<CheckResult> {
+    let response = session
+        .call_control(ControlRequest::CheckRestart(NodeId(node)))
+        .await?;
+    expect_response!(ControlResponse::Obstacles(obstacles) = response);
+    Ok(Json(CheckResult { obstacles }))
+}
+
+/// Moves a region and pins it there. Repeat the request to follow its progress.
+#[utoipa::path(put, path = "/v1/regions/{region}/placement", request_body = MoveRequest,
+    responses((status = OK, body = MoveProgress)))]
+pub async fn move_region(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+    JsonBody(body): JsonBody<MoveRequest>,
+) -> JsonResult<MoveProgress> {
+    let request = ControlRequest::MoveRegion {
+        region: RegionId(region),
+        nodes: body.nodes.into_iter().map(NodeId).collect(),
+    };
+    expect_response!(
+        ControlResponse::Move { nodes, is_complete } = session.call_control(request).await?
+    );
+    Ok(Json(MoveProgress {
+        nodes: encode_nodes(&nodes),
+        is_complete,
+    }))
+}
+
+/// Changes a region's tick rate.
+#[utoipa::path(put, path = "/v1/regions/{region}/tick-rate", request_body = TickRateRequest,
+    responses((status = NO_CONTENT)))]
+pub async fn set_tick_rate(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+    JsonBody(body): JsonBody<TickRateRequest>,
+) -> ApiResult<NoContent> {
+    let tick_rate = TickRate::from_hz(body.tick_hz).map_err(ApiError::from_invalid)?;
+    session
+        .call_region(region, RegionRequest::SetTickRate(tick_rate))
+        .await
+        .map(|_| NoContent)
+}
+
+/// Lets a region tick again after repeated physics failures paused it.
+#[utoipa::path(post, path = "/v1/regions/{region}/resume", responses((status = NO_CONTENT)))]
+pub async fn resume_region(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+) -> ApiResult<NoContent> {
+    session
+        .call_region(region, RegionRequest::ResumeTicks)
+        .await
+        .map(|_| NoContent)
+}
+
+/// Restarts a region that has lost its quorum from its most current replica. It may lose data.
+#[utoipa::path(post, path = "/v1/regions/{region}/recover", request_body = RepairRequest,
+    responses((status = OK, body = RecoveryReport)))]
+pub async fn recover_region(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+    JsonBody(body): JsonBody<RepairRequest>,
+) -> JsonResult<RecoveryReport> {
+    if GroupId(region) == GroupId::DIRECTORY {
+        return Err(RequestError::UnknownRegion(RegionId(region)).into());
+    }
+    recover_group(&session, GroupId(region), body.dry_run).await
+}
+
+/// Restarts the directory from its most current replica. It may lose data.
+#[utoipa::path(post, path = "/v1/directory/recover", request_body = RepairRequest,
+    responses((status = OK, body = RecoveryReport)))]
+pub async fn recover_directory(
+    Extension(session): Extension<Session>,
+    JsonBody(body): JsonBody<RepairRequest>,
+) -> JsonResult<RecoveryReport> {
+    recover_group(&session, GroupId::DIRECTORY, body.dry_run).await
+}
+
+async fn recover_group(
+    session: &Session,
+    group: GroupId,
+    is_dry_run: bool,
+) -> JsonResult<RecoveryReport> {
+    let request = ControlRequest::RecoverGroup { group, is_dry_run };
+    expect_response!(ControlResponse::Recovery(report) = session.call_control(request).await?);
+    let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {
+        node: node.0,
+        term: log_id.term,
+        index: log_id.index,
+    });
+    Ok(Json(RecoveryReport {
+        survivor: report.survivor.0,
+        replicas: replicas.collect(),
+        unreachable_nodes: encode_nodes(&report.unreachable_nodes),
+        risks: report.risks,
+        is_applied: report.is_applied,
+    }))
+}
+
+/// Resumes a halted border and logs any discrepancy as a source or a sink.
+#[utoipa::path(post, path = "/v1/regions/{region}/links/{peer}/reconcile",
+    request_body = RepairRequest, responses((status = OK, body = ReconciliationReport)))]
+pub async fn reconcile_link(
+    Extension(session): Extension<Session>,
+    Path((region, peer)): Path<(u32, u32)>,
+    JsonBody(body): JsonBody<RepairRequest>,
+) -> JsonResult<ReconciliationReport> {
+    let request = RegionRequest::ReconcileLink {
+        peer: RegionId(peer),
+        is_dry_run: body.dry_run,
+    };
+    let response = session.call_region(region, request).await?;
+    expect_response!(RegionResponse::Reconciliation(report) = response);
+    let discrepancies = report
+        .discrepancies
+        .iter()
+        .map(|discrepancy| LinkDiscrepancy {
+            from: discrepancy.from.0,
+            to: discrepancy.to.0,
+            quantity: session.get_registry().get_label(discrepancy.quantity),
+            sources: discrepancy.source_total.into(),
+            sinks: discrepancy.sink_total.into(),
+        });
+    Ok(Json(ReconciliationReport {
+        was_halted: report.was_halted,
+        is_applied: report.is_applied,
+        discrepancies: discrepancies.collect(),
+    }))
+}

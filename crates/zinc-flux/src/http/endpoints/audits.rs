@@ -1,0 +1,165 @@
+//! Audits and the state of regions at their cuts.
+
+use std::sync::atomic::Ordering;
+
+use axum::extract::{Path, Query};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zinc_flux_api::{
+    Audit, AuditList, AuditRequest, Drift, QuantityBalance, ReasonTotal, RegionCut, Scope,
+};
+use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
+
+use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
+
+/// Takes and checks a cut. `retains_state` also needs the `admin` scope.
+#[utoipa::path(post, path = "/v1/audits", request_body = AuditRequest,
+    responses((status = OK, body = Audit)))]
+pub async fn run_audit(
+    Extension(session): Extension<Session>,
+    JsonBody(body): JsonBody<AuditRequest>,
+) -> JsonResult<Audit> {
+    let retains_state = body.retains_state;
+    if retains_state {
+        session.require_scope(Scope::Admin)?;
+    }
+    let response = session
+        .call_control(ControlRequest::Audit { retains_state })
+        .await?;
+    expect_response!(ControlResponse::Audit(record) = response);
+    Ok(Json(encode_audit(&record)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct AuditQuery {
+    /// The number of latest audits to return at most. The default is all.
+    limit: Option<u32>,
+}
+
+/// Lists the 64 latest audits, and one per hour for the 72 hours before.
+#[utoipa::path(get, path = "/v1/audits", params(AuditQuery),
+    responses((status = OK, body = AuditList)))]
+pub async fn list_audits(
+    Extension(session): Extension<Session>,
+    Query(query): Query<AuditQuery>,
+) -> JsonResult<AuditList> {
+    Ok(Json(AuditList {
+        audits: fetch_audits(&session, query.limit.unwrap_or(u32::MAX)).await?,
+    }))
+}
+
+pub(super) async fn fetch_audits(session: &Session, max_count: u32) -> ApiResult<Vec<Audit>> {
+    let response = session
+        .call_control(ControlRequest::ListAudits { max_count })
+        .await?;
+    expect_response!(ControlResponse::Audits(records) = response);
+    Ok(records.iter().map(encode_audit).collect())
+}
+
+/// Returns the region's sources and sinks at a recent audit.
+#[utoipa::path(get, path = "/v1/regions/{region}/cuts/{epoch}",
+    responses((status = OK, body = RegionCut)))]
+pub async fn get_region_cut(
+    Extension(session): Extension<Session>,
+    Path((region, epoch)): Path<(u32, u64)>,
+) -> JsonResult<RegionCut> {
+    require_audited_epoch(&session, epoch).await?;
+    let request = RegionRequest::TakeCut {
+        epoch,
+        retains_state: false,
+    };
+    expect_response!(RegionResponse::Cut(report) = session.call_region(region, request).await?);
+    Ok(Json(RegionCut {
+        region,
+        tick: report.tick,
+        reasons: encode_reasons(session.get_registry(), &report.reason_totals),
+    }))
+}
+
+/// Only the directory allocates epochs: `TakeCut` with a later one would preempt future audits.
+async fn require_audited_epoch(session: &Session, epoch: u64) -> ApiResult<()> {
+    let audited_epoch = &session.server.audited_epoch;
+    if epoch > audited_epoch.load(Ordering::Relaxed)
+        && let Some(audit) = fetch_audits(session, 1).await?.pop()
+    {
+        audited_epoch.fetch_max(audit.epoch, Ordering::Relaxed);
+    }
+    if (1..=audited_epoch.load(Ordering::Relaxed)).contains(&epoch) {
+        return Ok(());
+    }
+    Err(ApiError::new(
+        StatusCode::NOT_FOUND,
+        "not_found",
+        format!("no audit has epoch {epoch}"),
+    ))
+}
+
+/// Returns the region's encoded state at a recent audit with `retains_state`.
+#[utoipa::path(get, path = "/v1/regions/{region}/cuts/{epoch}/snapshot",
+    responses((status = OK, content_type = "application/octet-stream")))]
+pub async fn read_cut_snapshot(
+    Extension(session): Extension<Session>,
+    Path((region, epoch)): Path<(u32, u64)>,
+) -> ApiResult<Bytes> {
+    let response = session
+        .call_region_bulk(region, RegionRequest::ReadCutSnapshot { epoch })
+        .await?;
+    expect_response!(RegionResponse::Snapshot(snapshot) = response);
+    Ok(snapshot)
+}
+
+pub(super) fn encode_audit(record: &AuditRecord) -> Audit {
+    let definitions: Vec<_> = record
+        .quantity_names
+        .iter()
+        .map(QuantityDefinition::new)
+        .collect();
+    let (registry, result) = (Registry(&definitions), &record.result);
+    let labels = (0..).map(|index| registry.get_label(QuantityId(index)));
+    Audit {
+        epoch: result.epoch,
+        verdict: result.verdict,
+        unix_time_ms: record.unix_time_ms,
+        duration_ms: record.duration_ms,
+        region_count: result.region_count,
+        missing_regions: result
+            .missing_regions
+            .iter()
+            .map(|region| region.0)
+            .collect(),
+        quantities: labels
+            .zip(result.quantities.iter().map(encode_balance))
+            .collect(),
+        reasons: encode_reasons(registry, &result.reason_totals),
+        violations: result.violations.iter().map(ToString::to_string).collect(),
+        violation_count: result.violation_count,
+    }
+}
+
+fn encode_balance(balance: &audit::QuantityBalance) -> QuantityBalance {
+    QuantityBalance {
+        initial: balance.initial_total.into(),
+        sources: balance.source_total.into(),
+        sinks: balance.sink_total.into(),
+        cells: balance.cell_total.into(),
+        accounts: balance.account_total.into(),
+        escrow: balance.escrow_total.into(),
+        drift: balance.drift.map(Drift),
+    }
+}
+
+fn encode_reasons(registry: Registry<'_>, totals: &[audit::ReasonTotal]) -> Vec<ReasonTotal> {
+    let encode_total = |total: &audit::ReasonTotal| ReasonTotal {
+        quantity: registry.get_label(total.quantity),
+        reason: total.reason.clone(),
+        sources: total.source_total.into(),
+        sinks: total.sink_total.into(),
+    };
+    totals.iter().map(encode_total).collect()
+}

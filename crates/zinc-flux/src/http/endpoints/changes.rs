@@ -1,0 +1,177 @@
+//! The command feed and the stream of committed changes.
+//!
+//! Invariant: a stream asks the leader for the next change set only when its connection can take
+//! it, so a slow reader gets coalesced changes and nothing is queued for it.
+
+use std::io;
+
+use axum::body::Body;
+use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use tokio::sync::OwnedSemaphorePermit;
+use zinc_flux_api::{AccountKey, Amount, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery};
+use zinc_flux_cluster::{
+    self as cluster, ChangeCursor, MAX_FEED_PAGE_ENTRY_COUNT, RegionRequest, RegionResponse,
+};
+use zinc_flux_ledger::{self as ledger, CommandOutcome, QuantityId};
+
+use super::commands::describe_refusal;
+use super::{ApiError, ApiResult, JsonResult, Registry, Session, expect_response};
+use crate::http::operations::encode_operation;
+
+/// Reads a page of the region's committed commands.
+#[utoipa::path(get, path = "/v1/regions/{region}/feed", params(FeedQuery),
+    responses((status = OK, body = FeedPage)))]
+pub async fn read_feed(
+    Extension(mut session): Extension<Session>,
+    Path(region): Path<u32>,
+    Query(query): Query<FeedQuery>,
+) -> JsonResult<FeedPage> {
+    let request = RegionRequest::ReadFeed {
+        after_sequence: query.after.unwrap_or(0),
+        max_count: query.limit.unwrap_or(MAX_FEED_PAGE_ENTRY_COUNT),
+    };
+    expect_response!(RegionResponse::Feed(page) = session.call_region_bulk(region, request).await?);
+    session
+        .translate_quantities(region, |registry| encode_page(registry, &page))
+        .await
+        .map(Json)
+}
+
+/// Streams the region's committed changes as JSON Lines, at least one line per second.
+///
+/// After an error the connection is closed; resume with the last `cursor`.
+#[utoipa::path(get, path = "/v1/regions/{region}/changes", params(ChangeQuery),
+    responses((status = OK, body = ChangeSet, content_type = "application/x-ndjson")))]
+pub async fn stream_changes(
+    Extension(mut session): Extension<Session>,
+    Path(region): Path<u32>,
+    Query(query): Query<ChangeQuery>,
+) -> ApiResult<impl IntoResponse> {
+    let mut reader = ChangeReader {
+        _permit: session.server.streams.reserve_amount(1)?,
+        cursor: query.cursor.as_deref().map(parse_cursor).transpose()?,
+        quantities: session
+            .translate_quantities(region, |registry| {
+                registry.parse_selection(query.quantities.as_deref())
+            })
+            .await?,
+        region,
+        session,
+    };
+    let first_line = reader.read_line().await?;
+    let later_lines = stream::try_unfold(reader, |mut reader| async move {
+        let line = reader
+            .read_line()
+            .await
+            .map_err(|error| io::Error::other(error.0))?;
+        io::Result::Ok(Some((line, reader)))
+    });
+    let body = Body::from_stream(stream::iter([Ok(first_line)]).chain(later_lines));
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], body))
+}
+
+struct ChangeReader {
+    session: Session,
+    region: u32,
+    quantities: Option<Vec<QuantityId>>,
+    cursor: Option<ChangeCursor>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl ChangeReader {
+    async fn read_line(&mut self) -> ApiResult<Bytes> {
+        // Revoking the token ends its streams.
+        self.session.renew_authentication()?;
+        let request = RegionRequest::ReadChanges {
+            cursor: self.cursor,
+            quantities: self.quantities.clone(),
+        };
+        let response = self.session.call_region(self.region, request).await?;
+        expect_response!(RegionResponse::Changes(changes) = response);
+        self.cursor = Some(changes.cursor);
+        let changes = self
+            .session
+            .translate_quantities(self.region, |registry| encode_changes(registry, &changes))
+            .await?;
+        let mut line = serde_json::to_vec(&changes).map_err(ApiError::from_internal)?;
+        line.push(b'\n');
+        self.session.server.response_bytes.track_buffer(line.into())
+    }
+}
+
+fn parse_cursor(text: &str) -> ApiResult<ChangeCursor> {
+    match text.split('-').map(str::parse).collect::<Vec<_>>()[..] {
+        [Ok(tracker_id), Ok(log_index), Ok(feed_sequence)] => Ok(ChangeCursor {
+            tracker_id,
+            log_index,
+            feed_sequence,
+        }),
+        _ => Err(ApiError::from_invalid(format!(
+            "cursor {text:?} is not from a change set"
+        ))),
+    }
+}
+
+fn encode_changes(registry: Registry<'_>, changes: &cluster::ChangeSet) -> ApiResult<ChangeSet> {
+    let ChangeCursor {
+        tracker_id,
+        log_index,
+        feed_sequence,
+    } = changes.cursor;
+    let columns = changes.cells.iter().map(|(quantity, cells)| {
+        (
+            *quantity,
+            cells
+                .iter()
+                .map(|&(cell, value)| (cell, Amount(value)))
+                .collect(),
+        )
+    });
+    Ok(ChangeSet {
+        cursor: format!("{tracker_id}-{log_index}-{feed_sequence}"),
+        tick: changes.tick,
+        is_snapshot: changes.is_snapshot,
+        cells: registry.key_by_name(columns)?,
+        commands: encode_page(registry, &changes.commands)?,
+        arrived_accounts: changes
+            .arrived_accounts
+            .iter()
+            .map(|account| AccountKey(account.0))
+            .collect(),
+    })
+}
+
+fn encode_page(registry: Registry<'_>, page: &ledger::FeedPage) -> ApiResult<FeedPage> {
+    Ok(FeedPage {
+        entries: page
+            .entries
+            .iter()
+            .map(|entry| encode_entry(registry, entry.clone()))
+            .collect::<ApiResult<_>>()?,
+        first_retained_sequence: page.first_retained_sequence,
+        last_sequence: page.last_sequence,
+    })
+}
+
+fn encode_entry(registry: Registry<'_>, entry: ledger::FeedEntry) -> ApiResult<FeedEntry> {
+    let operations = entry.command.operations.into_iter();
+    Ok(FeedEntry {
+        sequence: entry.sequence,
+        unix_time_ms: entry.unix_time_ms,
+        tick: entry.tick,
+        key: entry.command.key,
+        caller: entry.command.caller,
+        operations: operations
+            .map(|operation| encode_operation(registry, operation))
+            .collect::<ApiResult<_>>()?,
+        refusal: match entry.outcome {
+            CommandOutcome::Applied { .. } => None,
+            CommandOutcome::Refused { refusal, .. } => Some(describe_refusal(registry, &refusal)),
+        },
+    })
+}

@@ -1,0 +1,262 @@
+//! Commands, alone and in batches.
+//!
+//! Invariant: a command gets the same document whether it is sent alone, in a batch or again.
+
+use std::collections::BTreeMap;
+
+use axum::extract::Path;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use futures_util::future::join_all;
+use zinc_flux_api::limits::MAX_BATCH_COMMAND_COUNT;
+use zinc_flux_api::{
+    self as api, BatchRequest, BatchResponse, BatchResult, CommandRequest, CommandResult,
+    LEADER_HEADER, RouteTable, Scope,
+};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse};
+use zinc_flux_ledger::{
+    Command, CommandKey, CommandOutcome, CommandReply, OperationOutput, Refusal,
+};
+
+use super::{ApiError, ApiResult, JsonBody, Registry, Session, expect_response};
+use crate::http::operations::decode_operation;
+
+const _: () = assert!(MAX_BATCH_COMMAND_COUNT <= zinc_flux_cluster::MAX_BATCH_COMMAND_COUNT);
+
+/// Executes one command atomically, at most once per idempotency key.
+///
+/// Status 409 is a refusal without effect, and 422 a key reused with other operations. After 503
+/// the outcome is unknown: retry with the same key. After 410 the key is too old to tell.
+#[utoipa::path(post, path = "/v1/regions/{region}/commands", request_body = CommandRequest,
+    params(("region" = u32, Path), ("Idempotency-Key" = String, Header, description = "A UUIDv7")),
+    responses((status = OK, body = CommandResult)))]
+pub async fn execute_command(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+    headers: HeaderMap,
+    JsonBody(body): JsonBody<CommandRequest>,
+) -> ApiResult<impl IntoResponse> {
+    let command = api::Command {
+        region,
+        key: parse_key(&headers)?,
+        operations: body.operations,
+    };
+    let result = execute_in_region(session.clone(), region, &[&command])
+        .await?
+        .remove(0);
+    Ok((create_leader_header(&session, region), result.map(Json)))
+}
+
+/// Executes independent commands, each with its own region, key and result.
+#[utoipa::path(post, path = "/v1/commands", request_body = BatchRequest,
+    responses((status = OK, body = BatchResponse)))]
+pub async fn execute_batch(
+    Extension(session): Extension<Session>,
+    JsonBody(batch): JsonBody<BatchRequest>,
+) -> ApiResult<impl IntoResponse> {
+    let command_count = batch.commands.len();
+    if !(1..=MAX_BATCH_COMMAND_COUNT).contains(&command_count) {
+        return Err(ApiError::from_invalid(format!(
+            "command count {command_count} is outside the range 1 to {MAX_BATCH_COMMAND_COUNT}"
+        )));
+    }
+    // The request itself has paid for one command.
+    session.charge_requests(command_count as u32 - 1);
+    let mut commands_by_region = BTreeMap::<u32, Vec<_>>::new();
+    for command in &batch.commands {
+        commands_by_region
+            .entry(command.region)
+            .or_default()
+            .push(command);
+    }
+    let mut executions = Vec::new();
+    for (&region, commands) in &commands_by_region {
+        executions.push(execute_in_region(session.clone(), region, commands));
+    }
+    let region_results = join_all(executions)
+        .await
+        .into_iter()
+        .map(|results| results.map(Vec::into_iter));
+    let mut results_by_region: BTreeMap<_, _> =
+        commands_by_region.keys().zip(region_results).collect();
+    let results = batch.commands.iter().filter_map(|command| {
+        match results_by_region.get_mut(&command.region)? {
+            Ok(results) => results.next(),
+            Err(error) => Some(Err(error.clone())),
+        }
+    });
+    let results = results
+        .map(|result| {
+            result.map_or_else(|error| BatchResult::Problem(error.0), BatchResult::Applied)
+        })
+        .collect();
+    Ok((
+        create_leader_header(&session, batch.commands[0].region),
+        Json(BatchResponse { results }),
+    ))
+}
+
+/// Returns the node to which each region's commands are best sent. It needs no directory.
+#[utoipa::path(get, path = "/v1/routes", responses((status = OK, body = RouteTable)))]
+pub async fn get_routes(Extension(session): Extension<Session>) -> Json<RouteTable> {
+    let view = &session.view;
+    Json(RouteTable {
+        node_urls: view
+            .iter_members()
+            .map(|(node, member)| (node.0, member.descriptor.http_url.clone()))
+            .collect(),
+        leaders: view
+            .regions
+            .iter()
+            .map(|region| region.nodes.first().map(|node| node.0))
+            .collect(),
+    })
+}
+
+fn parse_key(headers: &HeaderMap) -> ApiResult<CommandKey> {
+    let text = headers
+        .get("idempotency-key")
+        .and_then(|value| value.to_str().ok());
+    let text = text.ok_or_else(|| {
+        ApiError::from_invalid("the header Idempotency-Key is required, with a UUIDv7")
+    })?;
+    // The IETF draft defines the value as a quoted string.
+    text.trim_matches('"')
+        .parse()
+        .map_err(|error| ApiError::from_invalid(format!("Idempotency-Key: {error}")))
+}
+
+fn create_leader_header(
+    session: &Session,
+    region: u32,
+) -> Option<[(&'static str, HeaderValue); 1]> {
+    let leader = session
+        .server
+        .node
+        .inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
+    let url = &session.view.members.get(&leader)?.descriptor.http_url;
+    Some([(LEADER_HEADER, url.parse().ok()?)])
+}
+
+/// Returns exactly one result per command, or one error for all of them.
+async fn execute_in_region(
+    mut session: Session,
+    region: u32,
+    commands: &[&api::Command],
+) -> ApiResult<Vec<ApiResult<CommandResult>>> {
+    let (mut valid_commands, mut errors) = decode_commands(&session, commands);
+    if errors
+        .iter()
+        .flatten()
+        .any(|error| error.0.code == "unknown_quantity")
+    {
+        session.wait_for_registry(region).await?;
+        (valid_commands, errors) = decode_commands(&session, commands);
+    }
+    if valid_commands.is_empty() {
+        return Ok(errors.into_iter().flatten().map(Err).collect());
+    }
+    let request = RegionRequest::ExecuteCommands(valid_commands);
+    expect_response!(
+        RegionResponse::Commands(replies) = session.call_region(region, request).await?
+    );
+    let mut replies = replies.into_iter();
+    let results = errors.into_iter().map(|error| match error {
+        Some(error) => Err(error),
+        None => {
+            expect_response!(Some(reply) = replies.next());
+            encode_reply(session.get_registry(), reply?)
+        }
+    });
+    Ok(results.collect())
+}
+
+/// Returns the valid commands, and for every command its error, if any.
+fn decode_commands(
+    session: &Session,
+    commands: &[&api::Command],
+) -> (Vec<Command>, Vec<Option<ApiError>>) {
+    let mut valid_commands = Vec::with_capacity(commands.len());
+    let results = commands
+        .iter()
+        .map(|command| decode_command(session, command));
+    let errors = results
+        .map(|result| result.map(|command| valid_commands.push(command)).err())
+        .collect();
+    (valid_commands, errors)
+}
+
+fn decode_command(session: &Session, command: &api::Command) -> ApiResult<Command> {
+    let mut operations = Vec::with_capacity(command.operations.len());
+    for operation in &command.operations {
+        if matches!(
+            operation,
+            api::Operation::Source { .. } | api::Operation::Sink { .. }
+        ) {
+            session.require_scope(Scope::SourceSink)?;
+        }
+        operations.push(decode_operation(session.get_registry(), operation)?);
+    }
+    let command = Command {
+        key: command.key,
+        caller: session.caller.clone(),
+        operations,
+    };
+    command.validate()?;
+    Ok(command)
+}
+
+fn encode_reply(registry: Registry<'_>, reply: CommandReply) -> ApiResult<CommandResult> {
+    match reply.outcome {
+        CommandOutcome::Applied { outputs } => Ok(CommandResult {
+            tick: reply.tick,
+            outputs: outputs.into_iter().map(encode_output).collect(),
+        }),
+        CommandOutcome::Refused {
+            operation_index,
+            refusal,
+        } => {
+            let mut error =
+                ApiError::from_refusal(StatusCode::CONFLICT, &refusal, Some(operation_index));
+            error.0.detail = describe_refusal(registry, &refusal);
+            Err(error)
+        }
+    }
+}
+
+/// Returns the refusal's message with the quantity's name instead of its ID.
+pub(super) fn describe_refusal(registry: Registry<'_>, refusal: &Refusal) -> String {
+    let message = refusal.to_string();
+    match *refusal {
+        Refusal::InsufficientBalance { quantity, .. }
+        | Refusal::BalanceOverflow { quantity, .. }
+        | Refusal::UnknownQuantity { quantity } => message.replacen(
+            &format!("quantity {quantity}"),
+            &format!("quantity {}", registry.get_label(quantity)),
+            1,
+        ),
+        _ => message,
+    }
+}
+
+fn encode_output(output: OperationOutput) -> api::OperationOutput {
+    match output {
+        OperationOutput::Written {
+            operation_index,
+            version,
+        } => api::OperationOutput {
+            operation_index,
+            version,
+            value: None,
+        },
+        OperationOutput::Read {
+            operation_index,
+            entry,
+        } => api::OperationOutput {
+            operation_index,
+            version: entry.as_ref().map_or(0, |entry| entry.version),
+            value: entry.map(|entry| api::StateValue(entry.value.into())),
+        },
+    }
+}

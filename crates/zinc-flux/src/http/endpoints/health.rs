@@ -1,0 +1,33 @@
+//! Probes for supervisors and load balancers. They need no token.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::{Request, Response};
+
+use super::{ApiError, ApiResult, expect_response};
+use crate::http::session::ServerState;
+
+/// Succeeds while the node runs.
+#[utoipa::path(get, path = "/healthz", responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
+pub async fn check_liveness(State(server): State<Arc<ServerState>>) -> ApiResult<&'static str> {
+    if server.node.is_stopped() {
+        return Err(ApiError::from_unavailable("the node has stopped"));
+    }
+    Ok("ok\n")
+}
+
+/// Succeeds once the world runs and every replica of the node has rejoined and caught up.
+#[utoipa::path(get, path = "/readyz", responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
+pub async fn check_readiness(State(server): State<Arc<ServerState>>) -> ApiResult<&'static str> {
+    let response = server
+        .node
+        .send_request(Request::Control(ControlRequest::CheckReadiness))
+        .await?;
+    expect_response!(Response::Control(ControlResponse::Obstacles(obstacles)) = response);
+    if !obstacles.is_empty() {
+        return Err(ApiError::from_unavailable(obstacles.join("; ")));
+    }
+    Ok("ok\n")
+}

@@ -1,0 +1,241 @@
+//! Prometheus metrics. They are read at each scrape, so the data path pays nothing for them.
+//!
+//! Only the directory's leader exports the `cluster_` and `quantity_` series, so that the cost of
+//! scraping a node does not grow with the cluster.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tokio::time::timeout;
+use zinc_flux_api::{Audit, ClusterStatus, DegradedLink, RegionStatus};
+use zinc_flux_cluster::{CoreMetrics, GroupId};
+
+use super::audits::fetch_audits;
+use super::health::check_readiness;
+use super::status::fetch_status;
+use super::{ApiError, ApiResult, Session};
+use crate::IoMetrics;
+
+/// A scrape omits the directory's series after this time.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
+const OPEN_METRICS_CONTENT_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type QuantityGauges = Family<[(&'static str, String); 1], Gauge<f64, std::sync::atomic::AtomicU64>>;
+
+/// What the HTTP server itself counts.
+pub struct HttpMetrics {
+    pub refused_connections: Counter,
+    responses: Family<[(&'static str, u16); 1], Counter>,
+    durations: Histogram,
+}
+
+impl Default for HttpMetrics {
+    fn default() -> Self {
+        Self {
+            refused_connections: Counter::default(),
+            responses: Family::default(),
+            durations: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
+        }
+    }
+}
+
+impl HttpMetrics {
+    pub fn record_response(&self, status: StatusCode, duration: Duration) {
+        self.responses
+            .get_or_create(&[("status", status.as_u16())])
+            .inc();
+        self.durations.observe(duration.as_secs_f64());
+    }
+
+    fn register_metrics(&self, registry: &mut Registry) {
+        registry.register("http_responses", "HTTP responses", self.responses.clone());
+        registry.register(
+            "http_request_duration_seconds",
+            "Time until the response headers",
+            self.durations.clone(),
+        );
+        registry.register(
+            "http_refused_connections",
+            "Connections beyond max_connection_count",
+            self.refused_connections.clone(),
+        );
+    }
+}
+
+/// Returns the node's metrics in the OpenMetrics text format.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = OK, content_type = "application/openmetrics-text")))]
+pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<impl IntoResponse> {
+    let node = &session.server.node;
+    let mut registry = Registry::with_prefix("zinc_flux");
+    let is_ready = check_readiness(State(session.server.clone())).await.is_ok();
+    register_gauges(
+        &mut registry,
+        &[("ready", "Whether /readyz succeeds", is_ready.into())],
+    );
+    register_core_metrics(&mut registry, &node.inspect_core(|core| core.get_metrics()));
+    register_io_metrics(&mut registry, &node.get_io_metrics());
+    session.server.metrics.register_metrics(&mut registry);
+    if let Ok(Ok(audits)) = timeout(DIRECTORY_TIMEOUT, fetch_audits(&session, 1)).await
+        && let Some(audit) = audits.last()
+    {
+        register_audit_metrics(&mut registry, audit);
+    }
+    let directory_leader = node.inspect_core(|core| core.get_leader_hint(GroupId::DIRECTORY));
+    let node_id = node.get_config().node_id;
+    if directory_leader == Some(node_id)
+        && let Ok(Ok(status)) = timeout(DIRECTORY_TIMEOUT, fetch_status(&session)).await
+        && status.directory.leader == Some(node_id.0)
+    {
+        register_cluster_metrics(&mut registry, &status);
+        register_quantity_metrics(&mut registry, status.last_audit);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .map_err(ApiError::from_internal)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text))
+}
+
+fn register_counters(registry: &mut Registry, counters: &[(&str, &str, u64)]) {
+    for &(name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_gauges(registry: &mut Registry, gauges: &[(&str, &str, u64)]) {
+    for &(name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
+#[rustfmt::skip]
+fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
+    let replication = &core.replication;
+    register_counters(registry, &[
+        ("ticks", "Ticks committed as leader", core.committed_tick_count),
+        ("backpressured_ticks", "Ticks refused because commits lag", core.backpressure_count),
+        ("failed_ticks", "Ticks that panicked or timed out", core.failed_tick_count),
+        ("commands", "Commands committed as leader", core.committed_command_count),
+        ("overloaded_requests", "Requests refused by a full queue", core.overloaded_request_count),
+        ("sent_frames", "Frames sent", core.sent_frame_count),
+        ("retransmitted_frames", "Frames sent again", core.retransmitted_frame_count),
+        ("received_frames", "Frames received", core.received_frame_count),
+        ("misrouted_frames", "Frames for regions led elsewhere", core.misrouted_frame_count),
+        ("elections", "Elections won", replication.election_count),
+        ("installed_snapshots", "Snapshots received", replication.installed_snapshot_count),
+        ("membership_changes", "Membership entries applied", replication.membership_change_count),
+    ]);
+    register_gauges(registry, &[
+        ("replicas", "Regions with a replica on this node", core.replica_count.into()),
+        ("led_regions", "Regions that this node leads", core.leader_count.into()),
+    ]);
+}
+
+#[rustfmt::skip]
+fn register_io_metrics(registry: &mut Registry, io: &IoMetrics) {
+    register_counters(registry, &[
+        ("peer_sent_bytes", "Bytes sent to peers", io.sent_byte_count),
+        ("peer_received_bytes", "Bytes received from peers", io.received_byte_count),
+        ("peer_dropped_packets", "Packets dropped at a full queue", io.dropped_packet_count),
+        ("peer_refused_connections", "Peer handshakes refused", io.refused_connection_count),
+        ("disk_written_bytes", "Bytes of synced log batches", io.disk_byte_count),
+        ("syncs", "Synced log batches", io.sync_count),
+        ("dropped_host_events", "Events that the host did not poll", io.dropped_event_count),
+    ]);
+    let sync_seconds = ConstCounter::new(io.sync_duration.as_secs_f64());
+    registry.register("sync_seconds", "Time spent in synced writes", sync_seconds);
+    register_gauges(registry, &[("peer_connections", "Open connections", io.connection_count)]);
+}
+
+#[rustfmt::skip]
+fn register_audit_metrics(registry: &mut Registry, audit: &Audit) {
+    register_gauges(registry, &[
+        ("audit_epoch", "The epoch of the latest audit", audit.epoch),
+        ("audit_timestamp_seconds", "When the latest audit began", audit.unix_time_ms / 1000),
+        ("audit_violations", "Failed checks in the latest audit", audit.violation_count),
+        ("audit_missing_regions", "Regions without a report", audit.missing_regions.len() as u64),
+    ]);
+}
+
+fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
+    let count_regions = |predicate: fn(&&RegionStatus) -> bool| {
+        status.regions.iter().filter(predicate).count() as u64
+    };
+    let count_links = |predicate: fn(&&DegradedLink) -> bool| {
+        let links = status
+            .regions
+            .iter()
+            .flat_map(|region| &region.degraded_links);
+        links.filter(predicate).count() as u64
+    };
+    let down_node_count = status.nodes.iter().filter(|node| !node.is_live).count();
+    register_gauges(
+        registry,
+        &[
+            ("cluster_nodes", "Member nodes", status.nodes.len() as u64),
+            (
+                "cluster_down_nodes",
+                "Members that do not report",
+                down_node_count as u64,
+            ),
+            ("cluster_regions", "Regions", status.regions.len() as u64),
+            (
+                "cluster_blocked_regions",
+                "Regions that cannot commit or tick",
+                count_regions(|region| region.is_paused || region.group.blocked_cause.is_some()),
+            ),
+            (
+                "cluster_under_replicated_regions",
+                "Regions with fewer healthy replicas than intended",
+                count_regions(|region| {
+                    usize::from(region.group.healthy_replica_count)
+                        < region.group.target_replicas.len()
+                }),
+            ),
+            (
+                "cluster_throttled_links",
+                "Links at an escrow bound or a full destination",
+                count_links(|link| !link.is_halted),
+            ),
+            (
+                "cluster_halted_links",
+                "Links that await reconciliation",
+                count_links(|link| link.is_halted),
+            ),
+        ],
+    );
+}
+
+fn register_quantity_metrics(registry: &mut Registry, audit: Option<Audit>) {
+    let [totals, drifts] = std::array::from_fn(|_| QuantityGauges::default());
+    for (name, balance) in audit.into_iter().flat_map(|audit| audit.quantities) {
+        // The totals of an incomplete audit are partial.
+        let Some(drift) = balance.drift else { continue };
+        let labels = [("quantity", name)];
+        let parts = [balance.cells, balance.accounts, balance.escrow];
+        totals
+            .get_or_create(&labels)
+            .set(parts.iter().map(|total| total.0 as f64).sum());
+        drifts.get_or_create(&labels).set(drift.0 as f64);
+    }
+    registry.register(
+        "quantity_units",
+        "The world total at the latest audit, rounded",
+        totals,
+    );
+    registry.register(
+        "quantity_drift_units",
+        "The drift at the latest audit",
+        drifts,
+    );
+}

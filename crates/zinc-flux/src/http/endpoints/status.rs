@@ -1,0 +1,126 @@
+//! The state of nodes and regions.
+
+use axum::{Extension, Json};
+use zinc_flux_api::{
+    ClusterStatus, DegradedLink, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus,
+};
+use zinc_flux_cluster::control::{
+    ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview, RegionOverview,
+};
+
+use super::audits::encode_audit;
+use super::commands::describe_refusal;
+use super::world::encode_world;
+use super::{ApiResult, JsonResult, Registry, Session, encode_nodes, expect_response};
+
+/// Returns nodes, regions, throttled links and the cause of anything blocked. It may lag.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = ClusterStatus)))]
+pub async fn get_status(Extension(session): Extension<Session>) -> JsonResult<ClusterStatus> {
+    fetch_status(&session).await.map(Json)
+}
+
+/// Lists the regions with their leaders, tick rates and neighbors. It may lag.
+#[utoipa::path(get, path = "/v1/regions", responses((status = OK, body = RegionList)))]
+pub async fn list_regions(Extension(session): Extension<Session>) -> JsonResult<RegionList> {
+    Ok(Json(RegionList {
+        regions: fetch_status(&session).await?.regions,
+    }))
+}
+
+pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> {
+    let response = session.call_control(ControlRequest::GetStatus).await?;
+    expect_response!(ControlResponse::Status(status) = response);
+    let registry = Registry(status.world.as_ref().map_or(&[], |world| &world.quantities));
+    Ok(ClusterStatus {
+        world: status
+            .world
+            .as_ref()
+            .map(|world| encode_world(session, world, status.regions.len())),
+        directory: encode_group(&status.directory),
+        nodes: status.nodes.iter().map(encode_node).collect(),
+        regions: status
+            .regions
+            .iter()
+            .map(|region| encode_region(registry, region))
+            .collect(),
+        last_audit: status.last_audit.as_ref().map(encode_audit),
+    })
+}
+
+fn encode_group(group: &GroupOverview) -> GroupStatus {
+    GroupStatus {
+        leader: group.leader.map(|node| node.0),
+        replicas: encode_nodes(&group.replica_nodes),
+        target_replicas: encode_nodes(&group.target_nodes),
+        healthy_replica_count: group.healthy_replica_count,
+        blocked_cause: group.blocked_cause.clone(),
+    }
+}
+
+pub(super) fn encode_node_state(state: MemberState) -> NodeState {
+    match state {
+        MemberState::Active => NodeState::Active,
+        MemberState::Draining => NodeState::Draining,
+        MemberState::Removed => NodeState::Removed,
+    }
+}
+
+fn encode_node(node: &NodeOverview) -> NodeStatus {
+    let descriptor = node.member.descriptor.clone();
+    NodeStatus {
+        id: node.id.0,
+        http_url: descriptor.http_url,
+        machine: descriptor.machine,
+        rack: descriptor.rack,
+        state: encode_node_state(node.member.state),
+        is_live: node.is_live,
+        is_ready: node.is_ready,
+        leader_count: node.leader_count,
+        replica_count: node.replica_count,
+        tick_load: node.tick_load,
+    }
+}
+
+fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatus {
+    let status = region.status.as_ref();
+    let links = status.iter().flat_map(|status| &status.degraded_links);
+    RegionStatus {
+        id: region.id.0,
+        group: encode_group(&region.group),
+        tick_hz: status.map_or(0.0, |status| status.tick_rate.get_hz()),
+        tick: status.map_or(0, |status| status.tick),
+        neighbors: region.neighbors.iter().map(|neighbor| neighbor.0).collect(),
+        tick_cost_us: status.map_or(0, |status| status.tick_cost.as_micros() as u64),
+        account_count: status.map_or(0, |status| status.account_count),
+        escrow_fraction: status.map_or(0.0, |status| status.escrow_fraction),
+        is_paused: status.is_some_and(|status| status.is_paused),
+        degraded_links: links.map(|link| encode_link(registry, link)).collect(),
+    }
+}
+
+fn encode_link(registry: Registry<'_>, link: &zinc_flux_cluster::DegradedLink) -> DegradedLink {
+    let throttled_quantities: Vec<_> = link
+        .throttled_quantities
+        .iter()
+        .map(|&quantity| registry.get_label(quantity))
+        .collect();
+    let cause = if link.is_halted {
+        "halted until `zinc-flux link reconcile` resumes it".to_owned()
+    } else if let Some(refusal) = &link.credit_refusal {
+        format!(
+            "inbound transfers stay in escrow: {}",
+            describe_refusal(registry, refusal)
+        )
+    } else {
+        format!(
+            "outflow of {} is at the escrow bound",
+            throttled_quantities.join(", ")
+        )
+    };
+    DegradedLink {
+        peer: link.peer.0,
+        throttled_quantities,
+        is_halted: link.is_halted,
+        cause,
+    }
+}

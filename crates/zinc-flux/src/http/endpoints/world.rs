@@ -1,0 +1,150 @@
+//! The world's settings, creation and quantity registry.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::Path;
+use axum::response::NoContent;
+use axum::{Extension, Json};
+use zinc_flux_api::{CreationProgress, Quantity, QuantityProgress, World, WorldPlan};
+use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse, WorldSummary};
+use zinc_flux_ledger::world::WorldDefinition;
+use zinc_flux_ledger::{QuantityDefinition, RegionId};
+
+use super::{ApiError, ApiResult, JsonBody, JsonResult, NodeId, Session, expect_response};
+use crate::http::admission::take_buffer;
+
+/// Returns the world's settings and quantities. They may lag.
+#[utoipa::path(get, path = "/v1/world", responses((status = OK, body = World)))]
+pub async fn get_world(Extension(session): Extension<Session>) -> JsonResult<World> {
+    let create_error =
+        || ApiError::from_unavailable("this node knows no world; `zinc-flux init` creates one");
+    let world = session.view.world.as_ref().ok_or_else(create_error)?;
+    Ok(Json(encode_world(
+        &session,
+        world,
+        session.view.regions.len(),
+    )))
+}
+
+pub(super) fn encode_world(session: &Session, world: &WorldSummary, region_count: usize) -> World {
+    let quantities =
+        world
+            .quantities
+            .iter()
+            .zip(&world.escrow_bounds)
+            .map(|(definition, &escrow_bound)| Quantity {
+                name: definition.name.clone(),
+                unit: definition.unit.clone(),
+                scale: definition.scale.into(),
+                checkpoint_group: definition.checkpoint_group,
+                escrow_bound: escrow_bound.into(),
+            });
+    World {
+        id: session.server.node.get_config().world_id.to_string(),
+        name: world.name.clone(),
+        is_running: world.is_running,
+        region_count: region_count as u32,
+        quantities: quantities.collect(),
+        grid: world.grid,
+    }
+}
+
+/// Returns the whole world definition, with every quantity added so far.
+#[utoipa::path(get, path = "/v1/world/definition", responses((status = OK, body = Object)))]
+pub async fn get_definition(
+    Extension(session): Extension<Session>,
+) -> JsonResult<Arc<WorldDefinition>> {
+    let response = session
+        .call_control(ControlRequest::GetWorldDefinition)
+        .await?;
+    expect_response!(ControlResponse::WorldDefinition(definition) = response);
+    Ok(Json(definition))
+}
+
+/// Begins or resumes the creation of the world.
+#[utoipa::path(put, path = "/v1/world/creation", request_body = WorldPlan,
+    responses((status = OK, body = CreationProgress)))]
+pub async fn begin_world(
+    Extension(session): Extension<Session>,
+    JsonBody(plan): JsonBody<WorldPlan>,
+) -> JsonResult<CreationProgress> {
+    let plan = control::WorldPlan {
+        definition: plan.definition,
+        node_count: plan.node_count,
+        initial_leaders: plan.initial_leaders.into_iter().map(NodeId).collect(),
+        input_checksum: plan.input_checksum,
+    };
+    encode_progress(
+        session
+            .call_control(ControlRequest::BeginWorld(plan.into()))
+            .await?,
+    )
+}
+
+/// Lists the regions that are still missing. The world starts by itself when there are none.
+#[utoipa::path(get, path = "/v1/world/creation", responses((status = OK, body = CreationProgress)))]
+pub async fn get_creation_progress(
+    Extension(session): Extension<Session>,
+) -> JsonResult<CreationProgress> {
+    encode_progress(
+        session
+            .call_control(ControlRequest::GetCreationProgress)
+            .await?,
+    )
+}
+
+fn encode_progress(response: ControlResponse) -> JsonResult<CreationProgress> {
+    expect_response!(ControlResponse::Creation(progress) = response);
+    Ok(Json(CreationProgress {
+        is_running: progress.is_running,
+        missing_regions: progress
+            .missing_regions
+            .iter()
+            .map(|region| region.0)
+            .collect(),
+    }))
+}
+
+/// Creates one region from its encoded state, unless it exists.
+#[utoipa::path(put, path = "/v1/world/creation/regions/{region}",
+    request_body(content_type = "application/octet-stream"), responses((status = NO_CONTENT)))]
+pub async fn create_region(
+    Extension(session): Extension<Session>,
+    Path(region): Path<u32>,
+    body: Body,
+) -> ApiResult<NoContent> {
+    let request = ControlRequest::CreateRegion {
+        region: RegionId(region),
+        snapshot: take_buffer(body).await?,
+    };
+    session.call_control(request).await.map(|_| NoContent)
+}
+
+/// Appends a quantity to the registry.
+#[utoipa::path(post, path = "/v1/quantities", request_body = Quantity,
+    responses((status = OK, body = QuantityProgress)))]
+pub async fn add_quantity(
+    Extension(session): Extension<Session>,
+    JsonBody(quantity): JsonBody<Quantity>,
+) -> JsonResult<QuantityProgress> {
+    let request = ControlRequest::AddQuantity {
+        definition: QuantityDefinition {
+            name: quantity.name,
+            unit: quantity.unit,
+            scale: quantity.scale.0,
+            checkpoint_group: quantity.checkpoint_group,
+        },
+        escrow_bound: quantity.escrow_bound.0,
+    };
+    expect_response!(
+        ControlResponse::Quantity {
+            id,
+            pending_region_count
+        } = session.call_control(request).await?
+    );
+    Ok(Json(QuantityProgress {
+        id: id.0,
+        pending_region_count,
+    }))
+}

@@ -1,0 +1,18 @@
+//! The HTTP API. Each endpoint translates JSON to one [`Request`](crate::Request), which the node
+//! forwards to whichever node serves it.
+//!
+//! Invariant: clients never delay a tick or grow memory without bound. The server has its own
+//! thread, encodes and decodes outside the node's lock, and refuses work beyond [`HttpLimits`].
+
+mod admission;
+mod endpoints;
+mod limits;
+mod operations;
+mod problem;
+mod registry;
+mod router;
+mod server;
+mod session;
+
+pub use limits::HttpLimits;
+pub(crate) use server::HttpServer;

@@ -1,0 +1,141 @@
+//! Errors as RFC 9457 problem documents.
+//!
+//! Invariant: a request whose outcome is unknown gets 503 or 410, and never another status.
+
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use zinc_flux_api::Problem;
+use zinc_flux_cluster::RequestError;
+use zinc_flux_cluster::control::ControlError;
+use zinc_flux_ledger::{CommandError, Refusal};
+
+pub(super) const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+
+pub(super) type ApiResult<T> = Result<T, ApiError>;
+
+#[derive(Clone, Debug)]
+pub(super) struct ApiError(pub Box<Problem>);
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &str, detail: impl ToString) -> Self {
+        Self(Box::new(Problem {
+            type_uri: "about:blank".into(),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            status: status.as_u16(),
+            code: code.into(),
+            detail: detail.to_string(),
+            operation_index: None,
+            to_region: None,
+        }))
+    }
+
+    pub fn from_invalid(detail: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", detail)
+    }
+
+    pub fn from_unavailable(detail: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail)
+    }
+
+    pub fn from_internal(detail: impl ToString) -> Self {
+        Self::new(
+            StatusCode::INTERNAL_SERVER_ERROR,
+            "internal_server_error",
+            detail,
+        )
+    }
+
+    pub fn from_refusal(
+        status: StatusCode,
+        refusal: &Refusal,
+        operation_index: Option<u16>,
+    ) -> Self {
+        let code = match refusal {
+            Refusal::InsufficientBalance { .. } => "insufficient_balance",
+            Refusal::BalanceOverflow { .. } => "balance_overflow",
+            Refusal::UnknownCell { .. } => "unknown_cell",
+            Refusal::UnknownQuantity { .. } => "unknown_quantity",
+            Refusal::AccountNotFound { .. } => "account_not_found",
+            Refusal::AccountMoved { .. } => "account_moved",
+            Refusal::NotNeighbor { .. } => "not_neighbor",
+            Refusal::ParcelEscrowFull { .. } => "parcel_escrow_full",
+            Refusal::LinkHalted { .. } => "link_halted",
+            Refusal::VersionMismatch { .. } => "version_mismatch",
+            Refusal::LimitExceeded { .. } => "limit_exceeded",
+        };
+        let mut error = Self::new(status, code, refusal);
+        error.0.operation_index = operation_index;
+        if let Refusal::AccountMoved { to_region, .. } = refusal {
+            error.0.to_region = Some(to_region.0);
+        }
+        error
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let (status, code) = match &error {
+            RequestError::Timeout | RequestError::NotLeader => {
+                (StatusCode::SERVICE_UNAVAILABLE, "timeout")
+            }
+            RequestError::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
+            RequestError::UnknownRegion(_) => (StatusCode::NOT_FOUND, "unknown_region"),
+            RequestError::CutEvicted { .. } => (StatusCode::GONE, "cut_evicted"),
+            RequestError::Control(ControlError::NotFound(_)) => {
+                (StatusCode::NOT_FOUND, "not_found")
+            }
+            RequestError::Control(ControlError::Conflict(_)) => (StatusCode::CONFLICT, "conflict"),
+            RequestError::Control(ControlError::Unavailable(_)) => {
+                return Self::from_unavailable(error);
+            }
+            RequestError::Invalid(_) | RequestError::Control(ControlError::Invalid(_)) => {
+                return Self::from_invalid(error);
+            }
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<CommandError> for ApiError {
+    fn from(error: CommandError) -> Self {
+        let (status, code) = match error {
+            CommandError::InvalidSize { .. } => return Self::from_invalid(error),
+            CommandError::KeyReused { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
+            CommandError::KeyExpired { .. } => (StatusCode::GONE, "key_expired"),
+            CommandError::KeyInFuture { .. } => (StatusCode::BAD_REQUEST, "key_in_future"),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.0.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut response =
+            (status, [(CONTENT_TYPE, PROBLEM_CONTENT_TYPE)], Json(self.0)).into_response();
+        let (name, value) = match status {
+            StatusCode::UNAUTHORIZED => (WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
+        response
+    }
+}
+
+/// Binds the variant that a request returns, or fails the enclosing function with status 500.
+macro_rules! expect_response {
+    ($variant:pat = $response:expr) => {
+        let $variant = $response else {
+            return Err($crate::http::problem::ApiError::from_internal(
+                "the node answered with the response type of another request",
+            ));
+        };
+    };
+}
+pub(super) use expect_response;

@@ -1,0 +1,161 @@
+//! The server's thread, listener and connections.
+//!
+//! Invariant: a listener on an address other than loopback speaks only TLS.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+
+use super::limits::Quota;
+use super::router::build_router;
+use super::session::ServerState;
+use crate::NodeHandle;
+
+/// The size of a connection's read and write buffers, and so of a request's headers.
+const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A running server. Dropping it closes the listener and every connection.
+pub(crate) struct HttpServer {
+    stop_sender: Option<oneshot::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl HttpServer {
+    /// Serves the API of `node`, which must have an `[http]` table, on the non-blocking `listener`.
+    pub fn start(node: NodeHandle, listener: std::net::TcpListener) -> io::Result<Self> {
+        let config = node
+            .get_config()
+            .http
+            .clone()
+            .expect("a listener implies an [http] table");
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _context = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        let server = Arc::new(ServerState::new(node, &config));
+        let acceptor = Acceptor {
+            router: build_router(&server),
+            server,
+            uses_tls: config.url.starts_with("https:") || !config.listen_address.ip().is_loopback(),
+        };
+        runtime.spawn(acceptor.accept_connections(listener));
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = thread::Builder::new()
+            .name("flux-http".into())
+            .spawn(move || {
+                // Dropping the sender is the signal.
+                let _ = runtime.block_on(stop_receiver);
+            })?;
+        Ok(Self {
+            stop_sender: Some(stop_sender),
+            thread: Some(thread),
+        })
+    }
+}
+
+impl Drop for HttpServer {
+    fn drop(&mut self) {
+        self.stop_sender = None;
+        if self
+            .thread
+            .take()
+            .is_some_and(|thread| thread.join().is_err())
+        {
+            tracing::error!("the HTTP thread panicked");
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Acceptor {
+    server: Arc<ServerState>,
+    router: Router,
+    uses_tls: bool,
+}
+
+impl Acceptor {
+    async fn accept_connections(self, listener: TcpListener) {
+        let connections = Quota::new(
+            "max_connection_count",
+            self.server.limits.max_connection_count,
+        );
+        loop {
+            let (stream, address) = match listener.accept().await {
+                Ok(connection) => connection,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let Ok(permit) = connections.reserve_amount(1) else {
+                self.server.metrics.refused_connections.inc();
+                continue;
+            };
+            let acceptor = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = acceptor.serve_connection(stream).await {
+                    tracing::debug!(%error, %address, "an HTTP connection failed");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn serve_connection(&self, stream: TcpStream) -> io::Result<()> {
+        let io_timeout = self.server.limits.get_io_timeout();
+        stream.set_nodelay(true)?;
+        let mut stream = TimeoutWriter::new(stream);
+        stream.set_timeout(Some(io_timeout));
+        let stream = Box::pin(stream);
+        if !self.uses_tls {
+            return self.serve_requests(stream).await;
+        }
+        let config = self.server.node.get_https_config();
+        let config = config.ok_or_else(|| io::Error::other("HTTPS requires a [tls] table"))?;
+        let stream = timeout(io_timeout, TlsAcceptor::from(config).accept(stream)).await??;
+        self.serve_requests(stream).await
+    }
+
+    async fn serve_requests(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(self.server.limits.get_io_timeout())
+            .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+            // Otherwise hyper may copy a body, which would release its quota before it is sent.
+            .writev(true)
+            .serve_connection(
+                TokioIo::new(&mut stream),
+                TowerToHyperService::new(self.router.clone()),
+            )
+            .await
+            .map_err(io::Error::other)?;
+        // Closing with unread input resets the connection, and the client would lose a refusal.
+        timeout(
+            LINGER_TIMEOUT,
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()),
+        )
+        .await??;
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! The server's shared state, and the authenticated caller of one request.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
+use ring::digest::{SHA256, digest};
+use tokio::sync::Semaphore;
+use zinc_flux_api::Scope;
+use zinc_flux_cluster::control::{ClusterView, ControlRequest, ControlResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_ledger::RegionId;
+
+use super::endpoints::metrics::HttpMetrics;
+use super::limits::{HttpLimits, Quota, RateLimiter};
+use super::problem::{ApiError, ApiResult, expect_response};
+use super::registry::Registry;
+use crate::{HttpConfig, NodeHandle};
+
+/// The caller that the command feed shows for the token in the node's configuration.
+pub(super) const BOOTSTRAP_TOKEN_NAME: &str = "bootstrap";
+/// Further reads with large results wait, which bounds the memory of results not yet encoded.
+const MAX_CONCURRENT_BULK_READ_COUNT: usize = 32;
+/// How long a request waits for this node's copy of the registry to catch up with a region's.
+const REGISTRY_TIMEOUT: Duration = Duration::from_secs(2);
+const REGISTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(super) struct ServerState {
+    pub node: NodeHandle,
+    pub limits: HttpLimits,
+    pub request_bytes: Quota,
+    pub response_bytes: Quota,
+    pub streams: Quota,
+    pub metrics: HttpMetrics,
+    /// The highest epoch that the directory is known to have audited.
+    pub audited_epoch: AtomicU64,
+    bootstrap_token_hash: Option<[u8; 32]>,
+    rate_limiter: RateLimiter,
+    bulk_reads: Semaphore,
+}
+
+impl ServerState {
+    pub fn new(node: NodeHandle, config: &HttpConfig) -> Self {
+        let limits = config.limits;
+        Self {
+            node,
+            limits,
+            request_bytes: Quota::new("max_buffered_bytes", limits.max_buffered_bytes),
+            response_bytes: Quota::new("max_buffered_bytes", limits.max_buffered_bytes),
+            streams: Quota::new("max_stream_count", limits.max_stream_count),
+            metrics: HttpMetrics::default(),
+            audited_epoch: AtomicU64::new(0),
+            bootstrap_token_hash: config.bootstrap_token.as_deref().map(hash_secret),
+            rate_limiter: RateLimiter::new(limits.max_requests_per_s),
+            bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
+        }
+    }
+}
+
+pub(super) fn hash_secret(secret: &str) -> [u8; 32] {
+    digest(&SHA256, secret.as_bytes())
+        .as_ref()
+        .try_into()
+        .expect("SHA-256 has 32 bytes")
+}
+
+/// An endpoint's only access to the node. It exists only for a valid token.
+#[derive(Clone)]
+pub(super) struct Session {
+    pub server: Arc<ServerState>,
+    pub view: Arc<ClusterView>,
+    pub caller: String,
+    scopes: Vec<Scope>,
+    token_hash: [u8; 32],
+}
+
+impl Session {
+    pub fn authenticate_request(server: Arc<ServerState>, headers: &HeaderMap) -> ApiResult<Self> {
+        let (_, secret) = (headers.get(AUTHORIZATION))
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .ok_or_else(|| {
+                create_authentication_error("the header `Authorization: Bearer TOKEN` is required")
+            })?;
+        Self::authenticate_token(server, hash_secret(secret.trim()))
+    }
+
+    pub fn renew_authentication(&mut self) -> ApiResult<()> {
+        *self = Self::authenticate_token(self.server.clone(), self.token_hash)?;
+        Ok(())
+    }
+
+    /// Only hashes are compared, so the duration of a comparison reveals nothing about a secret.
+    fn authenticate_token(server: Arc<ServerState>, token_hash: [u8; 32]) -> ApiResult<Self> {
+        let view = server.node.get_cluster_view();
+        let (caller, scopes) = if server.bootstrap_token_hash == Some(token_hash) {
+            (BOOTSTRAP_TOKEN_NAME.to_owned(), Scope::ALL.to_vec())
+        } else if let Some(token) = view
+            .tokens
+            .iter()
+            .find(|token| token.secret_hash == token_hash)
+        {
+            (token.name.clone(), parse_scopes(&token.scopes))
+        } else if view.world.is_none() {
+            // After a disk loss the token may be valid, so the client should try another node.
+            return Err(ApiError::from_unavailable(
+                "the token is not http.bootstrap_token, and this node has not yet received a world's tokens",
+            ));
+        } else {
+            return Err(create_authentication_error(
+                "the token is unknown or revoked",
+            ));
+        };
+        Ok(Self {
+            server,
+            view,
+            caller,
+            scopes,
+            token_hash,
+        })
+    }
+
+    pub fn require_scope(&self, scope: Scope) -> ApiResult<()> {
+        if self.scopes.contains(&scope) {
+            return Ok(());
+        }
+        let detail = format!("token {:?} lacks the scope {}", self.caller, scope.as_str());
+        Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", detail))
+    }
+
+    pub fn check_rate(&self) -> ApiResult<()> {
+        self.server
+            .rate_limiter
+            .check_rate(Instant::now(), self.token_hash)
+    }
+
+    pub fn charge_requests(&self, request_count: u32) {
+        self.server
+            .rate_limiter
+            .charge_requests(Instant::now(), self.token_hash, request_count);
+    }
+
+    pub async fn call_region(
+        &self,
+        region: u32,
+        request: RegionRequest,
+    ) -> ApiResult<RegionResponse> {
+        let request = Request::Region(RegionId(region), request);
+        expect_response!(
+            Response::Region(response) = self.server.node.send_request(request).await?
+        );
+        Ok(response)
+    }
+
+    /// Like [`Session::call_region`], for a request whose response may be large.
+    pub async fn call_region_bulk(
+        &self,
+        region: u32,
+        request: RegionRequest,
+    ) -> ApiResult<RegionResponse> {
+        let acquisition =
+            tokio::time::timeout(request.get_timeout(), self.server.bulk_reads.acquire());
+        let _permit = acquisition
+            .await
+            .map_err(|_| crate::RequestError::Overloaded)?;
+        self.call_region(region, request).await
+    }
+
+    pub async fn call_control(&self, request: ControlRequest) -> ApiResult<ControlResponse> {
+        let request = Request::Control(request);
+        expect_response!(
+            Response::Control(response) = self.server.node.send_request(request).await?
+        );
+        Ok(response)
+    }
+
+    pub fn get_registry(&self) -> Registry<'_> {
+        Registry(self.view.get_quantities())
+    }
+
+    /// Runs `translate`, and again with a current registry if it fails.
+    pub async fn translate_quantities<T>(
+        &mut self,
+        region: u32,
+        translate: impl Fn(Registry<'_>) -> ApiResult<T>,
+    ) -> ApiResult<T> {
+        if let Ok(value) = translate(self.get_registry()) {
+            return Ok(value);
+        }
+        self.wait_for_registry(region).await?;
+        translate(self.get_registry())
+    }
+
+    /// Waits until this node knows every quantity of `region`. Without it, a lagging node would
+    /// refuse the retry of a command that has committed.
+    pub async fn wait_for_registry(&mut self, region: u32) -> ApiResult<()> {
+        let response = self.call_region(region, RegionRequest::GetStatus).await?;
+        expect_response!(RegionResponse::Status(status) = response);
+        let deadline = Instant::now() + REGISTRY_TIMEOUT;
+        loop {
+            self.view = self.server.node.get_cluster_view();
+            if self.view.get_quantities().len() >= status.quantity_count.into() {
+                return Ok(());
+            }
+            if Instant::now() > deadline {
+                return Err(ApiError::from_unavailable(format!(
+                    "this node has not yet received every quantity of region {region}"
+                )));
+            }
+            tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
+        }
+    }
+}
+
+pub(super) fn parse_scopes(names: &[String]) -> Vec<Scope> {
+    names.iter().filter_map(|name| name.parse().ok()).collect()
+}
+
+fn create_authentication_error(detail: &str) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", detail)
+}
