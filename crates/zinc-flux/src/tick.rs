@@ -73,9 +73,10 @@ impl Tick {
         let (mut state, now) = driver.lock_running_state().ok_or(TickError::NotLeader {
             region: self.region,
         })?;
-        let result = state.core.commit_tick(now, sealed_tick);
+        let result = state.core.stage_tick(now, sealed_tick);
         // Checked under the lock: a batch that is still open now flushes after this commit.
         if !is_batched() {
+            state.core.flush_ticks();
             driver.process_host_input(state, now);
         }
         result
@@ -157,6 +158,7 @@ impl Batch {
 impl Drop for Batch {
     fn drop(&mut self) {
         self.open_marker = None;
-        self.node.apply_input(FlushMode::Immediate, |_, _| ());
+        self.node
+            .apply_input(FlushMode::Immediate, |state, _| state.core.flush_ticks());
     }
 }

@@ -30,8 +30,22 @@ impl NodeCore {
 
     /// Proposes `tick` without waiting for its commit. After an error the tick is discarded.
     pub fn commit_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
+        let result = self.stage_tick(now, tick);
+        self.flush_ticks();
+        result
+    }
+
+    /// Like [`commit_tick`](Self::commit_tick), but replication waits for
+    /// [`flush_ticks`](Self::flush_ticks), or at most for one heartbeat interval. Input that arrives
+    /// in the middle of a host's frame then does not split the frame into several syncs.
+    pub fn stage_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
         self.context.set_time(now);
-        self.regions.commit_tick(&mut self.context, tick)
+        self.regions.stage_tick(&mut self.context, tick)
+    }
+
+    /// Makes the next `process` replicate every staged tick.
+    pub fn flush_ticks(&mut self) {
+        self.context.replication.flush_staged_entries();
     }
 
     /// Rolls `tick` back. Repeated calls with `has_panicked` pause the region.

@@ -6,11 +6,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use zinc_flux_ledger::{
     AppliedRecord, Arrival, LedgerConfig, LinkExchange, RegionId, RegionLeader, RegionState,
     TickRate,
 };
-use zinc_flux_replication::{GroupError, LogId};
+use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
 use super::changes::ChangeTracker;
 use super::handover::Handover;
@@ -20,6 +21,9 @@ use super::{ReconcileStep, RegionRequest, RegionResponse, get_group_id};
 use crate::context::Context;
 use crate::request::ReplyTo;
 use crate::{HostEventKind, Response};
+
+/// [`Replication::propose`] or [`Replication::stage_entry`].
+type ProposeFunction = fn(&mut Replication, GroupId, Bytes) -> Result<LogId, GroupError>;
 
 /// What is sent once a record commits.
 pub(super) enum DeferredResponse {
@@ -142,9 +146,14 @@ impl Leadership {
 
     /// Proposes `record`, which takes over the open responses. If that fails, the speculative
     /// state has diverged from the log, so the leadership ends.
-    pub fn propose_record(&mut self, context: &mut Context, record: Vec<u8>) -> Option<LogId> {
+    pub fn propose_record(
+        &mut self,
+        context: &mut Context,
+        record: Vec<u8>,
+        propose: ProposeFunction,
+    ) -> Option<LogId> {
         let (group, byte_count) = (get_group_id(self.region), record.len());
-        match context.replication.propose(group, record.into()) {
+        match propose(&mut context.replication, group, record.into()) {
             Ok(id) => {
                 assert_eq!(
                     id.term, self.term,

@@ -8,6 +8,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use zinc_flux_ledger::{OpenTick, RegionId, RegionState, SealedTick};
+use zinc_flux_replication::Replication;
 
 use super::failure::TickFailure;
 use super::leadership::Leadership;
@@ -191,7 +192,7 @@ impl RegionHost {
         })
     }
 
-    pub(crate) fn commit_tick(
+    pub(crate) fn stage_tick(
         &mut self,
         context: &mut Context,
         sealed: SealedRegionTick,
@@ -223,7 +224,7 @@ impl RegionHost {
         leadership.tick_cost =
             previous_cost - previous_cost / COST_SMOOTHING_DIVISOR + cost / COST_SMOOTHING_DIVISOR;
         let id = leadership
-            .propose_record(context, record)
+            .propose_record(context, record, Replication::stage_entry)
             .ok_or(TickError::NotLeader { region })?;
         let commit_id = CommitId {
             region,

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zinc_flux_ledger::{Command, CutMarker, Operation, RegionLeader, RegionState};
+use zinc_flux_replication::Replication;
 
 use super::leadership::{DeferredResponse, Leadership};
 use super::{MAX_BATCH_COMMAND_COUNT, RegionRequest, RegionResponse};
@@ -121,7 +122,7 @@ impl Leadership {
             return;
         };
         if let Some(record) = leader.take_record() {
-            self.propose_record(context, record);
+            self.propose_record(context, record, Replication::propose);
         } else if let Some(previous_record) = self.proposed_records.back_mut() {
             previous_record.responses.append(&mut self.open_responses);
         } else {

@@ -232,3 +232,17 @@ fn move_to_other_nodes_rewinds_nothing() {
     let leader = wait_for_successor(&mut cluster, REGION_0, 0);
     assert_nothing_rewound(&mut cluster, leader);
 }
+
+#[test]
+fn staged_tick_commits_even_if_the_host_never_flushes() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    let now = cluster.get_now();
+    let tick = cluster.get_core(0).begin_tick(now, REGION_0).unwrap();
+    let tick_number = tick.get_tick();
+    cluster
+        .get_core(0)
+        .stage_tick(now, tick.seal(Duration::ZERO))
+        .unwrap();
+    cluster.run_for(Duration::from_millis(120));
+    assert_eq!(cluster.read_status(REGION_0).tick, tick_number);
+}

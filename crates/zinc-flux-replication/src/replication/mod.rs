@@ -70,6 +70,8 @@ impl ReplicaSet {
 pub struct Replication {
     context: Context,
     groups: ReplicaSet,
+    /// Leaders with entries that wait for `flush_staged_entries`.
+    staged_groups: Vec<GroupId>,
     /// Leaders that wait for a reply.
     retransmit_groups: Vec<GroupId>,
     /// Leaders that have left the snapshot queue and are not finished.
@@ -108,6 +110,7 @@ impl Replication {
         let mut replication = Self {
             context,
             groups: ReplicaSet::default(),
+            staged_groups: Vec::new(),
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),
             next_heartbeat_at: now,

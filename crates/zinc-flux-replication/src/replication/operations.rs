@@ -89,6 +89,25 @@ impl Replication {
         self.modify_replica(group)?.0.propose(data)
     }
 
+    /// Like [`propose`](Self::propose), but the entry causes no write and no packet by itself until
+    /// [`flush_staged_entries`](Self::flush_staged_entries) or the next heartbeat.
+    pub fn stage_entry(&mut self, group: GroupId, data: Bytes) -> Result<LogId, GroupError> {
+        check_size(&data)?;
+        let replica = self.groups.replicas.get_mut(&group);
+        let id = replica
+            .ok_or(GroupError::NoReplica { group })?
+            .propose(data)?;
+        self.staged_groups.push(group);
+        Ok(id)
+    }
+
+    /// Makes the next `process` write and send every staged entry.
+    pub fn flush_staged_entries(&mut self) {
+        for group in self.staged_groups.drain(..) {
+            self.groups.mark_dirty(group);
+        }
+    }
+
     /// Confirms leadership with a quorum, then delivers `ReadReady` with `token`. A loss of
     /// leadership drops the request.
     pub fn request_read_index(&mut self, group: GroupId, token: u64) -> Result<(), GroupError> {

@@ -28,6 +28,7 @@ impl Replication {
         self.apply_peer_changes();
         if is_heartbeat_due {
             self.next_heartbeat_at = now + interval;
+            self.flush_staged_entries();
             self.run_periodic_checks();
         }
         self.advance_dirty_replicas();
