@@ -1,0 +1,427 @@
+//! The command line. Doc comments in this file are the text of `--help`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use zinc_flux::TickRate;
+use zinc_flux_api::Scope;
+
+const DEFAULT_DATA_DIRECTORY: &str = "zinc-flux-data";
+const DEFAULT_CLUSTER_FILE: &str = "zinc-flux-data/cluster.json";
+
+/// Run and operate a replicated, exactly conserved game world.
+#[derive(Parser)]
+#[command(
+    name = "zinc-flux",
+    version,
+    after_help = "Exit codes: 0 success, 1 a check failed, 2 usage or input error, 3 incomplete or unavailable."
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start or resume a cluster of local node processes, in the foreground
+    Up(UpArguments),
+    /// Write the configurations and certificates of a cluster on several machines
+    Configure(ConfigureArguments),
+    /// Create a world on running nodes
+    Init(InitArguments),
+    /// Show nodes, regions, throttled links and the cause of anything blocked
+    Status(ReportArguments),
+    /// Take a consistent cut and check that every quantity is conserved
+    Audit(AuditArguments),
+    /// Sum sources and sinks by reason, region or account
+    Sources(SourcesArguments),
+    /// Print a region's committed commands as JSON Lines
+    Feed(FeedArguments),
+    /// Save a verified cut of the running world
+    Backup {
+        /// The backup file to write
+        file: PathBuf,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Start a new world from a backup, on running nodes that have no world
+    Restore {
+        /// The backup file to read
+        file: PathBuf,
+        #[command(flatten)]
+        creation: CreationArguments,
+    },
+    /// Run, add, drain and remove nodes
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// List, move, change and recover regions
+    Region(Connected<RegionCommand>),
+    /// Resume halted links
+    Link(Connected<LinkCommand>),
+    /// List and add conserved quantities
+    Quantity(Connected<QuantityCommand>),
+    /// Create, list and revoke API tokens
+    Token(Connected<TokenCommand>),
+    /// Print a built-in world file, as a template
+    World {
+        #[arg(default_value = "default", value_parser = zinc_flux_planet::BUILT_IN_WORLDS.map(|(name, _)| name))]
+        name: String,
+    },
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// The file that lists the cluster's nodes and a token
+    #[arg(long, global = true, value_name = "FILE", env = "ZINC_FLUX_CLUSTER", default_value = DEFAULT_CLUSTER_FILE)]
+    pub cluster: PathBuf,
+    /// How long to wait without progress, such as 30s or 5m
+    #[arg(long, global = true, value_name = "DURATION", default_value = "20s", value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+#[derive(Args)]
+pub struct Connected<T: Subcommand> {
+    #[command(subcommand)]
+    pub command: T,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct ReportArguments {
+    /// Print JSON instead of tables
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct WorldArguments {
+    /// A world file [default: the built-in planet]
+    #[arg(value_name = "WORLD.toml", group = "source")]
+    pub world: Option<PathBuf>,
+    /// Create the world from existing state in JSON Lines
+    #[arg(long, value_name = "FILE", group = "source")]
+    pub import: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct UpArguments {
+    #[command(flatten)]
+    pub source: WorldArguments,
+    /// Create the world from a backup
+    #[arg(long, value_name = "FILE", group = "source")]
+    pub restore: Option<PathBuf>,
+    /// Start nodes without a world, for a later `init` or `restore`
+    #[arg(long, group = "source")]
+    pub no_init: bool,
+    /// The number of nodes of a new cluster: 1, or at least 3 [default: 5]
+    #[arg(long, value_name = "N", value_parser = parse_node_count)]
+    pub nodes: Option<u32>,
+    /// The directory of the cluster's data, configurations and logs
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
+    pub data_dir: PathBuf,
+    /// The factor by which ticks run faster than their nominal rate [default: 1]
+    #[arg(long, value_name = "R")]
+    pub clock_rate: Option<f64>,
+}
+
+#[derive(Args)]
+pub struct PortArguments {
+    /// The port for peers. Each further node on a host uses a port that is 2 higher
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    pub peer_port: u16,
+    /// The port of the HTTP API. Each further node on a host uses a port that is 2 higher
+    #[arg(long, value_name = "PORT", default_value_t = 7401)]
+    pub http_port: u16,
+}
+
+#[derive(Args)]
+pub struct ConfigureArguments {
+    /// One DNS name or IP address per node, optionally with its rack. Repeat a host to give it several nodes
+    #[arg(required = true, value_name = "HOST[@RACK]", value_delimiter = ',')]
+    pub hosts: Vec<String>,
+    /// The directory to write
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
+    pub output_dir: PathBuf,
+    /// The parent of each node's data directory, on its host
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/zinc-flux")]
+    pub data_dir: PathBuf,
+    #[command(flatten)]
+    pub ports: PortArguments,
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    #[command(flatten)]
+    pub source: WorldArguments,
+    #[command(flatten)]
+    pub creation: CreationArguments,
+}
+
+#[derive(Args)]
+pub struct CreationArguments {
+    /// Validate the input and print its totals, without contacting a node
+    #[arg(long)]
+    pub dry_run: bool,
+    /// The number of nodes to wait for [default: all nodes of the cluster file]
+    #[arg(long, value_name = "N", value_parser = parse_node_count)]
+    pub nodes: Option<u32>,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct AuditArguments {
+    /// Write every region's raw state at the cut, as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    pub export: Option<PathBuf>,
+    #[command(flatten)]
+    pub report: ReportArguments,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Grouping {
+    /// World totals, from audit cuts
+    Reason,
+    /// Totals since the world's creation; with --since, the retained commands of the period
+    Region,
+    /// Retained commands, by region, account and caller
+    Account,
+}
+
+#[derive(Args)]
+pub struct SourcesArguments {
+    /// The level of detail
+    #[arg(long, value_enum, default_value = "reason")]
+    pub by: Grouping,
+    /// Count only this recent period, such as 12h [default: since the world's creation]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub since: Option<Duration>,
+    /// Count only this quantity
+    #[arg(long)]
+    pub quantity: Option<String>,
+    /// Count only this reason
+    #[arg(long)]
+    pub reason: Option<String>,
+    /// Count only this region
+    #[arg(long)]
+    pub region: Option<u32>,
+    /// The number of rows to print, largest net change first
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    pub limit: usize,
+    #[command(flatten)]
+    pub report: ReportArguments,
+}
+
+#[derive(Args)]
+pub struct FeedArguments {
+    /// The region's ID
+    pub region: u32,
+    /// Resume after this sequence number
+    #[arg(long, value_name = "SEQUENCE", default_value_t = 0)]
+    pub after: u64,
+    /// Keep printing commands as they commit
+    #[arg(long)]
+    pub follow: bool,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Override the file's clock_rate
+    #[arg(long, value_name = "R")]
+    pub clock_rate: Option<f64>,
+    /// The number of threads that run ticks
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub threads: NonZeroUsize,
+    /// The format of the log on standard error. RUST_LOG sets its level
+    #[arg(long, value_enum, default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+#[derive(Args)]
+pub struct NodeArguments {
+    /// The node's ID
+    pub node: u32,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct AddNodeArguments {
+    /// The node's DNS name or IP address, optionally with its rack [default: free loopback ports]
+    #[arg(value_name = "HOST[@RACK]")]
+    pub host: Option<String>,
+    /// The cluster file, in the directory that `up` or `configure` wrote
+    #[arg(long, value_name = "FILE", env = "ZINC_FLUX_CLUSTER", default_value = DEFAULT_CLUSTER_FILE)]
+    pub cluster: PathBuf,
+    #[command(flatten)]
+    pub ports: PortArguments,
+}
+
+#[derive(Subcommand)]
+pub enum NodeCommand {
+    /// Run one node. SIGTERM hands its regions over and stops it; SIGHUP reloads its certificates
+    Run(RunArguments),
+    /// Write the configuration of a further node, which joins when it starts
+    Add(AddNodeArguments),
+    /// Move every replica off a node, and wait until none is left
+    Drain(NodeArguments),
+    /// Let a drained node hold replicas again
+    Activate(NodeArguments),
+    /// Drain a node and remove it permanently
+    Remove(NodeArguments),
+    /// Exit with 0 if restarting the node stops no region, else with 1
+    CheckRestart(NodeArguments),
+}
+
+#[derive(Subcommand)]
+pub enum RegionCommand {
+    /// Show each region's leader, replicas, rate and tick
+    List,
+    /// Move a region and pin it to the given nodes
+    Move {
+        /// The region's ID
+        region: u32,
+        /// The new leader, optionally followed by the followers
+        #[arg(required = true, value_name = "NODE", value_delimiter = ',')]
+        nodes: Vec<u32>,
+    },
+    /// Return a moved region to automatic placement
+    Unpin {
+        /// The region's ID
+        region: u32,
+    },
+    /// Change a region's tick rate
+    SetRate {
+        /// The region's ID
+        region: u32,
+        /// Ticks per second
+        #[arg(value_parser = parse_tick_rate)]
+        tick_hz: TickRate,
+    },
+    /// Let a region tick again after repeated physics failures paused it
+    Resume {
+        /// The region's ID
+        region: u32,
+    },
+    /// Restart a blocked group from its most current reachable replica. This may lose commits
+    Recover {
+        /// A region's ID, or `directory`
+        #[arg(value_name = "REGION", value_parser = parse_group)]
+        group: Group,
+        /// List what is at risk, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub enum Group {
+    Directory,
+    Region(u32),
+}
+
+#[derive(Subcommand)]
+pub enum LinkCommand {
+    /// Resume the halted links between two regions, and log any discrepancy as a source or sink
+    Reconcile {
+        /// The region at one end
+        region: u32,
+        /// The region at the other end
+        peer: u32,
+        /// List the discrepancy, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum QuantityCommand {
+    /// Show the quantity registry
+    List,
+    /// Add a quantity, which starts at zero everywhere
+    Add {
+        /// ASCII letters, digits, `_`, `-` and `.`
+        name: String,
+        /// The physical unit, for display
+        #[arg(long, default_value = "")]
+        unit: String,
+        /// Integer units per physical unit
+        #[arg(long, default_value_t = 1)]
+        scale: u64,
+        /// Quantities of one group share their field checkpoints
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        checkpoint_group: u16,
+        /// The escrow bound of every link, in units
+        #[arg(long, value_name = "UNITS", default_value_t = zinc_flux::world::DEFAULT_ESCROW_BOUND)]
+        escrow_bound: u64,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create a token and print it. The cluster stores only its hash
+    Create {
+        /// The name under which the feed records the token's commands
+        name: String,
+        /// What the token permits
+        #[arg(long = "scope", required = true, value_name = "SCOPE", value_delimiter = ',', value_parser = PossibleValuesParser::new(Scope::ALL.map(Scope::as_str)).try_map(|name| name.parse::<Scope>()))]
+        scopes: Vec<Scope>,
+    },
+    /// Show each token's name and scopes
+    List,
+    /// Delete a token
+    Revoke {
+        /// The token's name
+        name: String,
+    },
+}
+
+fn parse_node_count(text: &str) -> anyhow::Result<u32> {
+    let node_count = text.parse()?;
+    anyhow::ensure!(
+        !matches!(node_count, 0 | 2),
+        "expected 1, or at least 3, because a region has one or three replicas"
+    );
+    Ok(node_count)
+}
+
+fn parse_tick_rate(text: &str) -> anyhow::Result<TickRate> {
+    Ok(TickRate::from_hz(text.parse()?)?)
+}
+
+fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    let range = Duration::from_millis(1)..=Duration::from_hours(3650 * 24);
+    anyhow::ensure!(range.contains(&duration), "expected 1ms to 3650d");
+    Ok(duration)
+}
+
+fn parse_group(text: &str) -> Result<Group, &'static str> {
+    match text {
+        "directory" => Ok(Group::Directory),
+        _ => text
+            .parse()
+            .map(Group::Region)
+            .map_err(|_| "expected a region ID or `directory`"),
+    }
+}

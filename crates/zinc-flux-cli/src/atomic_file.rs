@@ -1,0 +1,64 @@
+//! Output files.
+//!
+//! Invariant: a file appears complete, synced and with mode 0600, or its path is left unchanged.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+/// A file that replaces its destination on [`AtomicFile::commit_file`]. Dropping it discards it.
+pub struct AtomicFile {
+    writer: BufWriter<NamedTempFile>,
+    directory: PathBuf,
+    path: PathBuf,
+}
+
+impl AtomicFile {
+    pub fn create(path: &Path) -> Result<Self> {
+        ensure!(
+            path.is_file() || !path.exists(),
+            "{} is not a regular file",
+            path.display()
+        );
+        // A symbolic link keeps pointing at the new contents.
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let directory = path.with_file_name("");
+        let file = NamedTempFile::new_in(&directory).with_context(|| format_write_error(&path))?;
+        Ok(Self {
+            writer: BufWriter::new(file),
+            directory,
+            path,
+        })
+    }
+
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.writer
+            .write_all(bytes)
+            .with_context(|| format_write_error(&self.path))
+    }
+
+    pub fn commit_file(self) -> Result<()> {
+        let persist_file = || {
+            let file = self.writer.into_inner()?;
+            file.as_file().sync_all()?;
+            file.persist(&self.path)?;
+            File::open(&self.directory)?.sync_all()
+        };
+        persist_file().with_context(|| format_write_error(&self.path))
+    }
+}
+
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let mut file = AtomicFile::create(path)?;
+    file.write_bytes(&serde_json::to_vec_pretty(value)?)?;
+    file.write_bytes(b"\n")?;
+    file.commit_file()
+}
+
+fn format_write_error(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}

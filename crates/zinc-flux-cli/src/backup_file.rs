@@ -1,0 +1,159 @@
+//! The backup format: a magic line, length-prefixed sections and a SHA-256 of all preceding bytes.
+//! The first section is a JSON header; each further one is a region's snapshot, in order of ID.
+//!
+//! Invariant: the snapshots are audited when they are written and again when they are read, so a
+//! backup never starts a world whose regions are from different times.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use zinc_flux::RegionState;
+use zinc_flux::audit::{CutReport, audit_cut};
+use zinc_flux::world::WorldDefinition;
+
+use crate::atomic_file::AtomicFile;
+
+const MAGIC: &[u8] = b"zinc-flux backup 1\n";
+const DIGEST_BYTES: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub struct BackupHeader {
+    /// The world that was saved. A restored world has a new ID.
+    pub world_id: String,
+    pub epoch: u64,
+    pub unix_time_ms: u64,
+    pub definition: WorldDefinition,
+}
+
+pub struct BackupWriter {
+    file: AtomicFile,
+    hasher: Sha256,
+    header: BackupHeader,
+    reports: Vec<Option<CutReport>>,
+}
+
+impl BackupWriter {
+    /// Refuses a `path` that holds anything other than an earlier backup.
+    pub fn create(path: &Path, header: BackupHeader) -> Result<Self> {
+        let file = AtomicFile::create(path)?;
+        if path.exists() {
+            let mut prefix = Vec::new();
+            File::open(path)?
+                .take(MAGIC.len() as u64)
+                .read_to_end(&mut prefix)?;
+            ensure!(
+                prefix.is_empty() || prefix == MAGIC,
+                "{} exists and is not a backup; choose another path",
+                path.display()
+            );
+        }
+        let header_bytes = serde_json::to_vec(&header)?;
+        let mut writer = Self {
+            file,
+            hasher: Sha256::new(),
+            header,
+            reports: Vec::new(),
+        };
+        writer.write_hashed_bytes(MAGIC)?;
+        writer.write_section(&header_bytes)?;
+        Ok(writer)
+    }
+
+    /// Appends the snapshot of the next region.
+    pub fn append_snapshot(&mut self, snapshot: &[u8]) -> Result<()> {
+        self.reports
+            .push(Some(build_report(self.reports.len(), snapshot)?));
+        self.write_section(snapshot)
+    }
+
+    pub fn commit_backup(mut self) -> Result<()> {
+        verify_cut(&self.header, &self.reports)?;
+        self.file.write_bytes(&self.hasher.finalize())?;
+        self.file.commit_file()
+    }
+
+    fn write_section(&mut self, bytes: &[u8]) -> Result<()> {
+        self.write_hashed_bytes(&(bytes.len() as u64).to_le_bytes())?;
+        self.write_hashed_bytes(bytes)
+    }
+
+    fn write_hashed_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.hasher.update(bytes);
+        self.file.write_bytes(bytes)
+    }
+}
+
+/// The verified contents of a backup file.
+pub struct Backup {
+    pub header: BackupHeader,
+    /// Indexed by region ID.
+    pub snapshots: Vec<Bytes>,
+}
+
+impl Backup {
+    pub fn decode(mut bytes: Bytes) -> Result<Self> {
+        ensure!(
+            bytes.starts_with(MAGIC),
+            "the file is not a Zinc Flux backup of format version 1"
+        );
+        let digest = bytes.split_off(bytes.len().saturating_sub(DIGEST_BYTES).max(MAGIC.len()));
+        ensure!(
+            Sha256::digest(&bytes)[..] == digest,
+            "the SHA-256 checksum does not match; the file is truncated or corrupt"
+        );
+        bytes.advance(MAGIC.len());
+        let header: BackupHeader =
+            serde_json::from_slice(&split_section(&mut bytes)?).context("header")?;
+        header.definition.validate()?;
+        let (mut snapshots, mut reports) = (Vec::new(), Vec::new());
+        while !bytes.is_empty() {
+            let snapshot = split_section(&mut bytes)?;
+            reports.push(Some(build_report(snapshots.len(), &snapshot)?));
+            snapshots.push(snapshot);
+        }
+        verify_cut(&header, &reports)?;
+        Ok(Self { header, snapshots })
+    }
+}
+
+fn split_section(bytes: &mut Bytes) -> Result<Bytes> {
+    let length = bytes.try_get_u64_le()?;
+    ensure!(
+        length <= bytes.len() as u64,
+        "section length {length} exceeds the file"
+    );
+    Ok(bytes.split_to(length as usize))
+}
+
+fn build_report(region_index: usize, snapshot: &[u8]) -> Result<CutReport> {
+    let state = RegionState::decode_snapshot(snapshot)
+        .with_context(|| format!("snapshot {region_index}"))?;
+    ensure!(
+        state.get_id().0 as usize == region_index,
+        "snapshot {region_index} holds region {}",
+        state.get_id()
+    );
+    Ok(state.build_cut_report())
+}
+
+fn verify_cut(header: &BackupHeader, reports: &[Option<CutReport>]) -> Result<()> {
+    let region_count = header.definition.regions.len();
+    ensure!(
+        reports.len() == region_count,
+        "the backup has {} snapshots for {region_count} regions",
+        reports.len()
+    );
+    match audit_cut(header.epoch, reports, &[])
+        .violations
+        .into_iter()
+        .next()
+    {
+        Some(violation) => Err(violation).context("the backup fails its audit"),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,179 @@
+//! `audit` and `backup`: commands that take a cut.
+
+use std::path::Path;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
+use zinc_flux::audit::ExportLine;
+use zinc_flux_api::{Audit, AuditVerdict};
+use zinc_flux_client::{Client, ClientError};
+
+use crate::arguments::{AuditArguments, Connection};
+use crate::atomic_file::AtomicFile;
+use crate::backup_file::{BackupHeader, BackupWriter};
+use crate::connection::CONCURRENT_REQUEST_COUNT;
+use crate::failure::Failure;
+use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
+
+pub async fn run_audit(arguments: &AuditArguments) -> Result<()> {
+    let client = arguments.report.connection.create_client()?;
+    let export_file = arguments
+        .export
+        .as_deref()
+        .map(AtomicFile::create)
+        .transpose()?;
+    let audit = take_cut(&client, export_file.is_some()).await;
+    let audit = match audit {
+        Err(error) if error.is_retryable() => {
+            if arguments.report.json {
+                print_json(
+                    &serde_json::json!({ "verdict": AuditVerdict::Incomplete, "error": error.to_string() }),
+                )?;
+            }
+            return Err(Failure::Incomplete(format!("the audit is incomplete: {error}")).into());
+        }
+        audit => audit?,
+    };
+    if let Some(file) = export_file.filter(|_| audit.missing_regions.is_empty()) {
+        export_cut(&client, &audit, file).await?;
+    }
+    if arguments.report.json {
+        print_json(&audit)?;
+    } else {
+        print_audit(&audit)?;
+    }
+    require_balance(&audit)
+}
+
+pub async fn save_backup(path: &Path, connection: &Connection) -> Result<()> {
+    let client = connection.create_client()?;
+    let audit = take_cut(&client, true).await?;
+    require_balance(&audit)?;
+    // Read after the cut, the definition has every quantity that a snapshot can hold.
+    let definition = client.get_world_definition().await?;
+    let world_id = client.get_world().await?.id;
+    let header = BackupHeader {
+        world_id,
+        epoch: audit.epoch,
+        unix_time_ms: audit.unix_time_ms,
+        definition,
+    };
+    let mut writer = BackupWriter::create(path, header)?;
+    download_cut(&client, &audit, Ok, |snapshot| {
+        writer.append_snapshot(&snapshot)
+    })
+    .await?;
+    writer.commit_backup()?;
+    print_line(format!(
+        "Saved {} regions at epoch {} to {}.",
+        audit.region_count,
+        audit.epoch,
+        path.display()
+    ))
+}
+
+pub async fn take_cut(client: &Client, retains_state: bool) -> Result<Audit, ClientError> {
+    let _spinner = start_progress_bar("Taking a cut", None);
+    client.run_audit(retains_state).await
+}
+
+pub fn require_all_regions(audit: &Audit) -> Result<()> {
+    if audit.missing_regions.is_empty() {
+        return Ok(());
+    }
+    let regions = format_list(&audit.missing_regions);
+    Err(Failure::Incomplete(format!(
+        "the audit is incomplete: no report from regions {regions}; `zinc-flux status` shows why"
+    ))
+    .into())
+}
+
+fn require_balance(audit: &Audit) -> Result<()> {
+    if audit.verdict == AuditVerdict::Violation {
+        let message = format!(
+            "the audit failed with violation_count {}",
+            audit.violation_count
+        );
+        return Err(Failure::CheckFailed(message).into());
+    }
+    require_all_regions(audit)
+}
+
+async fn export_cut(client: &Client, audit: &Audit, mut file: AtomicFile) -> Result<()> {
+    let epoch = audit.epoch;
+    let format_line = move |snapshot: Bytes| {
+        Ok(serde_json::to_string(&ExportLine::from_snapshot(epoch, &snapshot)?)? + "\n")
+    };
+    download_cut(client, audit, format_line, |line| {
+        file.write_bytes(line.as_bytes())
+    })
+    .await?;
+    file.commit_file()
+}
+
+/// Downloads and converts the regions' snapshots concurrently, and stores them in order of ID.
+async fn download_cut<T: Send + 'static>(
+    client: &Client,
+    audit: &Audit,
+    convert_snapshot: impl Fn(Bytes) -> Result<T> + Copy + Send + 'static,
+    mut store_region: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
+    let bar = start_progress_bar("Downloading regions", Some(audit.region_count as usize));
+    let download_region = async |region| match client.read_cut_snapshot(region, audit.epoch).await {
+        Ok(snapshot) => spawn_blocking(move || convert_snapshot(snapshot)).await?,
+        Err(error) => Err(Failure::Incomplete(format!(
+            "the cut is incomplete: region {region}: {error}"
+        ))
+        .into()),
+    };
+    let mut regions = stream::iter(0..audit.region_count)
+        .map(download_region)
+        .buffered(CONCURRENT_REQUEST_COUNT);
+    while let Some(region) = regions.try_next().await? {
+        store_region(region)?;
+        bar.inc(1);
+    }
+    Ok(())
+}
+
+pub fn describe_audit(audit: &Audit) -> String {
+    let verdict = match audit.verdict {
+        AuditVerdict::Balanced => "balanced",
+        AuditVerdict::Violation => "violation",
+        AuditVerdict::Incomplete => "incomplete",
+    };
+    let Audit {
+        epoch,
+        region_count,
+        duration_ms,
+        ..
+    } = audit;
+    format!("{verdict} at epoch {epoch} ({region_count} regions, {duration_ms} ms)")
+}
+
+fn print_audit(audit: &Audit) -> Result<()> {
+    let rows = audit.quantities.iter().map(|(name, balance)| {
+        let totals = [
+            balance.initial,
+            balance.sources,
+            balance.sinks,
+            balance.cells,
+            balance.accounts,
+            balance.escrow,
+        ];
+        [name.clone()]
+            .into_iter()
+            .chain(totals.map(|total| total.to_string()))
+            .chain([format_list(balance.drift)])
+    });
+    print_table(
+        &[
+            "QUANTITY", "INITIAL", "SOURCES", "SINKS", "CELLS", "ACCOUNTS", "ESCROW", "DRIFT",
+        ],
+        rows,
+    )?;
+    audit.violations.iter().try_for_each(print_line)?;
+    print_line(format!("Audit: {}", describe_audit(audit)))
+}

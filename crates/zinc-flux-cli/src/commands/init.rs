@@ -1,0 +1,144 @@
+//! `init` and `restore`.
+//!
+//! Invariant: every step is idempotent, so an interrupted creation resumes when it is run again.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tokio::task::spawn_blocking;
+use zinc_flux::RegionId;
+use zinc_flux::audit::audit_cut;
+use zinc_flux_api::WorldPlan;
+use zinc_flux_client::Client;
+
+use crate::arguments::CreationArguments;
+use crate::connection::{CONCURRENT_REQUEST_COUNT, ProgressTimer, create_client};
+use crate::output::{print_line, print_table, start_progress_bar};
+use crate::world_source::WorldSource;
+
+/// How long an uploaded region may stay missing before it is uploaded again.
+const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArguments) -> Result<()> {
+    let definition = source.get_definition();
+    let summary = format!(
+        "World {:?}: {} regions, {} borders",
+        definition.name,
+        definition.regions.len(),
+        definition.borders.len()
+    );
+    if arguments.dry_run {
+        print_line(format!(
+            "{summary}. The input is valid; nothing was created."
+        ))?;
+        return print_totals(&source);
+    }
+    let cluster_file = arguments.connection.load_cluster_file()?;
+    let timeout = arguments.connection.timeout;
+    let client = create_client(&cluster_file, timeout)?;
+    if let Some(world) = client
+        .get_status()
+        .await?
+        .world
+        .filter(|world| world.is_running)
+    {
+        bail!(
+            "the cluster already runs world {:?}; a new world needs nodes with a new world ID, from `zinc-flux configure` or `zinc-flux up --no-init --data-dir DIR`",
+            world.name
+        );
+    }
+    let node_count = arguments.nodes.unwrap_or(cluster_file.nodes.len() as u32);
+    create_world(&client, source, node_count, timeout).await?;
+    print_line(format!("{summary}. It is running."))
+}
+
+/// Creates the world of `source` once `node_count` nodes have joined, and waits until it runs.
+pub async fn create_world(
+    client: &Client,
+    source: WorldSource,
+    node_count: u32,
+    timeout: Duration,
+) -> Result<()> {
+    let plan = WorldPlan {
+        definition: source.get_definition().clone(),
+        node_count,
+        initial_leaders: Vec::new(),
+        input_checksum: source.checksum,
+    };
+    let source = Arc::new(source);
+    let region_count = plan.definition.regions.len();
+    let bar = start_progress_bar("Creating regions", Some(region_count));
+    let mut progress = client.begin_world(&plan).await?;
+    let mut timer = ProgressTimer::new(timeout);
+    let mut upload_time: Option<Instant> = None;
+    while !progress.is_running {
+        let missing_regions = progress.missing_regions;
+        timer
+            .wait_for_next_poll(missing_regions.len(), "regions without all replicas")
+            .await?;
+        if upload_time.is_none_or(|time| time.elapsed() >= UPLOAD_RETRY_INTERVAL) {
+            bar.set_position(region_count.saturating_sub(missing_regions.len()) as u64);
+            upload_regions(client, &source, missing_regions, &bar).await?;
+            upload_time = Some(Instant::now());
+        }
+        progress = client.get_creation_progress().await?;
+    }
+    Ok(())
+}
+
+async fn upload_regions(
+    client: &Client,
+    source: &Arc<WorldSource>,
+    regions: Vec<u32>,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let upload_region = async |region| {
+        let source = source.clone();
+        let build_snapshot = move || {
+            source
+                .build_region(RegionId(region))
+                .map(|state| state.encode_snapshot())
+        };
+        client
+            .create_region(region, spawn_blocking(build_snapshot).await??.into())
+            .await?;
+        bar.inc(1);
+        Ok(())
+    };
+    stream::iter(regions)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, upload_region)
+        .await
+}
+
+fn print_totals(source: &WorldSource) -> Result<()> {
+    let definition = source.get_definition();
+    let bar = start_progress_bar("Summing regions", Some(definition.regions.len()));
+    let regions = bar.wrap_iter(0..definition.regions.len() as u32);
+    let reports = regions.map(|region| {
+        Ok(Some(
+            source.build_region(RegionId(region))?.build_cut_report(),
+        ))
+    });
+    let result = audit_cut(0, &reports.collect::<Result<Vec<_>>>()?, &[]);
+    let rows = definition
+        .quantities
+        .iter()
+        .zip(result.quantities)
+        .map(|(quantity, balance)| {
+            let parts = [
+                balance.cell_total,
+                balance.account_total,
+                balance.escrow_total,
+            ];
+            let totals = parts
+                .into_iter()
+                .chain([parts.iter().sum()])
+                .map(|total| total.to_string());
+            [quantity.name.clone()].into_iter().chain(totals)
+        });
+    print_table(&["QUANTITY", "CELLS", "ACCOUNTS", "ESCROW", "TOTAL"], rows)
+}

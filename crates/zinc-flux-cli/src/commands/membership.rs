@@ -1,0 +1,51 @@
+//! `node drain`, `activate`, `remove` and `check-restart`.
+
+use anyhow::Result;
+use zinc_flux_api::NodeState;
+
+use crate::arguments::NodeArguments;
+use crate::connection::ProgressTimer;
+use crate::failure::Failure;
+use crate::output::{print_line, start_progress_bar};
+
+pub async fn set_node_state(
+    NodeArguments { node, connection }: &NodeArguments,
+    state: NodeState,
+) -> Result<()> {
+    let client = connection.create_client()?;
+    let mut progress = client.set_node_state(*node, state).await?;
+    let initial_replica_count = progress.replica_count;
+    let bar = start_progress_bar("Moving replicas", Some(initial_replica_count as usize));
+    let mut timer = ProgressTimer::new(connection.timeout);
+    while progress.state != state || (state == NodeState::Draining && progress.replica_count > 0) {
+        bar.set_position(
+            initial_replica_count
+                .saturating_sub(progress.replica_count)
+                .into(),
+        );
+        timer
+            .wait_for_next_poll(progress.replica_count as usize, "replicas on the node")
+            .await?;
+        progress = client.set_node_state(*node, state).await?;
+    }
+    drop(bar);
+    print_line(match state {
+        NodeState::Active => format!("Node {node} may hold replicas."),
+        NodeState::Draining => format!("Node {node} holds no replica."),
+        NodeState::Removed => format!(
+            "Node {node} is removed. Stop its process, and delete its data and configuration."
+        ),
+    })
+}
+
+pub async fn check_restart(NodeArguments { node, connection }: &NodeArguments) -> Result<()> {
+    let obstacles = connection.create_client()?.check_restart(*node).await?;
+    if obstacles.is_empty() {
+        return print_line(format!("Node {node} is safe to restart."));
+    }
+    Err(Failure::CheckFailed(format!(
+        "node {node} is not safe to restart:\n  {}",
+        obstacles.join("\n  ")
+    ))
+    .into())
+}

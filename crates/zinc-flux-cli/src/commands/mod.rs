@@ -1,0 +1,72 @@
+//! One module per command or group of commands.
+
+mod audit;
+mod configure;
+mod feed;
+mod init;
+mod membership;
+mod region;
+mod registry;
+mod run_node;
+mod sources;
+mod status;
+mod up;
+
+use anyhow::Result;
+use clap::CommandFactory;
+use zinc_flux_api::NodeState;
+use zinc_flux_planet::BUILT_IN_WORLDS;
+
+use crate::arguments::{Arguments, Command, NodeCommand};
+use crate::output::print_line;
+use crate::world_source::WorldSource;
+
+pub async fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Up(arguments) => up::run_cluster(&arguments).await,
+        Command::Configure(arguments) => configure::configure_cluster(&arguments),
+        Command::Init(arguments) => {
+            init::initialize_cluster(WorldSource::load(&arguments.source)?, &arguments.creation)
+                .await
+        }
+        Command::Restore { file, creation } => {
+            init::initialize_cluster(WorldSource::load_backup(&file)?, &creation).await
+        }
+        Command::Status(arguments) => status::print_status(&arguments).await,
+        Command::Audit(arguments) => audit::run_audit(&arguments).await,
+        Command::Backup { file, connection } => audit::save_backup(&file, &connection).await,
+        Command::Sources(arguments) => sources::print_sources(&arguments).await,
+        Command::Feed(arguments) => feed::print_feed(&arguments).await,
+        Command::Node(command) => run_node_command(command).await,
+        Command::Region(arguments) => region::run_region_command(arguments).await,
+        Command::Link(arguments) => region::run_link_command(arguments).await,
+        Command::Quantity(arguments) => registry::run_quantity_command(arguments).await,
+        Command::Token(arguments) => registry::run_token_command(arguments).await,
+        Command::World { name } => {
+            let mut worlds = BUILT_IN_WORLDS.into_iter().filter(|world| world.0 == name);
+            worlds.try_for_each(|(_, text)| print_line(text.trim_end()))
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "zinc-flux", &mut script);
+            print_line(String::from_utf8(script)?)
+        }
+    }
+}
+
+async fn run_node_command(command: NodeCommand) -> Result<()> {
+    match command {
+        NodeCommand::Run(arguments) => run_node::run_node(&arguments),
+        NodeCommand::Add(arguments) => configure::add_node(&arguments),
+        NodeCommand::Drain(arguments) => {
+            membership::set_node_state(&arguments, NodeState::Draining).await
+        }
+        NodeCommand::Activate(arguments) => {
+            membership::set_node_state(&arguments, NodeState::Active).await
+        }
+        NodeCommand::Remove(arguments) => {
+            membership::set_node_state(&arguments, NodeState::Removed).await
+        }
+        NodeCommand::CheckRestart(arguments) => membership::check_restart(&arguments).await,
+    }
+}

@@ -1,0 +1,63 @@
+//! `node run`: one node, with the planet's physics as its host.
+
+use std::io::{IsTerminal, stderr};
+use std::sync::Arc;
+
+use anyhow::Result;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+use zinc_flux::{Node, NodeConfig, NodeHandle, SchedulerOptions, run_scheduler};
+use zinc_flux_planet::PlanetKernel;
+
+use crate::arguments::{LogFormat, RunArguments};
+use crate::failure::Failure;
+
+pub fn run_node(arguments: &RunArguments) -> Result<()> {
+    let signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
+    install_logger(arguments.log_format);
+    let mut config = NodeConfig::load(&arguments.config)?;
+    config.clock_rate = arguments.clock_rate.unwrap_or(config.clock_rate);
+    let node = Node::start(config)?;
+    let handle = node.get_handle();
+    std::thread::Builder::new()
+        .name("signals".to_owned())
+        .spawn(move || handle_signals(signals, &handle))?;
+    let options = SchedulerOptions {
+        thread_count: arguments.threads.get(),
+        ..SchedulerOptions::default()
+    };
+    run_scheduler(
+        &node,
+        Arc::new(PlanetKernel::new(node.get_handle())),
+        options,
+    );
+    node.shut_down()
+        .map_err(|failure| Failure::Incomplete(failure.to_string()).into())
+}
+
+fn handle_signals(mut signals: Signals, node: &NodeHandle) {
+    for signal in &mut signals {
+        if signal != SIGHUP {
+            tracing::info!(signal, "shutting down");
+            node.request_shutdown();
+        } else if let Err(error) = node.reload_certificates() {
+            tracing::error!(%error, "cannot reload the certificates; the previous ones stay in use");
+        }
+    }
+}
+
+fn install_logger(format: LogFormat) {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .from_env_lossy();
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr)
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+}

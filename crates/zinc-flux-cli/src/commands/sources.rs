@@ -1,0 +1,297 @@
+//! `sources`: traces a change in a world total to its reason, region and account.
+//!
+//! Cuts hold cumulative totals by region and reason; only the command feed names accounts. The
+//! report states whatever part of the requested period these no longer cover.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use zinc_flux_api::{AccountKey, Drift, FeedEntry, Location, Operation, ReasonTotal};
+use zinc_flux_client::Client;
+
+use super::audit::{require_all_regions, take_cut};
+use crate::arguments::{Grouping, SourcesArguments};
+use crate::connection::CONCURRENT_REQUEST_COUNT;
+use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
+
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+struct RowKey {
+    quantity: String,
+    reason: String,
+    region: Option<u32>,
+    account: Option<AccountKey>,
+    caller: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    key: RowKey,
+    sources: Drift,
+    sinks: Drift,
+    net: Drift,
+}
+
+struct Summary<'a> {
+    arguments: &'a SourcesArguments,
+    /// Sources and sinks.
+    totals: BTreeMap<RowKey, [i128; 2]>,
+    notes: Vec<String>,
+}
+
+pub async fn print_sources(arguments: &SourcesArguments) -> Result<()> {
+    let client = arguments.report.connection.create_client()?;
+    let world = client.get_world().await?;
+    if let Some(name) = &arguments.quantity {
+        let names = world.quantities.iter().map(|quantity| &quantity.name);
+        ensure!(
+            names.clone().any(|other| other == name),
+            "--quantity {name:?} is not one of {}",
+            format_list(names)
+        );
+    }
+    let regions: Vec<_> = arguments
+        .region
+        .map_or_else(|| (0..world.region_count).collect(), |region| vec![region]);
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
+    let start_time_ms = arguments
+        .since
+        .map(|period| unix_time.saturating_sub(period).as_millis() as u64);
+    let mut summary = Summary {
+        arguments,
+        totals: BTreeMap::new(),
+        notes: Vec::new(),
+    };
+    match (arguments.by, start_time_ms) {
+        (Grouping::Reason, _) if arguments.region.is_none() => {
+            summary.add_world_cuts(&client, start_time_ms).await?
+        }
+        (Grouping::Reason | Grouping::Region, None) => {
+            summary.add_region_cuts(&client, regions).await?
+        }
+        _ => {
+            summary
+                .add_feeds(&client, regions, start_time_ms.unwrap_or(0))
+                .await?
+        }
+    }
+    summary.print_rows()
+}
+
+impl Summary<'_> {
+    fn add_amounts(&mut self, key: RowKey, [source_amount, sink_amount]: [i128; 2]) {
+        let matches_filter = |filter: &Option<String>, value| {
+            filter.as_ref().is_none_or(|expected| expected == value)
+        };
+        if matches_filter(&self.arguments.quantity, &key.quantity)
+            && matches_filter(&self.arguments.reason, &key.reason)
+        {
+            let [sources, sinks] = self.totals.entry(key).or_default();
+            *sources += source_amount;
+            *sinks += sink_amount;
+        }
+    }
+
+    fn add_reason_totals(&mut self, region: Option<u32>, totals: Vec<ReasonTotal>, sign: i128) {
+        for ReasonTotal {
+            quantity,
+            reason,
+            sources,
+            sinks,
+        } in totals
+        {
+            let key = RowKey {
+                quantity,
+                reason,
+                region,
+                ..RowKey::default()
+            };
+            self.add_amounts(
+                key,
+                [sources, sinks].map(|total| sign * total.0.cast_signed()),
+            );
+        }
+    }
+
+    /// Adds a new cut, and subtracts the retained audit that is closest to `start_time_ms`.
+    async fn add_world_cuts(&mut self, client: &Client, start_time_ms: Option<u64>) -> Result<()> {
+        let mut start_description = "the world's creation".to_owned();
+        if let Some(start_time_ms) = start_time_ms {
+            let audits = client.list_audits(u32::MAX).await?;
+            let is_world_newer = audits
+                .first()
+                .is_none_or(|audit| audit.epoch == 1 && audit.unix_time_ms > start_time_ms);
+            let candidates = audits
+                .into_iter()
+                .filter(|audit| !is_world_newer && audit.missing_regions.is_empty());
+            if let Some(base) =
+                candidates.min_by_key(|audit| audit.unix_time_ms.abs_diff(start_time_ms))
+            {
+                let time = SystemTime::UNIX_EPOCH + Duration::from_millis(base.unix_time_ms);
+                start_description =
+                    format!("the audit at {}", humantime::format_rfc3339_seconds(time));
+                self.add_reason_totals(None, base.reasons, -1);
+            }
+        }
+        let audit = take_cut(client, false).await?;
+        require_all_regions(&audit)?;
+        self.add_reason_totals(None, audit.reasons, 1);
+        self.notes
+            .push(format!("The totals count from {start_description}."));
+        Ok(())
+    }
+
+    async fn add_region_cuts(&mut self, client: &Client, regions: Vec<u32>) -> Result<()> {
+        let epoch = take_cut(client, false).await?.epoch;
+        let bar = start_progress_bar("Reading cuts", Some(regions.len()));
+        let requests = stream::iter(regions).map(|region| client.get_region_cut(region, epoch));
+        let mut cuts = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        while let Some(cut) = cuts.try_next().await? {
+            self.add_reason_totals(Some(cut.region), cut.reasons, 1);
+            bar.inc(1);
+        }
+        self.notes
+            .push("The totals count from the world's creation.".to_owned());
+        Ok(())
+    }
+
+    async fn add_feeds(
+        &mut self,
+        client: &Client,
+        regions: Vec<u32>,
+        start_time_ms: u64,
+    ) -> Result<()> {
+        let bar = start_progress_bar("Reading feeds", Some(regions.len()));
+        let mut truncated_regions = Vec::new();
+        for region in bar.wrap_iter(regions.into_iter()) {
+            if !self.add_feed(client, region, start_time_ms).await? {
+                truncated_regions.push(region);
+            }
+        }
+        self.notes.push(
+            "The totals count commands only, not the sources and sinks of physics.".to_owned(),
+        );
+        if !truncated_regions.is_empty() {
+            let regions = format_list(truncated_regions);
+            self.notes.push(format!(
+                "Regions {regions} may have evicted the earliest commands of the period."
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the feed retains every source and sink since `start_time_ms`.
+    async fn add_feed(&mut self, client: &Client, region: u32, start_time_ms: u64) -> Result<bool> {
+        let (mut sequence, mut end_sequence, mut is_complete) = (0, u64::MAX, true);
+        while sequence < end_sequence {
+            let page = client.read_feed(region, sequence).await?;
+            end_sequence = if page.entries.is_empty() {
+                sequence
+            } else {
+                end_sequence.min(page.last_sequence)
+            };
+            for entry in page.entries {
+                // Later gaps are only commands without a source or sink.
+                let follows_gap = entry.sequence > sequence + 1 && sequence == 0;
+                sequence = entry.sequence;
+                if entry.unix_time_ms >= start_time_ms {
+                    is_complete &= !follows_gap;
+                    self.add_command(region, entry);
+                }
+            }
+        }
+        Ok(is_complete)
+    }
+
+    fn add_command(&mut self, region: u32, entry: FeedEntry) {
+        for operation in entry
+            .operations
+            .into_iter()
+            .filter(|_| entry.refusal.is_none())
+        {
+            let (location, quantity, reason, amounts) = match operation {
+                Operation::Source {
+                    to,
+                    quantity,
+                    amount,
+                    reason,
+                } => (to, quantity, reason, [amount.0, 0]),
+                Operation::Sink {
+                    from,
+                    quantity,
+                    amount,
+                    reason,
+                } => (from, quantity, reason, [0, amount.0]),
+                _ => continue,
+            };
+            let mut key = RowKey {
+                quantity,
+                reason,
+                region: Some(region),
+                ..RowKey::default()
+            };
+            if self.arguments.by == Grouping::Account {
+                key.caller = Some(entry.caller.clone());
+                if let Location::Account(account) = location {
+                    key.account = Some(account);
+                }
+            }
+            self.add_amounts(key, amounts.map(i128::from));
+        }
+    }
+
+    fn print_rows(mut self) -> Result<()> {
+        let changed_totals = self
+            .totals
+            .into_iter()
+            .filter(|(_, totals)| *totals != [0, 0]);
+        let mut rows: Vec<_> = changed_totals
+            .map(|(key, [sources, sinks])| Row {
+                key,
+                sources: sources.into(),
+                sinks: sinks.into(),
+                net: (sources - sinks).into(),
+            })
+            .collect();
+        rows.sort_by_key(|row| Reverse(row.net.0.unsigned_abs()));
+        let limit = self.arguments.limit;
+        if rows.len() > limit {
+            self.notes.push(format!(
+                "--limit {limit} omits {} smaller rows.",
+                rows.len() - limit
+            ));
+            rows.truncate(limit);
+        }
+        if self.arguments.report.json {
+            return print_json(&serde_json::json!({ "rows": rows, "notes": self.notes }));
+        }
+        let format_row = |Row {
+                              key,
+                              sources,
+                              sinks,
+                              net,
+                          }| {
+            let details = [
+                key.quantity,
+                key.reason,
+                format_list(key.region),
+                format_list(key.account),
+                format_list(key.caller),
+            ];
+            details
+                .into_iter()
+                .chain([sources, sinks, net].map(|total| total.to_string()))
+        };
+        print_table(
+            &[
+                "QUANTITY", "REASON", "REGION", "ACCOUNT", "CALLER", "SOURCES", "SINKS", "NET",
+            ],
+            rows.into_iter().map(format_row),
+        )?;
+        self.notes.iter().try_for_each(print_line)
+    }
+}

@@ -1,0 +1,303 @@
+//! `up`: a cluster of local node processes.
+//!
+//! Invariant: a directory's world is created at most once. `up.json` records that outside the
+//! nodes' data directories, so emptied disks never get a fresh world under the old identity.
+
+use std::convert::Infallible;
+use std::fs::{self, File, TryLockError};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+use zinc_flux::{ClusterLayout, NodeConfig, NodeId, WorldId, load_node_configs};
+use zinc_flux_api::{ClusterFile, ClusterStatus};
+use zinc_flux_client::Client;
+
+use super::configure::{CLUSTER_FILE_NAME, build_cluster_file};
+use super::init::create_world;
+use crate::arguments::UpArguments;
+use crate::atomic_file::write_json_file;
+use crate::connection::{POLL_INTERVAL, create_client};
+use crate::output::{format_list, print_line, start_progress_bar};
+use crate::supervisor::Supervisor;
+use crate::world_source::WorldSource;
+
+const DEFAULT_NODE_COUNT: u32 = 5;
+const MANIFEST_FILE_NAME: &str = "up.json";
+/// The name of the cluster file until every region ticks, so that a blocked world can be repaired.
+const STARTING_FILE_NAME: &str = "starting.json";
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
+const DELAY_NOTICE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// How a data directory was created.
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    node_count: u32,
+    /// The checksum of the world's input, or `None` with `--no-init`.
+    input_checksum: Option<u64>,
+    is_creation_pending: bool,
+}
+
+/// A locked data directory.
+struct LocalCluster {
+    directory: PathBuf,
+    manifest: Manifest,
+    configs: Vec<NodeConfig>,
+    _lock: File,
+}
+
+pub async fn run_cluster(arguments: &UpArguments) -> Result<()> {
+    if let Some(clock_rate) = arguments.clock_rate {
+        NodeConfig {
+            clock_rate,
+            ..NodeConfig::new(WorldId::default(), NodeId(0), "")
+        }
+        .validate()?;
+    }
+    let source = match &arguments.restore {
+        Some(path) => WorldSource::load_backup(path)?,
+        None => WorldSource::load(&arguments.source)?,
+    };
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let mut cluster = LocalCluster::open(arguments, source.checksum)
+        .with_context(|| format!("cannot use --data-dir {}", arguments.data_dir.display()))?;
+    let mut supervisor = Supervisor::default();
+    let result = tokio::select! {
+        // A terminal's SIGINT also reaches the nodes; their exits are then not failures.
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        Err(error) = cluster.supervise_nodes(&mut supervisor, source, arguments.clock_rate) => Err(error),
+    };
+    supervisor.stop_nodes().await;
+    result
+}
+
+impl LocalCluster {
+    fn open(arguments: &UpArguments, input_checksum: u64) -> Result<Self> {
+        fs::create_dir_all(&arguments.data_dir)?;
+        let directory = arguments.data_dir.canonicalize()?;
+        let lock = File::open(&directory)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("it is locked by another `zinc-flux up`"),
+            result => result?,
+        }
+        let manifest_path = directory.join(MANIFEST_FILE_NAME);
+        if !manifest_path.exists() {
+            ensure!(
+                is_directory_empty(&directory),
+                "it is not empty, and `zinc-flux up` did not create it"
+            );
+            let manifest = Manifest {
+                node_count: arguments.nodes.unwrap_or(DEFAULT_NODE_COUNT),
+                input_checksum: (!arguments.no_init).then_some(input_checksum),
+                is_creation_pending: !arguments.no_init,
+            };
+            write_json_file(&manifest_path, &manifest)?;
+        }
+        let manifest: Manifest =
+            serde_json::from_slice(&fs::read(&manifest_path)?).context(MANIFEST_FILE_NAME)?;
+        manifest.check_arguments(arguments, input_checksum)?;
+        let mut configs = load_node_configs(&directory)?;
+        if manifest.input_checksum.is_some() && !manifest.is_creation_pending {
+            ensure!(!configs.is_empty(), "its node configurations are missing");
+            ensure!(
+                !configs
+                    .iter()
+                    .all(|config| is_directory_empty(&config.data_dir)),
+                "the data directory of every node is empty; use --restore with a new --data-dir"
+            );
+        } else if configs.is_empty() {
+            configs = ClusterLayout::for_loopback(manifest.node_count as usize)?
+                .write(&directory, |_| {})?;
+        }
+        configs.iter().try_for_each(check_ports)?;
+        Ok(Self {
+            directory,
+            manifest,
+            configs,
+            _lock: lock,
+        })
+    }
+
+    async fn supervise_nodes(
+        &mut self,
+        supervisor: &mut Supervisor,
+        source: WorldSource,
+        clock_rate: Option<f64>,
+    ) -> Result<Infallible> {
+        let mut cluster_file = build_cluster_file(&self.directory, &self.configs)?;
+        let [cluster_path, starting_path] =
+            [CLUSTER_FILE_NAME, STARTING_FILE_NAME].map(|name| self.directory.join(name));
+        if cluster_path.exists() {
+            fs::remove_file(&cluster_path)?;
+        }
+        for node in &mut cluster_file.nodes {
+            node.command
+                .extend(clock_rate.map(|rate| format!("--clock-rate={rate}")));
+            node.pid =
+                supervisor.spawn_node(node.id, &node.command, &self.directory.join("logs"))?;
+        }
+        cluster_file.save(&starting_path)?;
+        let status = tokio::select! {
+            status = self.start_world(&cluster_file, source) => status?,
+            description = supervisor.wait_for_exit() => bail!(description),
+        };
+        fs::rename(&starting_path, &cluster_path)?;
+        print_summary(&status, &cluster_file, &cluster_path)?;
+        loop {
+            print_line(supervisor.wait_for_exit().await)?;
+        }
+    }
+
+    async fn start_world(
+        &mut self,
+        cluster_file: &ClusterFile,
+        source: WorldSource,
+    ) -> Result<ClusterStatus> {
+        let client = create_client(cluster_file, STARTUP_TIMEOUT)?;
+        if self.manifest.is_creation_pending {
+            create_world(&client, source, self.manifest.node_count, STARTUP_TIMEOUT).await?;
+            self.manifest.is_creation_pending = false;
+            write_json_file(&self.directory.join(MANIFEST_FILE_NAME), &self.manifest)?;
+        }
+        self.wait_until_ticking(&client).await
+    }
+
+    async fn wait_until_ticking(&self, client: &Client) -> Result<ClusterStatus> {
+        let spinner = start_progress_bar("Starting", None);
+        let mut notice_time = Instant::now();
+        loop {
+            let status = client.get_status().await?;
+            let Some(obstacle) = self.find_obstacle(&status) else {
+                return Ok(status);
+            };
+            if notice_time.elapsed() >= DELAY_NOTICE_INTERVAL {
+                notice_time = Instant::now();
+                let path = self.directory.join(STARTING_FILE_NAME);
+                spinner.suspend(|| {
+                    eprintln!(
+                        "Waiting for {obstacle}; see `zinc-flux status --cluster {}`.",
+                        path.display()
+                    )
+                });
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn find_obstacle(&self, status: &ClusterStatus) -> Option<String> {
+        if !status.world.as_ref().is_some_and(|world| world.is_running) {
+            return self.manifest.input_checksum.map(|_| "the world".to_owned());
+        }
+        let idle_regions = status
+            .regions
+            .iter()
+            .filter(|region| region.group.leader.is_none() || region.tick == 0);
+        let idle_regions: Vec<_> = idle_regions.map(|region| region.id).collect();
+        let unready_nodes: Vec<_> = status
+            .nodes
+            .iter()
+            .filter(|node| !node.is_ready)
+            .map(|node| node.id)
+            .collect();
+        if !idle_regions.is_empty() {
+            Some(format!("regions {}", format_list(idle_regions)))
+        } else if !unready_nodes.is_empty() {
+            Some(format!("nodes {}", format_list(unready_nodes)))
+        } else {
+            status
+                .directory
+                .leader
+                .is_none()
+                .then(|| "the directory".to_owned())
+        }
+    }
+}
+
+impl Manifest {
+    /// Refuses options that resuming the cluster would otherwise ignore.
+    fn check_arguments(&self, arguments: &UpArguments, input_checksum: u64) -> Result<()> {
+        if let Some(node_count) = arguments.nodes {
+            ensure!(
+                node_count == self.node_count,
+                "--nodes is {node_count}, but its cluster was created with {}",
+                self.node_count
+            );
+        }
+        let input_paths = [
+            &arguments.source.world,
+            &arguments.source.import,
+            &arguments.restore,
+        ];
+        if self.is_creation_pending || input_paths.iter().any(|path| path.is_some()) {
+            ensure!(
+                self.input_checksum == Some(input_checksum),
+                "its world is from another input; pass that input, or a new --data-dir"
+            );
+        }
+        ensure!(
+            !arguments.no_init || self.input_checksum.is_none(),
+            "--no-init is set, but it already has a world"
+        );
+        Ok(())
+    }
+}
+
+fn is_directory_empty(path: &Path) -> bool {
+    fs::read_dir(path)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .all(|entry| entry.file_name() == "lost+found")
+}
+
+/// Fails before any node starts, so that a port conflict leaves `cluster.json` unchanged.
+fn check_ports(config: &NodeConfig) -> Result<()> {
+    let peer_address = config.peer.iter().map(|peer| peer.listen_address);
+    for address in peer_address.chain(config.http.iter().map(|http| http.listen_address)) {
+        TcpListener::bind(address)
+            .with_context(|| format!("node {} cannot listen on {address}", config.node_id))?;
+    }
+    Ok(())
+}
+
+fn print_summary(
+    status: &ClusterStatus,
+    cluster_file: &ClusterFile,
+    cluster_path: &Path,
+) -> Result<()> {
+    let node_count = cluster_file.nodes.len();
+    print_line(match &status.world {
+        Some(world) => format!(
+            "World:         {:?}, {} regions",
+            world.name, world.region_count
+        ),
+        None => {
+            "World:         none; `zinc-flux init` or `zinc-flux restore` creates it".to_owned()
+        }
+    })?;
+    print_line(format!(
+        "Nodes:         {node_count}\nCluster file:  {}",
+        cluster_path.display()
+    ))?;
+    // A fragment is not sent to the server. The token is kept out of redirected logs.
+    let fragment = if std::io::IsTerminal::is_terminal(&std::io::stdout()) {
+        format!("#token={}", cluster_file.token)
+    } else {
+        String::new()
+    };
+    print_line(format!(
+        "Dashboard:     {}/{fragment}",
+        cluster_file.nodes[0].http_url
+    ))?;
+    print_line(
+        "Run `zinc-flux audit` or `zinc-flux status` in another terminal. Ctrl-C stops the nodes.",
+    )
+}

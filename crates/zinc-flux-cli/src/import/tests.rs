@@ -1,0 +1,120 @@
+use super::*;
+
+const EXAMPLE: &str = include_str!("../../examples/import.jsonl");
+
+#[test]
+fn reads_every_kind_of_record() {
+    let world = read_import(EXAMPLE.as_bytes()).unwrap();
+    assert_eq!(
+        world.regions[0].columns,
+        [vec![0, 41, (1 << 53) + 1], vec![]]
+    );
+    assert_eq!(
+        world.regions[0].accounts[&AccountId(42)].state["name"].value,
+        "Zoë"
+    );
+    assert_eq!(world.regions[1].state["buildings"].value, [0, 1, 2][..]);
+    assert_eq!(world.definition.border_layouts, [[[2, 0]]]);
+}
+
+#[test]
+fn line_order_byte_order_mark_crlf_and_blank_lines_do_not_matter() {
+    let mut lines: Vec<_> = EXAMPLE.lines().collect();
+    lines.rotate_left(4);
+    let variant = format!("\u{feff}{}", lines.join("\r\n \r\n"));
+    assert_eq!(
+        read_import(variant.as_bytes()).unwrap(),
+        read_import(EXAMPLE.as_bytes()).unwrap()
+    );
+}
+
+#[test]
+fn errors_name_the_line_and_the_field() {
+    let cases = [
+        (
+            r#""600""#,
+            r#""601""#,
+            "line 3: quantity.expected_total is 601, but cells and accounts hold 600",
+        ),
+        (
+            r#""name": "water""#,
+            r#""name": "ore""#,
+            "line 3: quantity name \"ore\" is defined twice",
+        ),
+        (
+            r#""41""#,
+            r#""-41""#,
+            "line 4: region.cells.ore[1]: \"-41\" is not an unsigned 64-bit",
+        ),
+        (
+            r#""41""#,
+            "18446744073709551616",
+            "line 4: region.cells.ore[1]: 18446744073709551616 is not",
+        ),
+        (
+            "[4, 7]",
+            "[4, 7.5]",
+            "line 5: region.cells.ore[1]: 7.5 is not",
+        ),
+        (
+            "[4, 7]",
+            "[4]",
+            "line 5: region.cells.ore: 1 values, but cell_count is 2",
+        ),
+        (
+            r#""water": ["#,
+            r#""ore": ["#,
+            "line 5: region.cells: invalid entry: found duplicate key",
+        ),
+        (
+            r#""water": ["#,
+            r#""gold": ["#,
+            "line 5: region.cells: quantity \"gold\" is not defined",
+        ),
+        (
+            r#""id": 1"#,
+            r#""id": 0"#,
+            "line 5: region.id: region 0 is defined twice",
+        ),
+        (
+            r#""id": 1"#,
+            r#""id": 2"#,
+            "line 5: region.id: IDs count from 0, but region 1 is missing",
+        ),
+        ("0.1", "0", "line 5: region.tick_hz: tick_hz 0 is outside"),
+        (
+            "[[2, 0]]",
+            "[[2, 2]]",
+            "line 6: border [0, 1]: cell_pairs[0] names cell 2",
+        ),
+        (
+            "balances",
+            "balance",
+            "line 7: account.balance: unknown field",
+        ),
+        (
+            r#""region": 0"#,
+            r#""region": 9"#,
+            "line 7: account.region: region 9 is not defined",
+        ),
+        (
+            r#""account": "42""#,
+            r#""account": "43""#,
+            "line 8: state.account: account 43 is not defined",
+        ),
+        ("AAEC", "!", "line 9: state.value_base64:"),
+        (
+            r#""AAEC"}}"#,
+            r#""AA"#,
+            "line 9: state.value_base64: EOF while parsing",
+        ),
+    ];
+    for (original, replacement, expected_text) in cases {
+        let error = read_import(EXAMPLE.replace(original, replacement).as_bytes()).unwrap_err();
+        let message = format!("{error:#}");
+        assert!(
+            message.starts_with(expected_text),
+            "{message:?} lacks {expected_text:?}"
+        );
+    }
+}

@@ -1,0 +1,27 @@
+//! The `zinc-flux` command.
+
+mod arguments;
+mod atomic_file;
+mod backup_file;
+mod commands;
+mod connection;
+mod failure;
+mod import;
+mod output;
+mod supervisor;
+mod world_source;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> ExitCode {
+    match commands::run_command(arguments::Arguments::parse().command).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            failure::get_exit_code(&error)
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! What a world is created from: a world file, an import file or a backup.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use bytes::Buf;
+use sha2::{Digest, Sha256};
+use zinc_flux::world::WorldDefinition;
+use zinc_flux::{RegionId, RegionState};
+use zinc_flux_planet::{BUILT_IN_WORLDS, World};
+
+use crate::arguments::WorldArguments;
+use crate::backup_file::Backup;
+use crate::import::{ImportedWorld, read_import};
+use crate::output::start_progress_bar;
+
+enum Contents {
+    Generated(World),
+    Imported(ImportedWorld),
+    Restored(Backup),
+}
+
+/// A validated input.
+pub struct WorldSource {
+    contents: Contents,
+    /// Identifies the input, so that an interrupted creation cannot resume with another one.
+    pub checksum: u64,
+}
+
+impl WorldSource {
+    pub fn load(arguments: &WorldArguments) -> Result<Self> {
+        match (&arguments.world, &arguments.import) {
+            (Some(path), _) => load_file("world file", path, |bytes| {
+                Self::parse_world(str::from_utf8(&bytes).context("the file is not UTF-8 text")?)
+            }),
+            (None, Some(path)) => load_file("import file", path, |bytes| {
+                let progress = start_progress_bar("Reading", Some(bytes.len()));
+                let world = read_import(progress.wrap_read(&bytes[..]))?;
+                Ok(Self {
+                    contents: Contents::Imported(world),
+                    checksum: compute_checksum(&bytes),
+                })
+            }),
+            (None, None) => Self::parse_world(BUILT_IN_WORLDS[0].1),
+        }
+    }
+
+    pub fn load_backup(path: &Path) -> Result<Self> {
+        load_file("backup", path, |bytes| {
+            let _progress = start_progress_bar("Verifying", None);
+            Ok(Self {
+                checksum: compute_checksum(&bytes),
+                contents: Contents::Restored(Backup::decode(bytes.into())?),
+            })
+        })
+    }
+
+    fn parse_world(text: &str) -> Result<Self> {
+        let world = World::parse(text)?;
+        // Comments and formatting do not change the checksum.
+        let checksum = compute_checksum(&serde_json::to_vec(&world)?);
+        Ok(Self {
+            contents: Contents::Generated(world),
+            checksum,
+        })
+    }
+
+    pub fn get_definition(&self) -> &WorldDefinition {
+        match &self.contents {
+            Contents::Generated(world) => world.get_definition(),
+            Contents::Imported(world) => &world.definition,
+            Contents::Restored(backup) => &backup.header.definition,
+        }
+    }
+
+    pub fn build_region(&self, region: RegionId) -> Result<RegionState> {
+        let describe_absence = || format!("region {region} is not in the input");
+        let (definition, contents) = match &self.contents {
+            Contents::Generated(world) => {
+                let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                world
+                    .generate_region(region, unix_time)
+                    .with_context(describe_absence)?
+            }
+            Contents::Imported(world) => {
+                let definition = world
+                    .definition
+                    .get_region_definition(region)
+                    .with_context(describe_absence)?;
+                (definition, world.regions[region.0 as usize].clone())
+            }
+            Contents::Restored(backup) => {
+                let snapshot = backup
+                    .snapshots
+                    .get(region.0 as usize)
+                    .with_context(describe_absence)?;
+                let mut state = RegionState::decode_snapshot(snapshot)?;
+                state.reset_for_restore();
+                return Ok(state);
+            }
+        };
+        RegionState::new(&definition, contents).with_context(|| format!("region {region}"))
+    }
+}
+
+fn load_file(
+    kind: &str,
+    path: &Path,
+    parse_bytes: impl FnOnce(Vec<u8>) -> Result<WorldSource>,
+) -> Result<WorldSource> {
+    let bytes =
+        std::fs::read(path).with_context(|| format!("cannot read {kind} {}", path.display()))?;
+    parse_bytes(bytes).with_context(|| format!("invalid {kind} {}", path.display()))
+}
+
+fn compute_checksum(bytes: &[u8]) -> u64 {
+    (&Sha256::digest(bytes)[..]).get_u64()
+}
