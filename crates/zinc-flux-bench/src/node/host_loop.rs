@@ -53,23 +53,13 @@ impl<'a> HostLoop<'a> {
     }
 
     /// Waits for `run_clock`, then runs frames until the node stops.
-    pub fn run_frames(
-        mut self,
-        run_clock: &OnceLock<RunClock>,
-        audit_observations: &std::sync::Mutex<Vec<Observation>>,
-    ) -> anyhow::Result<()> {
+    pub fn run_frames(mut self, run_clock: &OnceLock<RunClock>) -> anyhow::Result<()> {
         let mut next_sample_time = Duration::ZERO;
         loop {
             let is_stopped = self.node.is_stopped();
             let clock = run_clock.get().copied();
             self.handle_events(clock);
-            for observation in audit_observations
-                .lock()
-                .unwrap_or_else(std::sync::PoisonError::into_inner)
-                .drain(..)
-            {
-                encode_message(&observation, &mut self.output_buffer);
-            }
+
             if let Some(clock) = clock.filter(|clock| clock.has_reached(Duration::ZERO)) {
                 self.run_batch(clock)?;
                 if is_stopped || clock.has_reached(next_sample_time) {

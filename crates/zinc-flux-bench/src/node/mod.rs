@@ -3,7 +3,6 @@
 //! Invariant: the node reads JSON lines from its parent on standard input, writes observations to
 //! standard output, and never outlives its parent.
 
-mod audit;
 mod creation;
 mod disk;
 mod environment;
@@ -93,27 +92,16 @@ pub fn run_node() -> anyhow::Result<()> {
     });
 
     let node = Node::start_with_environment(config, environment)?;
+    tracing::info!(
+        process_id = std::process::id(),
+        "the benchmark node started"
+    );
     let handle = node.get_handle();
     thread::spawn(move || signals.forever().for_each(|_| handle.request_shutdown()));
     if settings.clock.is_none() {
         creation::create_local_regions(&node, &plan)?;
     }
-    let audit_observations = Arc::new(std::sync::Mutex::default());
-    if node_index == plan.workload.deployment.node_count - 1 {
-        let (handle, plan, clock, queue) = (
-            node.get_handle(),
-            plan.clone(),
-            run_clock.clone(),
-            audit_observations.clone(),
-        );
-        thread::spawn(move || {
-            let deadline = zinc_flux_workload::FaultSchedule::calculate_drain_deadline(&plan);
-            if let Err(error) = audit::run_audits(&handle, &plan, *clock.wait(), deadline, &queue) {
-                tracing::error!(%error, "cannot export the final cut");
-            }
-        });
-    }
-    HostLoop::new(&node, plan, &node_clock)?.run_frames(&run_clock, &audit_observations)?;
+    HostLoop::new(&node, plan, &node_clock)?.run_frames(&run_clock)?;
     Ok(node.shut_down()?)
 }
 

@@ -56,11 +56,6 @@ impl<'a> Merger<'a> {
             match observation {
                 Observation::Error(message) if clock.is_none() => bail!("{message}"),
                 Observation::Error(message) => eprintln!("{message}"),
-                Observation::Cut(cut)
-                    if self.state.plan.list_regions().last() == Some(cut.region) =>
-                {
-                    self.state.lock_progress().is_finished = true
-                }
                 _ => {}
             }
         }
@@ -69,8 +64,7 @@ impl<'a> Merger<'a> {
             return self.start_clock_when_ready();
         };
         self.resolve_fault_targets(clock);
-        self.state.lock_progress().is_finished |=
-            clock.has_reached(self.state.drain_deadline + Duration::from_secs(60));
+
         if self.state.are_local_players_done.load(Ordering::SeqCst)
             && !self.state.are_all_players_done.load(Ordering::SeqCst)
             && self.coordinator.poll_players_done()

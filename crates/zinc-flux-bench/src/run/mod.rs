@@ -3,10 +3,13 @@
 //! Invariant: when it returns, for any reason, its node processes have ended and their data is
 //! removed.
 
+mod auditor;
+mod clients;
 mod directory;
 mod hosts;
 mod local_nodes;
 mod merger;
+mod players;
 mod process;
 mod progress;
 mod supervisor;
@@ -33,13 +36,6 @@ pub fn run_workload(
     arguments: &RunArguments,
     recorder: &mut Recorder,
 ) -> anyhow::Result<Report> {
-    anyhow::ensure!(
-        plan.workload
-            .players
-            .as_ref()
-            .is_none_or(|players| players.player_count == 0),
-        "run does not support players yet; use --set players.player_count=0"
-    );
     let state = Arc::new(RunState::new(plan, arguments)?);
     // Each local node needs two pipes, and each node of the run may need a client connection.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;

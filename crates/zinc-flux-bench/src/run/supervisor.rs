@@ -13,6 +13,7 @@ use std::time::Duration;
 use zinc_flux::NodeConfig;
 use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
 
+use super::clients::start_clients;
 use super::local_nodes::LocalNodes;
 use super::progress::RunState;
 use crate::arguments::RunArguments;
@@ -52,7 +53,7 @@ pub fn supervise_nodes(
         is_enabled: !arguments.external_faults,
         is_catching_up: initial_clock.is_some(),
     };
-    let mut client_runtime = None;
+    let mut has_started_clients = false;
     while !state.lock_progress().is_finished {
         state.check_interruption()?;
         state.record_observations(nodes.poll_observations()?);
@@ -60,9 +61,9 @@ pub fn supervise_nodes(
         let clock = state.lock_progress().clock;
         let mut delay = Duration::MAX;
         if let Some(clock) = clock {
-            if client_runtime.is_none() {
+            if !std::mem::replace(&mut has_started_clients, true) {
                 nodes.set_clock(clock)?;
-                client_runtime = Some(clock);
+                start_clients(state, configs, clock, initial_clock.is_none())?;
             }
             delay = injector.inject_due_faults(clock, &mut nodes)?;
         }

@@ -1,0 +1,74 @@
+//! Starts the HTTP clients of a host: its players and, on host 0, the auditor.
+//!
+//! Invariant: the players have a thread of their own, so audits and exports never delay arrivals.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use zinc_flux::NodeConfig;
+use zinc_flux_client::ClientConfig;
+use zinc_flux_workload::Observation;
+
+use super::progress::RunState;
+use super::{auditor, players};
+use crate::clock::RunClock;
+
+/// Starts the clients. A host that has restarted has lost its players' state and runs none.
+pub fn start_clients(
+    state: &Arc<RunState>,
+    configs: &[NodeConfig],
+    clock: RunClock,
+    has_players: bool,
+) -> anyhow::Result<()> {
+    let config = build_client_config(configs)?;
+    if state.host_index == 0 {
+        let (state, config) = (state.clone(), config.clone());
+        thread::Builder::new()
+            .name("auditor".into())
+            .spawn(move || {
+                run_client(&state, auditor::run_auditor(&state, config, clock));
+                state.lock_progress().is_finished = true;
+            })?;
+    }
+    let state = state.clone();
+    thread::Builder::new()
+        .name("players".into())
+        .spawn(move || {
+            if has_players {
+                run_client(&state, players::run_players(&state, config, clock));
+            }
+            state.are_local_players_done.store(true, Ordering::SeqCst);
+        })?;
+    Ok(())
+}
+
+fn run_client(state: &RunState, client: impl Future<Output = anyhow::Result<()>>) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    if let Err(error) = runtime
+        .map_err(anyhow::Error::from)
+        .and_then(|runtime| runtime.block_on(client))
+    {
+        state.record_observations([Observation::Error(format!(
+            "host {}: {error:#}",
+            state.host_index
+        ))]);
+    }
+}
+
+fn build_client_config(configs: &[NodeConfig]) -> anyhow::Result<ClientConfig> {
+    let http_configs = || configs.iter().filter_map(|config| config.http.as_ref());
+    let token = http_configs()
+        .find_map(|http| http.bootstrap_token.clone())
+        .unwrap_or_default();
+    let ca_certificate = configs[0]
+        .tls
+        .as_ref()
+        .map(|tls| std::fs::read_to_string(&tls.ca_file));
+    Ok(ClientConfig {
+        ca_certificate: ca_certificate.transpose()?,
+        ..ClientConfig::new(http_configs().map(|http| &http.url), token)
+    })
+}

@@ -1,0 +1,80 @@
+//! Every fault kind on real processes. A run passes only if every correctness field is zero.
+
+use std::fs;
+
+use zinc_flux_workload::Report;
+
+use crate::{Bench, create_directory};
+
+/// Runs `fault` from 0.5 s, and returns the report and the log of node 1.
+fn run_fault(fault: &str) -> (Report, String) {
+    let directory = create_directory();
+    let faults = format!("--set=faults=[{{at_s=0.5, {fault}}}]");
+    let report = Bench::spawn_run(&directory, &[&faults, "--keep-data", "--data-dir=data"])
+        .wait_for_exit()
+        .expect_report(0);
+    assert_eq!(report.faults.len(), 1);
+    let run_directory = fs::read_dir(directory.path().join("data"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    (
+        report,
+        fs::read_to_string(run_directory.join("node-1.log")).unwrap(),
+    )
+}
+
+fn count_starts(log: &str) -> usize {
+    log.matches("the benchmark node started").count()
+}
+
+/// Defines tests of faults that must move node 1's regions, and that start it the given number of times.
+macro_rules! define_failover_tests {
+    ($($name:ident: $fault:literal => $start_count:literal,)*) => {$(
+        #[test]
+        fn $name() {
+            let (report, log) = run_fault($fault);
+            assert!(report.leader_change_pause_ms.sample_count > 0);
+            assert_eq!(count_starts(&log), $start_count, "{log}");
+        }
+    )*};
+}
+
+define_failover_tests! {
+    survives_process_kill: "kind='process_kill', node_index=1, restart_after_s=1" => 2,
+    survives_power_loss_of_all_nodes: "kind='power_loss', node_range=[0, 3], restart_after_s=0.5" => 2,
+    survives_machine_loss: "kind='machine_loss', machine_of_region=[1, 1]" => 1,
+    survives_disk_rollback: "kind='disk_rollback', node_index=1, age_s=0.8, restart_after_s=0.5" => 2,
+    survives_disk_wipe: "kind='disk_wipe', machine_index=1, restart_after_s=0.5" => 2,
+    survives_disk_corruption: "kind='disk_corruption', node_index=1, restart_after_s=0.5" => 2,
+    survives_disk_stall: "kind='disk_stall', node_index=1, duration_s=4" => 1,
+    survives_disk_full: "kind='disk_full', node_index=1, duration_s=1.5" => 2,
+    survives_process_pause: "kind='process_pause', owner_of_region=[1, 1], duration_s=3" => 1,
+    survives_rolling_restart: "kind='rolling_restart', interval_s=0.7, restart_after_s=0.3" => 2,
+    survives_partition: "kind='partition', isolated_node_range=[1, 1], duration_s=3" => 1,
+    survives_one_way_partition:
+        "kind='one_way_partition', source_node_range=[1, 1], destination_node_range=[0, 3], duration_s=3" => 1,
+}
+
+#[test]
+fn disk_latency_delays_commits() {
+    let (report, _) =
+        run_fault("kind='disk_latency', node_range=[0, 3], added_sync_latency_ms=60, duration_s=2");
+    assert!(report.performance.border_latency_ms.p99 >= 60.0);
+}
+
+#[test]
+fn network_degradation_delays_frames() {
+    let (report, _) = run_fault(
+        "kind='network_degradation', loss_percent=5, duplicate_percent=50, reorder_percent=20, jitter_ms=40, duration_s=2",
+    );
+    assert!(report.performance.border_latency_ms.p99 >= 40.0);
+}
+
+#[test]
+fn wall_clock_step_loses_no_command() {
+    let (report, _) = run_fault("kind='wall_clock_step', node_index=1, step_ms=3600000");
+    assert_eq!(report.performance.unknown_command_count, 0);
+}
