@@ -10,6 +10,12 @@ use super::block::{
     for_each_set_bit, scan_block,
 };
 use super::{DecodeError, Reader, check_field};
+use crate::prefetch::prefetch_slice;
+
+/// How many values ahead of a long update its targets are prefetched.
+const PREFETCH_DISTANCE: usize = 6 * BLOCK_LENGTH;
+/// A block with fewer non-zero values predicts that most cache lines ahead stay untouched.
+const MIN_PREFETCHED_COUNT: u32 = 3;
 
 /// Appends `values`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
@@ -96,8 +102,17 @@ impl<'a> PackedVector<'a> {
     #[inline(always)]
     pub fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
         let (mut totals, mut offset) = (UpdateTotals::default(), 0);
-        for block in targets[..self.length].chunks_mut(BLOCK_LENGTH) {
+        let mut targets = &mut targets[..self.length];
+        while !targets.is_empty() {
+            let block;
+            (block, targets) = targets.split_at_mut(BLOCK_LENGTH.min(targets.len()));
             let layout = BlockLayout::read(self.bytes, offset, block.len());
+            if let Some(later_block) =
+                targets.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH)
+                && layout.bitmap.count_ones() >= MIN_PREFETCHED_COUNT
+            {
+                prefetch_slice(later_block);
+            }
             if layout.bitmap != 0 {
                 let block_totals = layout.update_targets(self.bytes, update, block);
                 totals.sum += block_totals.sum;

@@ -73,6 +73,10 @@ pub struct LinkExchange {
     last_tick_time: Option<Duration>,
     /// The halos of each sealed tick, which wait for it to commit.
     uncommitted_halos: VecDeque<(u64, Vec<Vec<u8>>)>,
+    /// Whether any session may hold urgent input. While it is false, the sessions are not examined.
+    pub(crate) may_have_urgent_input: bool,
+    /// While the log index is the first element and the time is before the second, no frame is due.
+    idle_condition: Option<(u64, Duration)>,
     /// The next link that `poll_frame` examines.
     poll_cursor: usize,
     scratch_bytes: Vec<u8>,
@@ -96,6 +100,8 @@ impl LinkExchange {
             },
             last_tick_time: None,
             uncommitted_halos: VecDeque::new(),
+            may_have_urgent_input: false,
+            idle_condition: None,
             poll_cursor: 0,
             scratch_bytes: Vec::new(),
             scratch_totals: Vec::new(),
@@ -115,6 +121,7 @@ impl LinkExchange {
     pub fn handle_peer_changed(&mut self, link: LinkId) {
         if let Some(session) = self.links.get_mut(usize::from(link.0)) {
             session.is_full_frame_due = true;
+            self.idle_condition = None;
         }
     }
 
@@ -189,6 +196,9 @@ impl LinkExchange {
         if std::mem::replace(&mut self.committed_tick, state.tick) == state.tick {
             return;
         }
+        self.may_have_urgent_input = self.may_have_urgent_input
+            && (self.links.iter().zip(&state.links))
+                .any(|(session, link)| session.may_have_urgent_input(link));
         for session in &mut self.links {
             prefetch_slice(&session.base.sums);
             prefetch_slice(&session.base.lanes);

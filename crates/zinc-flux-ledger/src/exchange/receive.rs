@@ -122,6 +122,14 @@ impl LinkExchange {
             session.probe_time = None;
             session.arm_probe_timer(now, self.schedule.period, link);
         }
+        self.may_have_urgent_input |= session.may_have_urgent_input(link);
+        if session.is_reply_due || session.is_full_frame_due || session.release_time.is_some() {
+            self.idle_condition = None;
+        } else if let (Some((_, end_time)), Some(probe_time)) =
+            (&mut self.idle_condition, session.probe_time)
+        {
+            *end_time = probe_time.min(*end_time);
+        }
         let sequence = session.received.counters.sequence;
         Ok(FrameReceipt {
             link: link_id,

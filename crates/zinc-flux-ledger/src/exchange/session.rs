@@ -158,6 +158,14 @@ impl LinkSession {
             && self.has_backlog(link)
     }
 
+    /// Returns whether the session involves parcels or evidence, given the committed `link`.
+    pub(super) fn may_have_urgent_input(&self, link: &Link) -> bool {
+        !self.received.parcels.is_empty()
+            || !link.parcels.is_empty()
+            || self.inbound_evidence.is_some()
+            || self.outbound_evidence.is_some()
+    }
+
     /// Returns the evidence that the fault model was exceeded, if this leader is current.
     pub fn list_evidence(&self) -> impl Iterator<Item = (Direction, HaltCause)> + use<> {
         let outbound = self

@@ -60,6 +60,12 @@ impl LinkExchange {
         state: &RegionState,
         output: &mut Vec<u8>,
     ) -> Option<OutgoingFrame> {
+        if self
+            .idle_condition
+            .is_some_and(|(index, end_time)| index == state.applied_index && now < end_time)
+        {
+            return None;
+        }
         self.follow_committed_ticks(state);
         while let Some(link) = state.links.get(self.poll_cursor) {
             let index = self.poll_cursor;
@@ -90,6 +96,10 @@ impl LinkExchange {
             });
         }
         self.poll_cursor = 0;
+        self.idle_condition = Some((
+            state.applied_index,
+            self.get_next_timeout().unwrap_or(Duration::MAX),
+        ));
         None
     }
 

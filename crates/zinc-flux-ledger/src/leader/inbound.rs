@@ -20,24 +20,22 @@ impl RegionLeader {
     /// Returns whether `exchange` holds input that must not wait for the next tick: a parcel, a
     /// higher epoch, evidence for a halt, or in a slow region the acknowledgement of a parcel.
     pub fn has_urgent_input(&self, exchange: &LinkExchange) -> bool {
+        if exchange.marker.epoch > self.logged.marker.epoch {
+            return true;
+        }
         let is_slow = self.logged.tick_rate.get_hz() < MIN_FOLDED_RELEASE_HZ;
-        exchange.marker.epoch > self.logged.marker.epoch
-            || self
-                .logged
-                .links
-                .iter()
-                .zip(&exchange.links)
-                .any(|(link, session)| {
-                    let is_released = |sequence| sequence <= session.acknowledgement.sequence;
-                    session.generation == link.generation
-                        && (session.has_creditable_parcel(link)
-                            || session.list_unlogged_evidence(link).next().is_some()
-                            || (is_slow
-                                && link
-                                    .parcels
-                                    .front()
-                                    .is_some_and(|parcel| is_released(parcel.sequence))))
-                })
+        let mut links = self.logged.links.iter().zip(&exchange.links);
+        exchange.may_have_urgent_input
+            && links.any(|(link, session)| {
+                let releases_parcel = link
+                    .parcels
+                    .front()
+                    .is_some_and(|parcel| parcel.sequence <= session.acknowledgement.sequence);
+                session.generation == link.generation
+                    && (session.has_creditable_parcel(link)
+                        || session.list_unlogged_evidence(link).next().is_some()
+                        || (is_slow && releases_parcel))
+            })
     }
 
     /// Appends the input that [`has_urgent_input`](Self::has_urgent_input) reports to the open

@@ -15,6 +15,7 @@ use multiversion::multiversion;
 
 use super::Link;
 use crate::codec::{PackedVector, Update};
+use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::record::Sign;
 use crate::{QuantityId, RecordError};
 
@@ -23,11 +24,12 @@ struct Column {
     stored_values: Vec<u64>,
     /// The `applied - sent` that `stored_values` includes, for each cell pair of each link.
     settled_lanes: Vec<u64>,
-    /// The exact sum of that flow, modulo 2^128.
-    settled_total: u128,
+    /// The sums of that flow. While they are current, there is nothing to settle.
+    settled_totals: FlowTotals,
 }
 
 /// The result of settling a column.
+#[derive(Default)]
 struct Settlement {
     imbalance: i128,
     has_wrapped: bool,
@@ -44,11 +46,28 @@ fn list_net_flows(link: &Link, quantity: usize) -> impl Iterator<Item = u64> {
         .map(|(applied, &sent)| applied.wrapping_sub(sent))
 }
 
-fn sum_net_flow(links: &[Link], quantity: usize) -> u128 {
-    links.iter().fold(0, |total: u128, link| {
-        (total.wrapping_add(link.inbound.counters.lane_totals[quantity]))
-            .wrapping_sub(link.outbound.counters.lane_totals[quantity])
-    })
+/// The lane totals of one quantity over all links, modulo 2^128.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct FlowTotals {
+    applied: u128,
+    sent: u128,
+}
+
+impl FlowTotals {
+    fn sum_links(links: &[Link], quantity: usize) -> Self {
+        links.iter().fold(Self::default(), |totals, link| Self {
+            applied: totals
+                .applied
+                .wrapping_add(link.inbound.counters.lane_totals[quantity]),
+            sent: totals
+                .sent
+                .wrapping_add(link.outbound.counters.lane_totals[quantity]),
+        })
+    }
+
+    fn get_net_flow(self) -> u128 {
+        self.applied.wrapping_sub(self.sent)
+    }
 }
 
 impl Column {
@@ -61,11 +80,31 @@ impl Column {
         Self {
             stored_values,
             settled_lanes,
-            settled_total: sum_net_flow(links, quantity),
+            settled_totals: FlowTotals::sum_links(links, quantity),
+        }
+    }
+
+    fn prefetch_borders(&self, links: &[Link], quantity: usize) {
+        prefetch_slice(&self.settled_lanes);
+        for link in links {
+            prefetch_slice(&link.local_cells);
+            prefetch_slice(&link.inbound.counters.lanes[link.get_lane_range(quantity)]);
+            prefetch_slice(&link.outbound.counters.lanes[link.get_lane_range(quantity)]);
+        }
+        for link in links {
+            for &cell in &link.local_cells {
+                prefetch_item(&self.stored_values[cell as usize]);
+            }
         }
     }
 
     fn settle(&mut self, links: &[Link], quantity: usize) -> Settlement {
+        let totals = FlowTotals::sum_links(links, quantity);
+        let previous_totals = std::mem::replace(&mut self.settled_totals, totals);
+        if totals == previous_totals {
+            return Settlement::default();
+        }
+        self.prefetch_borders(links, quantity);
         let (values, mut settled_lanes) = (
             self.stored_values.as_mut_slice(),
             self.settled_lanes.as_mut_slice(),
@@ -88,8 +127,9 @@ impl Column {
                 margin = margin.min(new_value.min(!new_value));
             }
         }
-        let total = sum_net_flow(links, quantity);
-        let expected_change = total.wrapping_sub(std::mem::replace(&mut self.settled_total, total));
+        let expected_change = totals
+            .get_net_flow()
+            .wrapping_sub(previous_totals.get_net_flow());
         Settlement {
             imbalance: change.wrapping_sub_unsigned(expected_change),
             has_wrapped: wrap_bits != 0,
