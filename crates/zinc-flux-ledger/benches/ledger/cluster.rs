@@ -70,7 +70,8 @@ pub struct Cluster {
     random: Rng,
     now: Duration,
     phase_start: Instant,
-    /// One pool per element of `max_amounts`.
+fluxes: Vec<Flux>,
+/// One pool per element of `max_amounts`.
     flux_pools: Vec<Vec<Flux>>,
     /// One pool per element of `max_amounts`, for each distinct active fraction.
     amount_pools: Vec<(f64, Vec<Vec<u64>>)>,
@@ -203,7 +204,7 @@ impl Cluster {
                 .map(|id| shape.create_region(id, &mut random))
                 .collect(),
             totals: Totals::default(),
-            frames: Vec::new(),
+            frames: Vec::new(), fluxes: Vec::new(),
             frame_bytes: Vec::new(),
             shape,
             random,
@@ -306,7 +307,8 @@ impl Cluster {
                 shape.count_fluxes(),
                 &mut self.random,
             );
-            tick.apply_fluxes(quantity, fluxes).unwrap();
+            fluxes.clone_into(&mut self.fluxes);
+tick.apply_limited_fluxes(quantity, &mut self.fluxes).unwrap();
         }
         self.end_phase(Phase::Interior);
         let mut accepted_amounts = vec![0; shape.pair_count as usize];

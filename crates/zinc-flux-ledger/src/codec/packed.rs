@@ -12,10 +12,15 @@ use super::block::{
 use super::{DecodeError, Reader, check_field};
 use crate::prefetch::prefetch_slice;
 
-/// How many values ahead of a long update its targets are prefetched.
+/// How many values ahead a long vector is prefetched.
 const PREFETCH_DISTANCE: usize = 6 * BLOCK_LENGTH;
 /// A block with fewer non-zero values predicts that most cache lines ahead stay untouched.
 const MIN_PREFETCHED_COUNT: u32 = 3;
+
+#[inline(always)]
+fn prefetch_later_block(values: &[u64]) {
+    if let Some(block) = values.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH) { prefetch_slice(block); }
+}
 
 /// Appends `values`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
@@ -46,8 +51,7 @@ pub(crate) fn encode_and_visit(
     mut visit: impl FnMut(usize, u64),
 ) {
     let mut first_index = 0;
-    for block in values.chunks(BLOCK_LENGTH) {
-        encode_block(
+    for block in values.chunks(BLOCK_LENGTH) { prefetch_later_block(&values[first_index..]); prefetch_later_block(&bases[first_index..]); encode_block(
             block,
             &bases[first_index..],
             encoding,
@@ -107,12 +111,7 @@ impl<'a> PackedVector<'a> {
             let block;
             (block, targets) = targets.split_at_mut(BLOCK_LENGTH.min(targets.len()));
             let layout = BlockLayout::read(self.bytes, offset, block.len());
-            if let Some(later_block) =
-                targets.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH)
-                && layout.bitmap.count_ones() >= MIN_PREFETCHED_COUNT
-            {
-                prefetch_slice(later_block);
-            }
+            if layout.bitmap.count_ones() >= MIN_PREFETCHED_COUNT { prefetch_later_block(targets); }
             if layout.bitmap != 0 {
                 let block_totals = layout.update_targets(self.bytes, update, block);
                 totals.sum += block_totals.sum;
