@@ -70,8 +70,8 @@ pub struct Cluster {
     random: Rng,
     now: Duration,
     phase_start: Instant,
-fluxes: Vec<Flux>,
-/// One pool per element of `max_amounts`.
+    fluxes: Vec<Flux>,
+    /// One pool per element of `max_amounts`.
     flux_pools: Vec<Vec<Flux>>,
     /// One pool per element of `max_amounts`, for each distinct active fraction.
     amount_pools: Vec<(f64, Vec<Vec<u64>>)>,
@@ -204,7 +204,8 @@ impl Cluster {
                 .map(|id| shape.create_region(id, &mut random))
                 .collect(),
             totals: Totals::default(),
-            frames: Vec::new(), fluxes: Vec::new(),
+            frames: Vec::new(),
+            fluxes: Vec::new(),
             frame_bytes: Vec::new(),
             shape,
             random,
@@ -308,7 +309,8 @@ impl Cluster {
                 &mut self.random,
             );
             fluxes.clone_into(&mut self.fluxes);
-tick.apply_limited_fluxes(quantity, &mut self.fluxes).unwrap();
+            tick.apply_limited_fluxes(quantity, &mut self.fluxes)
+                .unwrap();
         }
         self.end_phase(Phase::Interior);
         let mut accepted_amounts = vec![0; shape.pair_count as usize];

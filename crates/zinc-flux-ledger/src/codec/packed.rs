@@ -19,7 +19,9 @@ const MIN_PREFETCHED_COUNT: u32 = 3;
 
 #[inline(always)]
 fn prefetch_later_block(values: &[u64]) {
-    if let Some(block) = values.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH) { prefetch_slice(block); }
+    if let Some(block) = values.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH) {
+        prefetch_slice(block);
+    }
 }
 
 /// Appends `values`.
@@ -51,7 +53,10 @@ pub(crate) fn encode_and_visit(
     mut visit: impl FnMut(usize, u64),
 ) {
     let mut first_index = 0;
-    for block in values.chunks(BLOCK_LENGTH) { prefetch_later_block(&values[first_index..]); prefetch_later_block(&bases[first_index..]); encode_block(
+    for block in values.chunks(BLOCK_LENGTH) {
+        prefetch_later_block(&values[first_index..]);
+        prefetch_later_block(&bases[first_index..]);
+        encode_block(
             block,
             &bases[first_index..],
             encoding,
@@ -111,7 +116,9 @@ impl<'a> PackedVector<'a> {
             let block;
             (block, targets) = targets.split_at_mut(BLOCK_LENGTH.min(targets.len()));
             let layout = BlockLayout::read(self.bytes, offset, block.len());
-            if layout.bitmap.count_ones() >= MIN_PREFETCHED_COUNT { prefetch_later_block(targets); }
+            if layout.bitmap.count_ones() >= MIN_PREFETCHED_COUNT {
+                prefetch_later_block(targets);
+            }
             if layout.bitmap != 0 {
                 let block_totals = layout.update_targets(self.bytes, update, block);
                 totals.sum += block_totals.sum;

@@ -108,7 +108,8 @@ fn apply_entries(
 }
 
 impl RegionState {
-    /// Applies the committed record at log index `index` and checks that it balances.
+    /// Applies the committed record at log index `index` and checks that it balances. A send
+    /// that overdraws its cell is detected later, at the next field checkpoint or marker.
     ///
     /// After an error the state is partly changed, and the replica must not use it again.
     pub fn apply_record(

@@ -9,9 +9,13 @@ use std::ops::Range;
 use multiversion::multiversion;
 
 use super::OpenTick;
+use crate::prefetch::prefetch_item;
 use crate::record::Sign;
 use crate::state::find_wrap_bit;
 use crate::{Location, QuantityId, Refusal, WriteError};
+
+/// How many fluxes ahead their cells are prefetched.
+const PREFETCH_DISTANCE: usize = 24;
 
 /// A move between two cells.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,9 +97,7 @@ impl OpenTick {
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
         let column = self.leader.live_columns[index].as_mut_slice();
-        let failed_index = fluxes
-            .iter()
-            .position(|&flux| move_units(column, flux).is_none());
+        let failed_index = move_until_failure(column, fluxes, 0);
         self.finish_fluxes(quantity, fluxes, failed_index)
     }
 
@@ -108,12 +110,18 @@ impl OpenTick {
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
         let column = self.leader.live_columns[index].as_mut_slice();
-        let failed_index = fluxes.iter_mut().position(|flux| {
-            flux.amount = flux
-                .amount
-                .min(column.get(flux.from as usize).copied().unwrap_or(0));
-            move_units(column, *flux).is_none()
-        });
+        let mut next_index = 0;
+        let failed_index = loop {
+            let Some(failed_index) = move_until_failure(column, fluxes, next_index) else {
+                break None;
+            };
+            let flux = &mut fluxes[failed_index];
+            match column.get(flux.from as usize) {
+                Some(&balance) if balance < flux.amount => flux.amount = balance,
+                _ => break Some(failed_index),
+            }
+            next_index = failed_index;
+        };
         self.finish_fluxes(quantity, fluxes, failed_index)
     }
 
@@ -206,6 +214,20 @@ impl OpenTick {
 fn append_range<T: Copy>(log: &mut Vec<T>, items: &[T]) -> Range<usize> {
     log.extend_from_slice(items);
     log.len() - items.len()..log.len()
+}
+
+/// Applies the fluxes from `first_index` on. Returns the index of the first that is impossible.
+fn move_until_failure(column: &mut [u64], fluxes: &[Flux], first_index: usize) -> Option<usize> {
+    (first_index..fluxes.len()).find(|&index| {
+        if let Some(later_flux) = fluxes.get(index + PREFETCH_DISTANCE) {
+            for cell in [later_flux.from, later_flux.to] {
+                if let Some(value) = column.get(cell as usize) {
+                    prefetch_item(value);
+                }
+            }
+        }
+        move_units(column, fluxes[index]).is_none()
+    })
 }
 
 /// Applies `flux`, or returns `None` and changes nothing.

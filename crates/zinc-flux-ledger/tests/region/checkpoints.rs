@@ -118,3 +118,42 @@ fn hand_over_and_rate_change_log_all_flow() {
         assert_eq!(get_logged_sources(&world), [500; 3]);
     }
 }
+
+#[test]
+fn replica_detects_a_send_that_overdraws_its_cell() {
+    let mut world = World::create_pair();
+    let mut replica = RegionState::new(&define_region(0, 2), RegionContents::default()).unwrap();
+    let marker = world.create_marker(false);
+    let region = &mut world.regions[0];
+    region.run_tick(|tick| send_ore(tick, [1, 0, 0, 0]));
+    region.get_leader().append_marker(marker);
+    region.propose_record();
+    replica
+        .apply_record(1, &region.uncommitted_records[0])
+        .unwrap();
+    let error = replica
+        .apply_record(2, &region.uncommitted_records[1])
+        .unwrap_err();
+    assert_eq!(
+        error,
+        RecordError::Unbalanced {
+            quantity: ORE,
+            imbalance: 1 << 64
+        }
+    );
+}
+
+#[test]
+fn simultaneous_logged_overdraft_and_overflow_do_not_cancel() {
+    let mut world = create_world(Duration::from_hours(1000));
+    world.regions[0]
+        .commit_command(&[create_ore(Location::Cell(1), u64::MAX - INITIAL_BALANCE)])
+        .unwrap();
+    world.regions[0]
+        .commit_tick(|tick| tick.apply_deltas(ORE, 0, &[500, -500]))
+        .unwrap();
+    world.regions[1].commit_send([0, 200, 0, 0]);
+    world.exchange_until_idle();
+    world.regions[0].commit_send([1200, 0, 0, 0]);
+    assert_eq!(world.regions[0].get_ore()[..2], [300, u64::MAX - 300]);
+}

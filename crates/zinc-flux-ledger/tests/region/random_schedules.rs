@@ -185,6 +185,12 @@ impl Schedule {
         if summary.tick.is_some() {
             self.committed_sends[index].extend(self.uncommitted_sends[index].pop_front().unwrap());
         }
+        let ore = self.world.regions[index].get_ore();
+        assert!(
+            ore.iter().all(|&balance| balance < 1 << 32),
+            "seed {}: a logged cell wrapped",
+            self.seed
+        );
         self.count_event("arrival", summary.arrivals.len());
         self.count_event(
             "throttled tick",
