@@ -89,15 +89,14 @@ pub struct Tuning {
     pub rate_matching: bool,
 }
 
-#[allow(clippy::derivable_impls)]
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            field_checkpoint_interval_ms: 0,
-            delta_frames: false,
-            lazy_follower_delay_ms: 0,
-            fold_commands: false,
-            rate_matching: false,
+            field_checkpoint_interval_ms: 1000,
+            delta_frames: true,
+            lazy_follower_delay_ms: 100,
+            fold_commands: true,
+            rate_matching: true,
         }
     }
 }
