@@ -40,7 +40,8 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// The ID of this replica.
     pub replica: ReplicaId,
-    /// The node and ID of each voter. After a disk fault, a node holds another replica than this.
+    /// The node and ID of each voter, those of an uncommitted change included. After a disk
+    /// fault, a node may hold another replica than its voter.
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     /// Whether a membership change is under way.
     pub is_reconfiguring: bool,

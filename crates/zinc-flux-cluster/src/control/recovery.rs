@@ -175,7 +175,13 @@ fn plan_recovery(
     }
     let (voter_nodes, boot_ids): (Vec<_>, Vec<_>) =
         voters.map(|&(node, boot_id, _)| (node, boot_id)).unzip();
-    let mut lost_nodes = newest.voter_nodes.to_vec();
+    let mut lost_nodes: Vec<_> = newest
+        .voter_replicas
+        .iter()
+        .map(|&(node, _)| node)
+        .collect();
+    lost_nodes.sort_unstable();
+    lost_nodes.dedup();
     lost_nodes.retain(|node| !voter_nodes.contains(node));
     let mut report = RecoveryReport {
         survivor,
@@ -187,7 +193,10 @@ fn plan_recovery(
         risks: Vec::new(),
         is_applied: false,
     };
-    if is_quorum(voter_nodes.len()) {
+    let committed_voters = voter_nodes
+        .iter()
+        .filter(|node| newest.voter_nodes.contains(node));
+    if is_quorum(committed_voters.count()) {
         report.risks.push(format!(
             "Nodes {} are a quorum, so no committed entry is lost, unless one of their disks is old or corrupt.",
             format_nodes(&voter_nodes)

@@ -11,6 +11,7 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
         is_leader: context.replication.is_leader(group),
 
         can_vote: status.rejoin == RejoinStatus::Finished
+            && status.route.voters.contains(&context.config.node_id)
             && holds_voter(
                 &status.voter_replicas,
                 context.config.node_id,

@@ -127,6 +127,19 @@ impl Replica {
         }
     }
 
+    fn list_voter_replicas(&self) -> Vec<(NodeId, ReplicaId)> {
+        let latest = self.build_report().latest_membership;
+        let added_voters = latest
+            .voters
+            .iter()
+            .filter(|&voter| self.membership.iter_voters().all(|other| other != voter));
+        self.membership
+            .iter_voters()
+            .chain(added_voters)
+            .map(|voter| (voter.node, voter.replica))
+            .collect()
+    }
+
     pub fn get_status(&self, context: &Context) -> GroupStatus {
         let collect_voters = |readiness| {
             let voters = self.membership.voters.iter();
@@ -136,11 +149,7 @@ impl Replica {
             route: self.get_route(),
             learners: collect_nodes(&self.membership.learners),
             replica: self.get_id(),
-            voter_replicas: self
-                .membership
-                .iter_voters()
-                .map(|voter| (voter.node, voter.replica))
-                .collect(),
+            voter_replicas: self.list_voter_replicas(),
             is_reconfiguring: self.is_reconfiguring(),
             healthy_voters: collect_voters(Readiness::Following),
             ready_voters: collect_voters(Readiness::ReadyToLead),
