@@ -168,12 +168,18 @@ impl Agent {
             Err(_) if is_report => {
                 // The directory may have moved, so any peer's view can be newer than this one.
                 let groups = self.cache.assigned_groups.iter().take(4);
+                let local_route = context
+                    .replication
+                    .iter_groups()
+                    .min()
+                    .and_then(|group| context.replication.get_route(group));
                 let mut peers = get_seed_nodes(context);
                 peers.extend(
                     groups
                         .filter_map(|&group| self.cache.view.find_group_nodes(group))
                         .flatten(),
                 );
+                peers.extend(local_route.into_iter().flat_map(|route| route.voters));
                 peers.retain(|&peer| peer != context.config.node_id);
                 if let Some(peer) = context.random.choice(peers) {
                     self.fetch_view(context, peer);

@@ -50,6 +50,9 @@ const DIRECTORY_LEADER: Destination = Destination::Leader(GroupId::DIRECTORY);
 type Outcome = Result<Option<ControlResponse>, ControlError>;
 
 fn send_outcome(context: &mut Context, reply_to: ReplyTo, outcome: Outcome) {
+    if let Err(error) = &outcome {
+        tracing::debug!(%error, origin = %reply_to.node, "refusing a control request");
+    }
     if let Some(result) = outcome.transpose() {
         context.send_control_response(reply_to, result.map_err(RequestError::Control));
     }

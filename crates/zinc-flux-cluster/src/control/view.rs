@@ -24,6 +24,8 @@ const RETAINED_TERM_COUNT: usize = 16;
 
 /// The keys of the node values that hold view pages.
 pub(super) const PAGE_VALUE_KEYS: Range<u32> = 1 << 28..4 << 28;
+/// The key of the node value that holds [`ClusterView::encode_manifest`].
+pub(super) const MANIFEST_VALUE_KEY: u32 = PAGE_VALUE_KEYS.end;
 
 /// The nodes of one group, preferred leader first.
 pub type ReplicaNodes = SmallVec<[NodeId; 3]>;
@@ -261,6 +263,15 @@ impl ClusterView {
             base_version,
             pages,
         }
+    }
+
+    /// Returns a summary that differs from that of any copy with a missing or an older page.
+    pub(super) fn encode_manifest(&self) -> Bytes {
+        let versions = self.page_versions.values();
+        let version_sum: u128 = versions
+            .map(|version| (u128::from(version.term) << 64) + u128::from(version.index))
+            .sum();
+        encode_value(&(self.version, version_sum))
     }
 
     fn encode_page(&self, key: PageKey) -> Bytes {

@@ -1,7 +1,8 @@
 //! A node's durable copy of the directory's view.
 //!
-//! Invariant: the pages of one update are stored in one atomic batch. A restarted node therefore
-//! has peer addresses, routes and tokens without the directory.
+//! A restarted node has peer addresses, routes and tokens without the directory. Invariant: a view
+//! is complete or empty. A corrupt log can lose any subset of the pages, and later updates would not
+//! replace them, so each update also stores a manifest that is checked on start.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::ClusterView;
-use super::view::{PAGE_VALUE_KEYS, ViewPage, ViewUpdate, encode_value};
+use super::view::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate, encode_value};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -26,8 +27,10 @@ impl ViewCache {
         let mut values = node_values.range(PAGE_VALUE_KEYS);
         let result = values
             .try_for_each(|(_, value)| view.apply_page(&postcard::from_bytes::<ViewPage>(value)?));
-        if let Err(error) = result {
-            tracing::warn!(%error, "discarding the stored directory view");
+        let is_complete = view == ClusterView::default()
+            || node_values.get(&MANIFEST_VALUE_KEY) == Some(&view.encode_manifest());
+        if result.is_err() || !is_complete {
+            tracing::warn!("discarding the stored directory view, which is incomplete");
             view = ClusterView::default();
         }
         let mut cache = Self::default();
@@ -56,6 +59,9 @@ impl ViewCache {
                 .replication
                 .set_node_value(page.key.to_node_value_key(), encode_value(page));
         }
+        context
+            .replication
+            .set_node_value(MANIFEST_VALUE_KEY, view.encode_manifest());
         self.install_view(context, view);
         true
     }
