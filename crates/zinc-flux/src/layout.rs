@@ -299,7 +299,13 @@ pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig
         private_key_pem: private_key_pem?,
     };
     let node_id = NodeId(last_config.node_id.0.saturating_add(1));
-    let config = node.build_config(node_id, first_config);
+    let mut config = node.build_config(node_id, first_config);
+    let local_directory = annotate_error(directory, directory.canonicalize())?;
+    if first_config.data_dir.parent() != Some(&local_directory) {
+        config.data_dir = first_config
+            .data_dir
+            .with_file_name(format_node_directory(node_id));
+    }
     create_directory_atomically(&config_directory, &format_node_directory(node_id), |path| {
         write_node_files(path, &config, &node.host, &authority)
     })?;

@@ -20,6 +20,7 @@ pub fn run_node(arguments: &RunArguments) -> Result<()> {
     let mut config = NodeConfig::load(&arguments.config)?;
     config.clock_rate = arguments.clock_rate.unwrap_or(config.clock_rate);
     let node = Node::start(config)?;
+    log_start(node.get_config());
     let handle = node.get_handle();
     std::thread::Builder::new()
         .name("signals".to_owned())
@@ -35,6 +36,17 @@ pub fn run_node(arguments: &RunArguments) -> Result<()> {
     );
     node.shut_down()
         .map_err(|failure| Failure::Incomplete(failure.to_string()).into())
+}
+
+fn log_start(config: &NodeConfig) {
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        world_id = %config.world_id,
+        node_id = config.node_id.0,
+        data_dir = %config.data_dir.display(),
+        http_url = config.http.as_ref().map(|http| &http.url),
+        "the node has started"
+    );
 }
 
 fn handle_signals(mut signals: Signals, node: &NodeHandle) {

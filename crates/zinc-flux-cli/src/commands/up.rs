@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::fs::{self, File, TryLockError};
+use std::io::{IsTerminal, stdout};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -288,7 +289,7 @@ fn print_summary(
         cluster_path.display()
     ))?;
     // A fragment is not sent to the server. The token is kept out of redirected logs.
-    let fragment = if std::io::IsTerminal::is_terminal(&std::io::stdout()) {
+    let fragment = if stdout().is_terminal() {
         format!("#token={}", cluster_file.token)
     } else {
         String::new()

@@ -1,0 +1,9 @@
+//! Tests of the `zinc-flux` binary as real processes, through its command line and HTTP API only.
+
+mod commands;
+mod harness;
+mod input_errors;
+mod lifecycle;
+mod operations;
+mod players;
+mod recovery;

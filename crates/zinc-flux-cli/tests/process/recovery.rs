@@ -1,0 +1,199 @@
+//! Process and disk faults under player load.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::harness::{
+    Cluster, FAST_REGION, SLOW_REGION, build_carry, build_source, list_elements, wait_until,
+};
+use crate::players::Players;
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let _ = fs::remove_dir_all(destination);
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+/// Flips bits in the first sectors of every log segment.
+fn corrupt_log(data_directory: &Path) {
+    let files = fs::read_dir(data_directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let segments: Vec<_> = files
+        .filter(|path| path.metadata().unwrap().len() >= 16_384)
+        .collect();
+    assert!(!segments.is_empty());
+    for path in segments {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[8_192..8_256].iter_mut().for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn sigkill_of_each_node_and_of_all_loses_nothing() {
+    for node_count in [1, 5] {
+        let mut cluster = Cluster::start(&format!("world.toml --nodes {node_count}"));
+        let api = cluster.connect_api();
+        let players = Players::start(&api);
+        let all_nodes: Vec<_> = (0..node_count).collect();
+        for nodes in all_nodes.chunks(1).chain([&all_nodes[..]]) {
+            cluster.stop_nodes(nodes, Signal::KILL);
+            cluster.restart_nodes(nodes);
+            nodes.iter().for_each(|&node| api.wait_until_ready(node));
+            players.wait_for_progress();
+            api.wait_for_tick(FAST_REGION);
+            cluster.check_export();
+        }
+        players.stop_and_verify(&mut cluster);
+    }
+}
+
+#[test]
+fn old_empty_and_corrupt_disks_catch_up() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let api = cluster.connect_api();
+    let players = Players::start(&api);
+    let old_disk = cluster.workspace.get_path("old-disk");
+    let node = api.find_leader(FAST_REGION);
+    let disk_actions: [&dyn Fn(&Path); 4] = [
+        &|disk| copy_directory(disk, &old_disk),
+        &|disk| copy_directory(&old_disk, disk),
+        &corrupt_log,
+        &|disk| fs::remove_dir_all(disk).unwrap(),
+    ];
+    for apply_action in disk_actions {
+        cluster.stop_nodes(&[node], Signal::KILL);
+        apply_action(&cluster.get_data_directory(node));
+        cluster.restart_nodes(&[node]);
+        api.wait_until_ready(node);
+        // With another node down, every commit needs the recovered one.
+        let other_node = (node + 1) % 3;
+        wait_until("a restart is safe", || {
+            cluster
+                .workspace
+                .try_command(&format!("node check-restart {other_node}"))
+                .status
+                .success()
+        });
+        cluster.stop_nodes(&[other_node], Signal::KILL);
+        players.wait_for_progress();
+        cluster.check_export();
+        cluster.restart_nodes(&[other_node]);
+        api.wait_until_ready(other_node);
+    }
+    players.stop_and_verify(&mut cluster);
+}
+
+#[test]
+fn paused_leader_is_replaced_and_resumes_harmlessly() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let api = cluster.connect_api();
+    let players = Players::start(&api);
+    let leader = api.find_leader(FAST_REGION);
+    cluster.signal_node(leader, Signal::STOP);
+    api.wait_for_tick(FAST_REGION);
+    cluster.check_export();
+    cluster.signal_node(leader, Signal::CONT);
+    players.stop_and_verify(&mut cluster);
+}
+
+#[test]
+fn replicas_of_a_lost_node_are_replaced() {
+    let mut cluster = Cluster::start("world.toml --nodes 4");
+    let api = cluster.connect_api();
+    let players = Players::start(&api);
+    let lost_node = api.find_leader(FAST_REGION);
+    cluster.stop_nodes(&[lost_node], Signal::KILL);
+    wait_until("every group has three replicas on other nodes", || {
+        let status = cluster.workspace.run_json_command("status");
+        let mut groups = list_elements(&status["regions"])
+            .iter()
+            .chain([&status["directory"]]);
+        groups.all(|group| {
+            group["healthy_replica_count"] == 3
+                && !list_elements(&group["replicas"]).contains(&json!(lost_node))
+        })
+    });
+    cluster
+        .workspace
+        .run_command(&format!("node remove {lost_node}"));
+    cluster.stop_nodes(&[api.find_leader(FAST_REGION)], Signal::KILL);
+    players.stop_and_verify(&mut cluster);
+}
+
+#[test]
+fn recover_and_reconcile_log_what_a_loss_of_all_current_replicas_duplicated() {
+    let mut cluster = Cluster::start("world.toml --nodes 6");
+    let api = cluster.connect_api();
+    let status = cluster.workspace.run_json_command("status");
+    let is_directory_node =
+        |node: &usize| list_elements(&status["directory"]["replicas"]).contains(&json!(node));
+    let (intact_nodes, failing_nodes): (Vec<_>, Vec<_>) = (0..6).partition(is_directory_node);
+    for region in 0..9 {
+        let nodes = if region == FAST_REGION {
+            &failing_nodes
+        } else {
+            &intact_nodes
+        };
+        cluster.workspace.run_command(&format!(
+            "region move {region} {} {} {}",
+            nodes[0], nodes[1], nodes[2]
+        ));
+    }
+    api.apply_command(FAST_REGION, json!([build_source(42, "gold", 5, "quest")]));
+    let survivor = failing_nodes[0];
+    cluster.stop_nodes(&[survivor], Signal::TERM);
+    api.apply_command(FAST_REGION, json!([build_carry(42, SLOW_REGION)]));
+    wait_until("the account arrives", || {
+        api.get_balance(SLOW_REGION, 42, "gold") == Some(5)
+    });
+    cluster.stop_nodes(&failing_nodes[1..], Signal::KILL);
+    cluster.restart_nodes(&[survivor]);
+
+    let workspace = &cluster.workspace;
+    let status_contains = |text: &str| workspace.run_command("status").contains(text);
+    wait_until("status names the recovery command", || {
+        status_contains("region recover 4")
+    });
+    wait_until("a dry run succeeds", || {
+        workspace
+            .try_command("region recover 4 --dry-run")
+            .status
+            .success()
+    });
+    assert!(status_contains("region recover 4"));
+    workspace.assert_failure("audit --export incomplete.jsonl", 3, "incomplete");
+    assert!(!workspace.get_path("incomplete.jsonl").exists());
+    workspace.run_command("region recover 4");
+    wait_until("status names the halted link", || {
+        status_contains("link reconcile")
+    });
+    workspace.assert_failure("audit", 1, "violation");
+    assert!(
+        workspace
+            .run_command("link reconcile 4 1 --dry-run")
+            .contains("gold")
+    );
+    workspace.assert_failure("audit", 1, "violation");
+    wait_until("the audit balances", || {
+        for peer in list_elements(&api.get_region(FAST_REGION)["neighbors"]) {
+            workspace.try_command(&format!("link reconcile 4 {peer}"));
+        }
+        workspace.try_command("audit").status.success()
+    });
+    let rows = workspace.run_json_command("sources --quantity gold")["rows"].take();
+    assert_eq!(
+        list_elements(&rows)
+            .iter()
+            .map(|row| &row["net"])
+            .collect::<Vec<_>>(),
+        ["5", "5"]
+    );
+    assert_eq!(cluster.check_export()["sources"]["gold"], "10");
+}
