@@ -132,3 +132,34 @@ pub struct ChangeSet {
     /// The accounts that parcels delivered. It is empty in a snapshot.
     pub arrived_accounts: Vec<AccountKey>,
 }
+
+/// Selects the tiles of a map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct MapQuery {
+    /// At most 1,024 comma-separated region IDs.
+    pub regions: String,
+    /// Comma-separated quantity names. The default is all.
+    pub quantities: Option<String>,
+    /// The most samples per row and per column of one region.
+    pub resolution: u16,
+}
+
+/// Evenly spaced cells of several regions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MapSample {
+    /// One tile for each requested region that answered in time.
+    pub tiles: Vec<MapTile>,
+}
+
+/// Evenly spaced cells of one region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MapTile {
+    /// The region's ID.
+    pub region: u32,
+    /// The samples per row.
+    pub width: u32,
+    /// The samples in row-major order, by quantity name.
+    pub cells: BTreeMap<String, Vec<Amount>>,
+}

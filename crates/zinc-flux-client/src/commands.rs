@@ -168,6 +168,9 @@ impl Client {
 
     /// Loads the intended leader of every region. The first command does this by itself.
     pub async fn refresh_routes(&self) -> Result<(), ClientError> {
+        if !self.transport.config.routes_to_leaders {
+            return Ok(());
+        }
         let request = ApiRequest::new(Method::GET, "/v1/routes")
             .with_timeout(self.transport.config.command_attempt_timeout);
         let table = decode_json(&self.transport.fetch_bytes_once(&request).await?)?;
@@ -221,10 +224,7 @@ async fn send_batch(
         .iter()
         .any(|result| matches!(result, BatchResult::Problem(problem) if problem.code == "timeout"))
     {
-        transport
-            .routes
-            .lock()
-            .record_unavailability(&url, Some(region));
+        transport.routes.lock().record_failure(&url, Some(region));
     }
     let convert_result = |result| match result {
         BatchResult::Applied(result) => Ok(result),

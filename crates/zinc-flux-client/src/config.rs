@@ -13,6 +13,9 @@ pub struct ClientConfig {
     pub token: String,
     /// The PEM certificates of the authority that signed the nodes' certificates, for HTTPS.
     pub ca_certificate: Option<String>,
+    /// Whether requests go directly to the URLs that region leaders advertise, which saves one hop.
+    /// The default is true; behind a tunnel or a load balancer, false uses only `urls`.
+    pub routes_to_leaders: bool,
     /// The time after which a request is no longer retried. The default is 30 s.
     pub retry_timeout: Duration,
     /// The time after which an unanswered command is sent to another node. The default is 2 s.
@@ -34,6 +37,7 @@ impl ClientConfig {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
             ca_certificate: None,
+            routes_to_leaders: true,
             retry_timeout: Duration::from_secs(30),
             command_attempt_timeout: Duration::from_secs(2),
             batch_interval: Duration::from_millis(2),

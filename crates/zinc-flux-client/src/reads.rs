@@ -10,7 +10,7 @@ use zinc_flux_api::{
 };
 
 use crate::routes::NodeUrl;
-use crate::transport::{ApiRequest, Backoff, LONG_ATTEMPT_TIMEOUT, decode_json};
+use crate::transport::{ApiRequest, Backoff, BoxedError, LONG_ATTEMPT_TIMEOUT, decode_json};
 use crate::{Client, ClientError};
 
 /// A healthy stream carries a change set at least every second.
@@ -202,15 +202,13 @@ impl ChangeStream {
             scanned_length = self.buffer.len();
             let chunk = read_chunk(&mut response)
                 .await
-                .map_err(|error| transport.record_failure(&url, &*error))?;
+                .map_err(|error| transport.record_failure(&url, Some(self.region), &*error))?;
             self.buffer.extend_from_slice(&chunk);
         }
     }
 }
 
-async fn read_chunk(
-    response: &mut Response,
-) -> Result<Bytes, Box<dyn std::error::Error + Send + Sync>> {
+async fn read_chunk(response: &mut Response) -> Result<Bytes, BoxedError> {
     Ok(tokio::time::timeout(STREAM_IDLE_TIMEOUT, response.chunk())
         .await??
         .ok_or("the stream ended")?)

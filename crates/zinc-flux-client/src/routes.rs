@@ -12,8 +12,9 @@ use zinc_flux_api::RouteTable;
 
 use crate::ClientError;
 
-/// How long a node is avoided after it failed to answer.
-const EXCLUSION_DURATION: Duration = Duration::from_secs(5);
+/// How long a leader is avoided after it failed to answer. Its other regions keep their routes,
+/// because a timeout may be due to the region and not to the node.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(2);
 
 /// The validated base URL of a node, without a trailing slash.
 pub(crate) type NodeUrl = Arc<str>;
@@ -22,8 +23,12 @@ pub(crate) struct Routes {
     configured_urls: Vec<NodeUrl>,
     /// The index in `configured_urls` of the node for requests without a usable route.
     default_index: usize,
-    leaders: HashMap<u32, NodeUrl>,
-    failure_times: HashMap<NodeUrl, Instant>,
+    leaders: HashMap<u32, LeaderRoute>,
+}
+
+struct LeaderRoute {
+    url: NodeUrl,
+    failure_time: Option<Instant>,
 }
 
 impl Routes {
@@ -40,40 +45,33 @@ impl Routes {
                 .collect::<Result<_, _>>()?,
             default_index: fastrand::usize(..urls.len()),
             leaders: HashMap::new(),
-            failure_times: HashMap::new(),
         })
     }
 
     pub fn select_node(&self, region: Option<u32>) -> NodeUrl {
         let leader = region.and_then(|region| self.leaders.get(&region));
-        let is_usable = |url: &&NodeUrl| {
-            self.failure_times
-                .get(*url)
+        let usable_leader = leader.filter(|leader| {
+            leader
+                .failure_time
                 .is_none_or(|time| time.elapsed() > EXCLUSION_DURATION)
-        };
-        leader
-            .filter(is_usable)
-            .unwrap_or(&self.configured_urls[self.default_index])
+        });
+        usable_leader
+            .map_or(&self.configured_urls[self.default_index], |leader| {
+                &leader.url
+            })
             .clone()
     }
 
-    /// Avoids the node at `url`, which did not answer.
-    pub fn record_failure(&mut self, url: &NodeUrl) {
-        self.failure_times.insert(url.clone(), Instant::now());
-        self.replace_default_node(url);
-    }
-
-    /// Sends the next request for `region` elsewhere, because the node at `url` may be partitioned.
-    pub fn record_unavailability(&mut self, url: &NodeUrl, region: Option<u32>) {
-        if let Some(region) = region {
-            self.leaders.remove(&region);
+    /// Sends the next request for `region` to a node other than the one at `url`, which may be
+    /// down or partitioned.
+    pub fn record_failure(&mut self, url: &NodeUrl, region: Option<u32>) {
+        if let Some(leader) = region.and_then(|region| self.leaders.get_mut(&region))
+            && leader.url == *url
+        {
+            leader.failure_time = Some(Instant::now());
         }
-        self.replace_default_node(url);
-    }
-
-    fn replace_default_node(&mut self, failed_url: &NodeUrl) {
         let url_count = self.configured_urls.len();
-        if url_count > 1 && self.configured_urls[self.default_index] == *failed_url {
+        if url_count > 1 && self.configured_urls[self.default_index] == *url {
             // A random step, because consecutive nodes often share a machine.
             self.default_index = (self.default_index + fastrand::usize(1..url_count)) % url_count;
         }
@@ -83,10 +81,16 @@ impl Routes {
         if self
             .leaders
             .get(&region)
-            .is_none_or(|known_url| **known_url != *url)
+            .is_none_or(|leader| *leader.url != *url)
             && let Ok(url) = parse_node_url(url)
         {
-            self.leaders.insert(region, url);
+            self.leaders.insert(
+                region,
+                LeaderRoute {
+                    url,
+                    failure_time: None,
+                },
+            );
         }
     }
 
@@ -147,7 +151,7 @@ mod tests {
         routes.set_leader(7, &urls[0]);
         let leader = routes.select_node(Some(7));
         assert_eq!(*leader, urls[0]);
-        routes.record_failure(&leader);
+        routes.record_failure(&leader, Some(7));
         assert_eq!(*routes.select_node(Some(7)), urls[1]);
     }
 }

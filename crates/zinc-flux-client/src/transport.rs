@@ -26,6 +26,8 @@ pub(crate) const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
+pub(crate) type BoxedError = Box<dyn Error + Send + Sync>;
+
 pub(crate) struct ApiRequest {
     method: Method,
     path: String,
@@ -130,37 +132,18 @@ impl Transport {
         request: &ApiRequest,
     ) -> Result<(NodeUrl, Response), ClientError> {
         let url = self.routes.lock().select_node(request.region);
-        if request.attempt_timeout >= LONG_ATTEMPT_TIMEOUT {
-            // A paused node accepts connections. Detect it before waiting for the long timeout.
-            let probe = self
-                .http_client
-                .head(format!("{url}/healthz"))
-                .timeout(CONNECT_TIMEOUT);
-            probe
-                .send()
-                .await
-                .map_err(|error| self.record_failure(&url, &error))?;
-        }
-        let mut builder = self
-            .http_client
-            .request(request.method.clone(), format!("{url}{}", request.path));
-        if !request.is_streamed {
-            builder = builder.timeout(request.attempt_timeout);
-        }
-        if let Some((content_type, body)) = &request.body {
-            builder = builder
-                .header(CONTENT_TYPE, *content_type)
-                .body(body.clone());
-        }
-        let response = tokio::time::timeout(request.attempt_timeout, builder.send())
+        let region = request.region;
+        let response = self
+            .send_request(&url, request)
             .await
-            .map_err(|error| self.record_failure(&url, &error))?
-            .map_err(|error| self.record_failure(&url, &error))?;
+            .map_err(|error| self.record_failure(&url, region, &*error))?;
         let leader_url = response
             .headers()
             .get(LEADER_HEADER)
             .and_then(|value| value.to_str().ok());
-        if let Some((region, leader_url)) = request.region.zip(leader_url) {
+        if let Some((region, leader_url)) = region.zip(leader_url)
+            && self.config.routes_to_leaders
+        {
             self.routes.lock().set_leader(region, leader_url);
         }
         let status = response.status();
@@ -168,9 +151,7 @@ impl Transport {
             return Ok((url, response));
         }
         if status.is_server_error() {
-            self.routes
-                .lock()
-                .record_unavailability(&url, request.region);
+            self.routes.lock().record_failure(&url, region);
         }
         Err(
             match decode_json::<Box<Problem>>(&self.read_body(&url, response).await?) {
@@ -186,11 +167,34 @@ impl Transport {
         )
     }
 
+    async fn send_request(&self, url: &str, request: &ApiRequest) -> Result<Response, BoxedError> {
+        if request.attempt_timeout >= LONG_ATTEMPT_TIMEOUT {
+            // A paused node accepts connections. Detect it before waiting for the long timeout.
+            self.http_client
+                .head(format!("{url}/healthz"))
+                .timeout(CONNECT_TIMEOUT)
+                .send()
+                .await?;
+        }
+        let mut builder = self
+            .http_client
+            .request(request.method.clone(), format!("{url}{}", request.path));
+        if !request.is_streamed {
+            builder = builder.timeout(request.attempt_timeout);
+        }
+        if let Some((content_type, body)) = &request.body {
+            builder = builder
+                .header(CONTENT_TYPE, *content_type)
+                .body(body.clone());
+        }
+        Ok(tokio::time::timeout(request.attempt_timeout, builder.send()).await??)
+    }
+
     pub async fn read_body(&self, url: &NodeUrl, response: Response) -> Result<Bytes, ClientError> {
         response
             .bytes()
             .await
-            .map_err(|error| self.record_failure(url, &error))
+            .map_err(|error| self.record_failure(url, None, &error))
     }
 
     /// Sends `request`, with retries, and returns the response body.
@@ -216,8 +220,13 @@ impl Transport {
         decode_json(&self.fetch_bytes(request).await?)
     }
 
-    pub fn record_failure(&self, url: &NodeUrl, error: &dyn Error) -> ClientError {
-        self.routes.lock().record_failure(url);
+    pub fn record_failure(
+        &self,
+        url: &NodeUrl,
+        region: Option<u32>,
+        error: &dyn Error,
+    ) -> ClientError {
+        self.routes.lock().record_failure(url, region);
         ClientError::Transport {
             url: url.to_string(),
             cause: describe_root_cause(error),

@@ -23,9 +23,9 @@ pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
 pub use region::{
-    CellRange, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy, MAX_BATCH_COMMAND_COUNT,
-    MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, ReconcileReply, ReconcileStep,
-    ReconciliationReport, RegionRequest, RegionResponse, RegionStatus, RegionTick,
+    CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy,
+    MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, ReconcileReply,
+    ReconcileStep, ReconciliationReport, RegionRequest, RegionResponse, RegionStatus, RegionTick,
     SealedRegionTick, TickError,
 };
 pub use request::{

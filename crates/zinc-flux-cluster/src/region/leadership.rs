@@ -112,6 +112,7 @@ impl Leadership {
             // A committed cut never changes, so even a deposed leader may report it.
             RegionRequest::TakeCut { .. }
             | RegionRequest::ReadCutSnapshot { .. }
+            | RegionRequest::SampleCells { .. }
             | RegionRequest::GetStatus => {
                 return self.send_response(
                     context,

@@ -33,8 +33,8 @@ pub(crate) use self::reconcile::Reconciler;
 pub use self::reconcile::{LinkDiscrepancy, ReconcileReply, ReconcileStep, ReconciliationReport};
 use self::replica::Replica;
 pub use self::request::{
-    CellRange, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
-    RegionRequest, RegionResponse,
+    CellRange, CellSample, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
+    MAX_READ_VALUE_COUNT, RegionRequest, RegionResponse,
 };
 pub use self::status::{DegradedLink, RegionStatus};
 use self::tick::Checkouts;

@@ -7,8 +7,8 @@ use zinc_flux_ledger::{QuantityId, Refusal, RegionState};
 
 use super::leadership::{DeferredResponse, Leadership};
 use super::{
-    CellRange, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, RegionRequest, RegionResponse,
-    get_group_id,
+    CellRange, CellSample, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, RegionRequest,
+    RegionResponse, get_group_id,
 };
 use crate::RequestError;
 use crate::context::Context;
@@ -78,6 +78,11 @@ impl Leadership {
                 first_cell,
                 cell_count,
             } => RegionResponse::Cells(read_cells(state, quantities, first_cell, cell_count)?),
+            RegionRequest::SampleCells {
+                quantities,
+                row_length,
+                resolution,
+            } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
             RegionRequest::ReadState(key) => {
                 RegionResponse::State(state.get_application_state().get(&key).cloned())
             }
@@ -139,6 +144,43 @@ fn read_cells(
     Ok(CellRange {
         tick: state.get_tick(),
         first_cell,
+        columns: columns.collect(),
+    })
+}
+
+fn sample_cells(
+    state: &RegionState,
+    quantities: Option<Vec<QuantityId>>,
+    row_length: Option<u32>,
+    resolution: u16,
+) -> Result<CellSample, RequestError> {
+    let cell_count = state.get_cell_count();
+    let row_length = row_length
+        .unwrap_or(cell_count.isqrt())
+        .min(cell_count)
+        .max(1);
+    let list_centers = |length: u32| -> Vec<usize> {
+        let (length, sample_count) = (length as usize, length.min(resolution.into()) as usize);
+        (0..sample_count)
+            .map(|index| (2 * index + 1) * length / (2 * sample_count))
+            .collect()
+    };
+    let (offsets, rows) = (
+        list_centers(row_length),
+        list_centers(cell_count / row_length),
+    );
+    let quantities = select_quantities(state, quantities, (offsets.len() * rows.len()) as u32)?;
+    let columns = quantities.into_iter().filter_map(|quantity| {
+        let cells = state.get_cells(quantity)?;
+        let rows = rows.iter().map(|row| &cells[row * row_length as usize..]);
+        Some((
+            quantity,
+            rows.flat_map(|row| offsets.iter().map(|&offset| row[offset]))
+                .collect(),
+        ))
+    });
+    Ok(CellSample {
+        width: offsets.len() as u32,
         columns: columns.collect(),
     })
 }

@@ -39,6 +39,15 @@ pub enum RegionRequest {
         /// The number of cells; `None` reads to the last cell.
         cell_count: Option<u32>,
     },
+    /// Returns `Sample`: evenly spaced committed cells, for a map. The read may lag.
+    SampleCells {
+        /// The columns to read; `None` reads all.
+        quantities: Option<Vec<QuantityId>>,
+        /// The cells per row; `None` arranges the cells in a square.
+        row_length: Option<u32>,
+        /// The most samples per row and per column.
+        resolution: u16,
+    },
     /// Returns `State`: the region's own application state under this key. The read is linearizable.
     ReadState(String),
     /// Returns `Feed`.
@@ -107,6 +116,8 @@ pub enum RegionResponse {
     Account(AccountLookup),
     /// A range of cells.
     Cells(CellRange),
+    /// Evenly spaced cells.
+    Sample(CellSample),
     /// The entry, if it exists.
     State(Option<StateEntry>),
     /// A page of committed commands.
@@ -136,5 +147,14 @@ pub struct CellRange {
     /// The index of the first cell.
     pub first_cell: u32,
     /// The values of each requested quantity.
+    pub columns: Vec<(QuantityId, Vec<u64>)>,
+}
+
+/// The committed values of evenly spaced cells.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellSample {
+    /// The samples per row.
+    pub width: u32,
+    /// The samples of each requested quantity, in row-major order.
     pub columns: Vec<(QuantityId, Vec<u64>)>,
 }

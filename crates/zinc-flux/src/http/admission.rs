@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{FromRequest, Request, State};
-use axum::http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -21,6 +21,14 @@ use super::session::{ServerState, Session};
 /// Smaller responses are bounded by the connection count and never refused, so that slow readers
 /// of large responses cannot block commands.
 const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
+
+/// These let the dashboard fail over to another node. Any origin is safe to allow, because a
+/// browser never attaches a bearer token by itself.
+const CROSS_ORIGIN_HEADERS: [(&str, &str); 3] = [
+    ("access-control-allow-origin", "*"),
+    ("access-control-allow-headers", "authorization"),
+    ("access-control-max-age", "7200"),
+];
 
 /// What a group of endpoints requires of a request.
 #[derive(Clone)]
@@ -110,6 +118,10 @@ pub(super) async fn finish_response(
         request.method().clone(),
         request.uri().clone(),
     );
+    let is_cross_origin = request.headers().contains_key(ORIGIN);
+    if is_cross_origin && method == Method::OPTIONS {
+        return (StatusCode::NO_CONTENT, CROSS_ORIGIN_HEADERS).into_response();
+    }
     let mut response = next.run(request).await;
     let status = response.status();
     let is_problem = response
@@ -141,7 +153,7 @@ pub(super) async fn finish_response(
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     server.metrics.record_response(status, start_time.elapsed());
-    response
+    (is_cross_origin.then_some(CROSS_ORIGIN_HEADERS), response).into_response()
 }
 
 /// A JSON body. Unlike [`axum::Json`] it needs no content type and always refuses with 400,

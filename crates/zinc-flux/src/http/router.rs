@@ -18,7 +18,7 @@ use zinc_flux_api::{Problem, Scope};
 
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
-    admin, audits, changes, commands, health, metrics, reads, status, tokens, world,
+    admin, audits, changes, commands, health, map, metrics, reads, status, tokens, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
@@ -60,6 +60,7 @@ pub(super) fn build_router(server: &Arc<ServerState>) -> Router {
             "/openapi.json",
             routing::get(([(CONTENT_TYPE, "application/json")], document)),
         )
+        .merge(super::dashboard::build_asset_router())
         .layer(from_fn_with_state(server.clone(), finish_response))
         .with_state(server.clone())
 }
@@ -73,6 +74,7 @@ fn list_read_endpoints() -> Endpoints {
         .routes(routes!(reads::locate_account))
         .routes(routes!(reads::read_cells))
         .routes(routes!(reads::read_state))
+        .routes(routes!(map::sample_map))
         .routes(routes!(changes::read_feed))
         .routes(routes!(changes::stream_changes))
         .routes(routes!(audits::run_audit, audits::list_audits))

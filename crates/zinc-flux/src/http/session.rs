@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use ring::digest::{SHA256, digest};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use zinc_flux_api::Scope;
 use zinc_flux_cluster::control::{ClusterView, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
@@ -23,6 +23,7 @@ use crate::{HttpConfig, NodeHandle};
 pub(super) const BOOTSTRAP_TOKEN_NAME: &str = "bootstrap";
 /// Further reads with large results wait, which bounds the memory of results not yet encoded.
 const MAX_CONCURRENT_BULK_READ_COUNT: usize = 32;
+const BULK_READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a request waits for this node's copy of the registry to catch up with a region's.
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(2);
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -160,12 +161,16 @@ impl Session {
         region: u32,
         request: RegionRequest,
     ) -> ApiResult<RegionResponse> {
-        let acquisition =
-            tokio::time::timeout(request.get_timeout(), self.server.bulk_reads.acquire());
-        let _permit = acquisition
-            .await
-            .map_err(|_| crate::RequestError::Overloaded)?;
+        let _permit = self.begin_bulk_read().await?;
         self.call_region(region, request).await
+    }
+
+    pub async fn begin_bulk_read(&self) -> ApiResult<SemaphorePermit<'_>> {
+        match tokio::time::timeout(BULK_READ_QUEUE_TIMEOUT, self.server.bulk_reads.acquire()).await
+        {
+            Ok(Ok(permit)) => Ok(permit),
+            _ => Err(crate::RequestError::Overloaded.into()),
+        }
     }
 
     pub async fn call_control(&self, request: ControlRequest) -> ApiResult<ControlResponse> {

@@ -3,5 +3,6 @@
 mod configuration;
 mod failures;
 mod host_loop;
+mod http;
 mod scheduler;
 mod support;

@@ -5,6 +5,7 @@ pub(super) mod audits;
 pub(super) mod changes;
 pub(super) mod commands;
 pub(super) mod health;
+pub(super) mod map;
 pub(super) mod metrics;
 pub(super) mod reads;
 pub(super) mod status;

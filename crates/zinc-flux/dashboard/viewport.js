@@ -1,0 +1,139 @@
+// Positions, panning and zooming. In world coordinates, each region is a unit square.
+
+/**
+ * @import {World} from "./api.js"
+ * @typedef {{id: number, x: number, y: number}} RegionPosition
+ */
+
+const CLICK_TOLERANCE_PIXELS = 4;
+const WHEEL_PIXELS_PER_DOUBLING = 300;
+
+export class Viewport {
+  /** @type {RegionPosition[]} */
+  positions = [];
+  #canvas;
+  #handleChange;
+  #size = { x: 1, y: 1 };
+  #center = { x: 0, y: 0 };
+  #zoom = 1;
+
+  /**
+   * @param {HTMLCanvasElement} canvas
+   * @param {() => void} handleChange
+   * @param {(region: number | undefined) => void} handleSelection
+   */
+  constructor(canvas, handleChange, handleSelection) {
+    this.#canvas = canvas;
+    this.#handleChange = handleChange;
+    let dragDistance = 0;
+    canvas.addEventListener("pointerdown", (event) => {
+      dragDistance = 0;
+      canvas.setPointerCapture(event.pointerId);
+    });
+    canvas.addEventListener("pointermove", ({ pointerId, movementX, movementY }) => {
+      if (!canvas.hasPointerCapture(pointerId)) return;
+      dragDistance += Math.hypot(movementX, movementY);
+      this.#moveCenter(-movementX / this.getScale(), -movementY / this.getScale());
+    });
+    canvas.addEventListener("click", (event) => {
+      if (dragDistance > CLICK_TOLERANCE_PIXELS) return;
+      const { x, y } = this.#toWorld(event.offsetX, event.offsetY);
+      handleSelection(
+        this.positions.find(
+          (position) => position.y === Math.floor(y) && Math.floor(x - position.x) === 0,
+        )?.id,
+      );
+    });
+    canvas.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      const before = this.#toWorld(event.offsetX, event.offsetY);
+      this.multiplyZoom(2 ** (-event.deltaY / WHEEL_PIXELS_PER_DOUBLING));
+      const after = this.#toWorld(event.offsetX, event.offsetY);
+      this.#moveCenter(before.x - after.x, before.y - after.y);
+    });
+    new ResizeObserver(handleChange).observe(canvas);
+  }
+
+  /**
+   * Arranges the regions of `world`. Without a grid they fill a square in order of ID.
+   * @param {World} world
+   */
+  setWorld({ grid, region_count: regionCount }) {
+    const columnCount = grid?.column_count ?? Math.ceil(Math.sqrt(regionCount));
+    const rowOffset = grid?.topology === "hexagonal_torus" ? 0.5 : 0;
+    this.positions = Array.from({ length: regionCount }, (_, id) => {
+      const y = Math.floor(id / columnCount);
+      return { id, x: (id + y * rowOffset) % columnCount, y };
+    });
+    this.#size = { x: columnCount + rowOffset, y: Math.ceil(regionCount / columnCount) };
+    this.fitWorld();
+  }
+
+  fitWorld() {
+    this.#zoom = 1;
+    this.#moveCenter(0, 0);
+  }
+
+  /** @param {number} factor */
+  multiplyZoom(factor) {
+    const maxZoom = Math.max(this.#size.x, this.#size.y);
+    this.#zoom = Math.min(Math.max(this.#zoom * factor, 1), maxZoom);
+    this.#moveCenter(0, 0);
+  }
+
+  /** @param {number} region */
+  centerRegion(region) {
+    const position = this.positions[region];
+    if (!position) return;
+    this.#moveCenter(position.x + 0.5 - this.#center.x, position.y + 0.5 - this.#center.y);
+  }
+
+  /** Returns the size of a region in CSS pixels. */
+  getScale() {
+    const { clientWidth, clientHeight } = this.#canvas;
+    return this.#zoom * (Math.min(clientWidth / this.#size.x, clientHeight / this.#size.y) || 1);
+  }
+
+  /** @param {{x: number, y: number}} point */
+  toScreen({ x, y }) {
+    const origin = this.#toWorld(0, 0);
+    return { x: (x - origin.x) * this.getScale(), y: (y - origin.y) * this.getScale() };
+  }
+
+  listVisiblePositions() {
+    const start = this.#toWorld(0, 0);
+    const end = this.#toWorld(this.#canvas.clientWidth, this.#canvas.clientHeight);
+    return this.positions.filter(
+      ({ x, y }) => x + 1 > start.x && x < end.x && y + 1 > start.y && y < end.y,
+    );
+  }
+
+  /**
+   * @param {number} screenX
+   * @param {number} screenY
+   */
+  #toWorld(screenX, screenY) {
+    return {
+      x: this.#center.x + (screenX - this.#canvas.clientWidth / 2) / this.getScale(),
+      y: this.#center.y + (screenY - this.#canvas.clientHeight / 2) / this.getScale(),
+    };
+  }
+
+  /**
+   * Moves the center as far as the world's edges permit.
+   * @param {number} offsetX
+   * @param {number} offsetY
+   */
+  #moveCenter(offsetX, offsetY) {
+    /** @type {(center: number, size: number) => number} */
+    const clampCenter = (center, size) => {
+      const margin = size / this.#zoom / 2;
+      return Math.min(Math.max(center, margin), size - margin);
+    };
+    this.#center = {
+      x: clampCenter(this.#center.x + offsetX, this.#size.x),
+      y: clampCenter(this.#center.y + offsetY, this.#size.y),
+    };
+    this.#handleChange();
+  }
+}

@@ -1,0 +1,161 @@
+//! The Rust client's batching and retries.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+
+use futures_util::future::{join_all, try_join_all};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use zinc_flux_client::ClientError;
+use zinc_flux_client::api::Command;
+
+use super::*;
+use crate::support::{INITIAL_CELL_UNITS, check_conservation};
+
+#[tokio::test]
+async fn concurrent_players_never_overdraw_a_cell() {
+    let cluster = HttpCluster::start(3);
+    let amount = 999;
+    let commands = (0..3000).map(|account| {
+        cluster
+            .client
+            .execute_operations(0, parse_operations([build_mine(account, amount)]))
+    });
+    let (applied, refused): (Vec<_>, Vec<_>) = join_all(commands)
+        .await
+        .into_iter()
+        .partition(Result::is_ok);
+    assert_eq!(applied.len() as u64, INITIAL_CELL_UNITS / amount);
+    assert!(
+        refused
+            .into_iter()
+            .all(|result| result.unwrap_err().get_status() == Some(409))
+    );
+    assert_eq!(
+        check_conservation(&cluster.nodes[0]).account_total,
+        applied.len() as u128 * u128::from(amount)
+    );
+}
+
+#[tokio::test]
+async fn duplicates_take_effect_once_across_a_leader_kill() {
+    const PLAYER_COUNT: u64 = 32;
+    const COMMAND_COUNT: u64 = 30;
+    let mut cluster = HttpCluster::start(3);
+    let (client, completed_count) = (&cluster.client.clone(), &Cell::new(0));
+    let players = (0..PLAYER_COUNT).map(|account| async move {
+        for _ in 0..COMMAND_COUNT {
+            let command = Command {
+                region: 0,
+                key: generate_command_key(),
+                operations: parse_operations([build_mine(account, 1)]),
+            };
+            let (first, second) = tokio::join!(
+                client.execute_command(&command),
+                client.execute_command(&command)
+            );
+            assert_eq!(first.unwrap(), second.unwrap());
+            completed_count.update(|count| count + 1);
+        }
+    });
+    tokio::join!(join_all(players), async {
+        while completed_count.get() < PLAYER_COUNT * 5 {
+            tokio::task::yield_now().await;
+        }
+        assert!(completed_count.get() < PLAYER_COUNT * COMMAND_COUNT);
+        cluster.kill_leader();
+    });
+    for account in 0..PLAYER_COUNT {
+        assert_eq!(cluster.get_ore_balance(0, account).await, COMMAND_COUNT);
+    }
+}
+
+/// Starts a proxy that closes the connection in place of the first reply to an applied command.
+async fn start_lossy_proxy(node_address: SocketAddr) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let loss = std::sync::Arc::new(std::sync::OnceLock::new());
+    tokio::spawn(async move {
+        loop {
+            let (mut client_reader, mut client_writer) =
+                listener.accept().await.unwrap().0.into_split();
+            let (mut node_reader, mut node_writer) =
+                TcpStream::connect(node_address).await.unwrap().into_split();
+            let loss = loss.clone();
+            tokio::spawn(
+                async move { tokio::io::copy(&mut client_reader, &mut node_writer).await },
+            );
+            tokio::spawn(async move {
+                let mut buffer = [0; 4096];
+                while let length @ 1.. = node_reader.read(&mut buffer).await? {
+                    let reply = str::from_utf8(&buffer[..length]).unwrap();
+                    if reply.contains("applied") && loss.set(()).is_ok() {
+                        break;
+                    }
+                    client_writer.write_all(reply.as_bytes()).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_lost_reply_is_retried_or_reported_as_unknown() {
+    let mut cluster = HttpCluster::start(1);
+    cluster.client_config.routes_to_leaders = false;
+    let node_address = cluster.get_http_config().listen_address;
+    let operations = parse_operations([build_mine(42, 5)]);
+
+    let urls = vec![start_lossy_proxy(node_address).await];
+    let client = cluster.create_client(|config| config.urls = urls);
+    client
+        .execute_operations(0, operations.clone())
+        .await
+        .unwrap();
+    assert_eq!(
+        client.get_account(0, 42).await.unwrap().get_balance("ore"),
+        5
+    );
+
+    let urls = vec![start_lossy_proxy(node_address).await];
+    let single_attempt_client = cluster
+        .create_client(|config| (config.urls, config.retry_timeout) = (urls, Duration::ZERO));
+    let result = single_attempt_client
+        .execute_operations(0, operations.clone())
+        .await;
+    let Err(ClientError::OutcomeUnknown { key, .. }) = result else {
+        panic!("expected OutcomeUnknown, got {result:?}");
+    };
+    client
+        .execute_command(&Command {
+            region: 0,
+            key,
+            operations,
+        })
+        .await
+        .unwrap();
+    assert_eq!(
+        client.get_account(0, 42).await.unwrap().get_balance("ore"),
+        10
+    );
+}
+
+#[tokio::test]
+async fn splits_batches_at_the_body_limit_and_bounds_its_queue() {
+    let cluster = HttpCluster::start(1);
+    let put =
+        parse_operations([json!({"type": "put", "key": "map", "value": "AAAA".repeat(20_000)})]);
+    try_join_all((0..60).map(|_| cluster.client.execute_operations(0, put.clone())))
+        .await
+        .unwrap();
+
+    let client = cluster.create_client(|config| config.max_pending_command_count = 2);
+    let results = join_all(
+        (0..3).map(|_| client.execute_operations(0, parse_operations([build_mine(42, 1)]))),
+    )
+    .await;
+    assert_eq!(results[2], Err(ClientError::QueueFull));
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 2);
+}

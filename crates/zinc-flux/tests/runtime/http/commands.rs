@@ -1,0 +1,202 @@
+//! The wire format and the status codes of commands.
+
+use zinc_flux::CommandKey;
+use zinc_flux::limits::{KEY_RETENTION_MS, MIN_KEY_COUNT};
+use zinc_flux_client::ClientError;
+use zinc_flux_client::api::Command;
+
+use super::*;
+
+#[tokio::test]
+async fn crafts_an_item_atomically() {
+    let cluster = HttpCluster::start(1);
+    let craft = json!([
+        {"type": "sink", "from": {"account": "42"}, "quantity": "ore", "amount": "3", "reason": "crafting"},
+        {"type": "put", "account": "42", "key": "sword", "value": "/wBp", "expected_version": 0}]);
+    assert_eq!(
+        cluster
+            .post_new_command(json!([build_mine(42, 10)]))
+            .await
+            .0,
+        200
+    );
+    let (_, result) = cluster.post_new_command(craft.clone()).await;
+    let version = &result["outputs"][0]["version"];
+
+    let refusal = cluster.post_new_command(craft).await;
+    assert_problem(&refusal, 409, "expected_version 0");
+    assert_eq!(refusal.1["operation_index"], 1);
+    let expected_account = json!({"region": 0, "balances": {"ore": "7"},
+                                  "state": {"sword": {"version": version, "value": "/wBp"}}});
+    assert_eq!(
+        cluster.get_json("/v1/regions/0/accounts/42").await,
+        (200, expected_account)
+    );
+
+    let get = json!({"type": "get", "account": "42", "key": "sword"});
+    let delete =
+        json!({"type": "delete", "account": "42", "key": "sword", "expected_version": version});
+    let expected_outputs = json!([{"operation_index": 0, "version": version, "value": "/wBp"},
+                                  {"operation_index": 2, "version": 0}]);
+    assert_eq!(
+        cluster.post_new_command(json!([get, delete, get])).await.1["outputs"],
+        expected_outputs
+    );
+}
+
+#[tokio::test]
+async fn repeats_results_and_refusals_after_a_carry_and_a_failover() {
+    let mut cluster = HttpCluster::start(3);
+    let [refused_key, applied_key] = [(); 2].map(|()| generate_command_key());
+    let mine_and_carry = json!([build_mine(42, 5), build_carry(1)]);
+    let refusal = cluster
+        .post_command(refused_key, json!([build_carry(1)]))
+        .await;
+    assert_problem(&refusal, 409, "account 42 is not in this region");
+    let result = cluster
+        .post_command(applied_key, mine_and_carry.clone())
+        .await;
+    assert_eq!(result.0, 200);
+
+    cluster.kill_leader();
+    poll_until(async || cluster.client.get_account(1, 42).await.is_ok()).await;
+    assert_eq!(
+        cluster
+            .post_command(refused_key, json!([build_carry(1)]))
+            .await,
+        refusal
+    );
+    assert_eq!(
+        cluster.post_command(applied_key, mine_and_carry).await,
+        result
+    );
+    assert_problem(
+        &cluster
+            .post_command(applied_key, json!([build_mine(42, 6)]))
+            .await,
+        422,
+        "different operations",
+    );
+
+    let (status, problem) = cluster.post_new_command(json!([build_mine(42, 1)])).await;
+    assert_eq!((status, &problem["to_region"]), (409, &json!(1)));
+    let (status, problem) = cluster.get_json("/v1/regions/0/accounts/42").await;
+    assert_eq!((status, &problem["to_region"]), (404, &json!(1)));
+    for region_hint in [None, Some(0)] {
+        let account = cluster
+            .client
+            .locate_account(42, region_hint)
+            .await
+            .unwrap();
+        assert_eq!((account.region, account.get_balance("ore")), (1, 5));
+    }
+}
+
+#[tokio::test]
+async fn never_executes_an_expired_or_future_key() {
+    let cluster = HttpCluster::start(1);
+    let now_ms = generate_command_key().get_unix_time_ms();
+    let mine = json!([build_mine(42, 5)]);
+    let future_key = CommandKey::new(now_ms + 86_400_000, 1);
+    assert_problem(
+        &cluster.post_command(future_key, mine.clone()).await,
+        400,
+        "max_clock_skew",
+    );
+
+    let key = CommandKey::new(now_ms - 2 * KEY_RETENTION_MS, 1);
+    assert_eq!(cluster.post_command(key, mine.clone()).await.0, 200);
+    let commands = (0..2 * MIN_KEY_COUNT).map(|_| {
+        cluster
+            .client
+            .execute_operations(0, parse_operations([build_mine(7, 1)]))
+    });
+    futures_util::future::try_join_all(commands).await.unwrap();
+    assert_problem(&cluster.post_command(key, mine).await, 410, "watermark");
+    let command = Command {
+        region: 0,
+        key,
+        operations: parse_operations([build_mine(42, 5)]),
+    };
+    let result = cluster.client.execute_command(&command).await;
+    assert!(
+        matches!(result, Err(ClientError::OutcomeUnknown { .. })),
+        "{result:?}"
+    );
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 5);
+}
+
+#[tokio::test]
+async fn refuses_malformed_commands_without_effect() {
+    let cluster = HttpCluster::start(1);
+    for (field, value, expected_detail) in [
+        ("amount", json!(5), "decimal string"),
+        ("amount", json!("-5"), "\"-5\""),
+        ("quantity", json!("gold"), "\"gold\" is not registered"),
+        ("to", json!({"account": "alice"}), "\"alice\""),
+        ("type", json!("set"), "unknown variant `set`"),
+        (
+            "expected_versoin",
+            json!(1),
+            "unknown field `expected_versoin`",
+        ),
+    ] {
+        let mut operation = build_mine(42, 5);
+        operation[field] = value;
+        assert_problem(
+            &cluster
+                .post_new_command(json!([build_mine(42, 1), operation]))
+                .await,
+            400,
+            expected_detail,
+        );
+    }
+    assert_problem(
+        &cluster.post_new_command(json!([])).await,
+        400,
+        "operation count 0",
+    );
+    for (key, expected_detail) in [
+        ("7", "not a UUID"),
+        ("9b1deb4d-3b7d-4bad-9bdd-2b0d7b3dcb6d", "expected version 7"),
+    ] {
+        assert_problem(
+            &cluster.post_command(key, json!([build_mine(42, 1)])).await,
+            400,
+            expected_detail,
+        );
+    }
+    assert_problem(
+        &cluster.get_json("/v1/accounts/42").await,
+        404,
+        "account 42",
+    );
+}
+
+#[tokio::test]
+async fn answers_each_command_of_a_batch_in_order() {
+    let cluster = HttpCluster::start(3);
+    let cases = [
+        (1, build_mine(42, 5), None),
+        (0, build_source("gold", 1), Some("unknown_quantity")),
+        (99, build_mine(42, 1), Some("unknown_region")),
+        (0, build_source("ore", u64::MAX), None),
+        (1, build_mine(42, u64::MAX), Some("insufficient_balance")),
+        (0, build_mine(42, 1), Some("balance_overflow")),
+    ];
+    let commands = cases.each_ref().map(|(region, operation, _)| {
+        let key = generate_command_key();
+        json!({"region": region, "key": key, "operations": [operation]})
+    });
+    let request = cluster.build_request(Method::POST, "/v1/commands");
+    let (_, body) = fetch_json(request.body(json!({"commands": commands}).to_string())).await;
+    let results = body["results"].as_array().unwrap();
+    let codes: Vec<_> = results
+        .iter()
+        .map(|result| result["problem"]["code"].as_str())
+        .collect();
+    assert_eq!(codes, cases.map(|(.., expected_code)| expected_code));
+    assert!(results[4].to_string().contains("quantity ore"));
+    assert_eq!(cluster.get_ore_balance(0, 42).await, u64::MAX);
+    assert_eq!(cluster.get_ore_balance(1, 42).await, 5);
+}

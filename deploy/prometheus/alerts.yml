@@ -1,0 +1,84 @@
+# Example alert rules. docs/monitoring.md gives the response to each.
+groups:
+  - name: zinc-flux
+    rules:
+      - alert: ZincFluxAuditViolation
+        expr: max by (job) (zinc_flux_audit_violations) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The latest audit has {{ $value }} failed checks" }
+
+      - alert: ZincFluxLinkHalted
+        expr: max by (job) (zinc_flux_cluster_halted_links) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} links await reconciliation" }
+
+      - alert: ZincFluxRegionBlocked
+        expr: max by (job) (zinc_flux_cluster_blocked_regions) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} regions cannot commit or tick" }
+
+      - alert: ZincFluxDirectoryUnavailable
+        expr: count by (job) (up{job="zinc-flux"}) unless count by (job) (zinc_flux_cluster_nodes)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No node leads the directory; audits and healing have stopped" }
+
+      - alert: ZincFluxAuditIncomplete
+        expr: min by (job) (zinc_flux_audit_missing_regions) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} regions do not report to audits" }
+
+      - alert: ZincFluxAuditStale
+        expr: time() - max by (job) (zinc_flux_audit_timestamp_seconds) > 600
+        labels: { severity: warning }
+        annotations: { summary: "The latest audit is {{ $value | humanizeDuration }} old" }
+
+      - alert: ZincFluxNodeDown
+        expr: max by (job) (zinc_flux_cluster_down_nodes) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} nodes do not report" }
+
+      - alert: ZincFluxNodeNotReady
+        expr: zinc_flux_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has not caught up" }
+
+      - alert: ZincFluxUnderReplicated
+        expr: max by (job) (zinc_flux_cluster_under_replicated_regions) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} regions lack a healthy replica" }
+
+      - alert: ZincFluxLinkThrottled
+        expr: max by (job) (zinc_flux_cluster_throttled_links) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} links limit their outflow" }
+
+      - alert: ZincFluxTickFailures
+        expr: increase(zinc_flux_failed_ticks_total[5m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Physics on {{ $labels.instance }} panics or times out" }
+
+      - alert: ZincFluxSlowDisk
+        expr: rate(zinc_flux_sync_seconds_total[5m]) / rate(zinc_flux_syncs_total[5m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}" }
+
+      - alert: ZincFluxRequestsRefused
+        expr: sum by (job, instance) (rate(zinc_flux_http_responses_total{status=~"429|503"}[5m])) > 1
+          or rate(zinc_flux_overloaded_requests_total[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} refuses requests" }
+
+      - alert: ZincFluxPeerRefused
+        expr: increase(zinc_flux_peer_refused_connections_total[5m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Peer handshakes with {{ $labels.instance }} fail" }
