@@ -74,7 +74,7 @@ pub struct NodeCertificate {
 impl CertificateAuthority {
     /// Generates an authority with a random ECDSA P-256 key.
     pub fn generate() -> Result<Self, CertificateError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = build_authority_parameters().self_signed(&key)?;
         Ok(Self {
             certificate_pem: certificate.pem(),
@@ -101,7 +101,7 @@ impl CertificateAuthority {
             build_authority_parameters(),
             KeyPair::from_pem(&self.private_key_pem)?,
         );
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &issuer)?;
         Ok(NodeCertificate {
             certificate_pem: certificate.pem(),
@@ -201,6 +201,12 @@ fn build_crypto_provider() -> CryptoProvider {
         .cipher_suites
         .sort_by_key(|&suite| suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     provider
+}
+
+/// Uses P-256, because `ring` has no assembly for P-384, the default of `rcgen`, and a handshake
+/// runs on a thread that also serves ticks.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 struct PemFile<'a> {
