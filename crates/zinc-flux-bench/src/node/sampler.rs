@@ -46,7 +46,8 @@ impl Sampler {
             sync_count: metrics.sync_count,
             network_bytes: metrics.sent_byte_count,
             message_count: metrics.sent_packet_count,
-            peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
+            stale_frame_count: node.inspect_core(|core| core.get_metrics().stale_frame_count),
+peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
             data_directory_bytes: sum_file_sizes(&node.get_config().data_dir),
             connection_count: metrics.connection_count,
         }

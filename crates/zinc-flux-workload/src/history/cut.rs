@@ -29,7 +29,7 @@ pub struct CutObservation {
     pub tick_number: u64,
     /// The sums of the cells.
     pub cell_totals: Vec<i128>,
-    /// Cells and balances that are negative as 64-bit signed integers, as after a wrapped debit.
+    /// Cells and balances that are negative or, as after a wrapped debit, exceed the world total.
     pub negative_cell_count: u64,
     /// The resident accounts and their balances.
     pub accounts: Vec<(AccountId, Vec<i128>)>,
@@ -66,8 +66,11 @@ fn subtract_amounts(minuend: &[i128], subtrahend: &[i128]) -> Vec<i128> {
         .collect()
 }
 
-fn is_negative(value: i128) -> bool {
-    !(0..=i128::from(i64::MAX)).contains(&value)
+/// An unsigned value above the largest possible world total can only be a wrapped debit.
+fn is_negative(plan: &Plan, quantity_index: usize, value: i128) -> bool {
+    let [_, max_initial_value] = plan.get_quantity_group(quantity_index).initial_cell_range;
+    let cell_count = plan.world.regions.len() as i128 * i128::from(plan.workload.world.cells_per_region);
+    !(0..=cell_count * i128::from(max_initial_value)).contains(&value)
 }
 
 impl CutObservation {
@@ -114,11 +117,11 @@ impl CutObservation {
             ),
             ..Self::default()
         };
-        for name in names() {
+        for (index, name) in names().enumerate() {
             let mut total = 0;
             for text in line.cells.get(name).into_iter().flatten() {
                 let value = parse_integer(text)?;
-                cut.negative_cell_count += u64::from(is_negative(value));
+                cut.negative_cell_count += u64::from(is_negative(plan, index, value));
                 total += value;
             }
             cut.cell_totals.push(total);
@@ -126,7 +129,7 @@ impl CutObservation {
         for (key, balances) in &line.accounts {
             let balances = parse_amounts(balances)?;
             cut.negative_cell_count +=
-                balances.iter().filter(|&&value| is_negative(value)).count() as u64;
+                balances.iter().enumerate().filter(|&(index, &value)| is_negative(plan, index, value)).count() as u64;
             cut.accounts.push((parse_integer(key)?, balances));
         }
         for link in &line.outbound {

@@ -334,7 +334,9 @@ pub struct ResourceSample {
     pub network_bytes: u64,
     /// Packets sent to peers.
     pub message_count: u64,
-    /// The peak resident set size so far.
+    /// Received frames without new transfers.
+pub stale_frame_count: u64,
+/// The peak resident set size so far.
     pub peak_rss_bytes: u64,
     /// The current size of the data directory.
     pub data_directory_bytes: u64,
