@@ -200,6 +200,10 @@ fn build_crypto_provider() -> CryptoProvider {
     provider
         .cipher_suites
         .sort_by_key(|&suite| suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    // The provider's first choice is P-384, for which `ring` has no assembly.
+    provider
+        .kx_groups
+        .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     provider
 }
 

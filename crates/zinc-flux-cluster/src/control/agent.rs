@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::executor::DirectiveExecutor;
 use super::protocol::{
@@ -140,7 +140,7 @@ impl Agent {
         }
     }
 
-    /// Handles the response to a report or to a view request.
+    /// Handles the response to a report, and ignores those to notifications.
     pub fn handle_response(
         &mut self,
         context: &mut Context,
@@ -159,9 +159,7 @@ impl Agent {
                 self.executor
                     .replace_directives(context, regions, directives);
             }
-            Ok(ControlResponse::Peer(PeerResponse::View(update))) => {
-                self.apply_update(context, &update)
-            }
+
             Err(RequestError::Control(error)) if is_report => {
                 tracing::warn!(%error, "the directory refuses this node");
             }
@@ -211,8 +209,15 @@ impl Agent {
     }
 
     fn fetch_view(&self, context: &mut Context, peer: NodeId) {
-        let request = PeerRequest::FetchView(self.cache.view.version);
-        context.send_control_request(Destination::Node(peer), request, REQUEST_TIMEOUT);
+        context.send_notification(peer, PeerRequest::FetchView(self.cache.view.version));
+    }
+
+    /// Sends `peer` the changes after `base_version`, if this node has any.
+    pub fn share_view(&self, context: &mut Context, peer: NodeId, base_version: LogId) {
+        let update = self.cache.view.encode_update(base_version);
+        if !update.pages.is_empty() {
+            context.send_notification(peer, PeerRequest::PushView(update));
+        }
     }
 
     pub fn build_report(&mut self, context: &Context, regions: &RegionHost) -> NodeReport {

@@ -149,9 +149,10 @@ impl Control {
                     .handle_pushed_view(context, reply_to.node, &update);
                 Ok(Some(ControlResponse::Done))
             }
-            ControlRequest::Peer(PeerRequest::FetchView(version)) => Ok(Some(
-                PeerResponse::View(self.agent.get_view().encode_update(version)).into(),
-            )),
+            ControlRequest::Peer(PeerRequest::FetchView(version)) => {
+                self.agent.share_view(context, reply_to.node, version);
+                Ok(Some(ControlResponse::Done))
+            }
             ControlRequest::Peer(PeerRequest::GetReport) => Ok(Some(
                 PeerResponse::Report(self.agent.build_report(context, regions)).into(),
             )),

@@ -12,6 +12,9 @@ use crate::context::Context;
 use crate::request::{Destination, ReplyTo};
 use crate::{RegionStatus, Request, RequestError, RequestId, Response};
 
+/// Shorter than the first retransmit timeout.
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_millis(150);
+
 /// The outcome of a control request.
 pub(super) type ControlResult = Result<ControlResponse, RequestError>;
 
@@ -24,9 +27,9 @@ pub enum PeerRequest {
     PlaceWorld(Arc<WorldPlan>),
     /// To the directory. Returns `ControlResponse::Status`.
     GetStatus,
-    /// From the directory: updates the node's view and requests a report.
+    /// Updates the node's view and requests a report.
     PushView(ViewUpdate),
-    /// Returns `View`: the changes after the given version.
+    /// Asks for a `PushView` of the changes after the given version.
     FetchView(LogId),
     /// Returns `Report`.
     GetReport,
@@ -60,7 +63,6 @@ impl From<PeerRequest> for ControlRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
     Directives(ViewUpdate, Vec<Directive>),
-    View(ViewUpdate),
     Report(NodeReport),
     Probe(ReplicaProbe),
 }
@@ -139,6 +141,11 @@ impl Context {
         timeout: Duration,
     ) -> RequestId {
         self.send_request(destination, Request::Control(request.into()), timeout)
+    }
+
+    /// Sends `request` once. Retransmitting a view would add load to a peer that is already slow.
+    pub(super) fn send_notification(&mut self, node: NodeId, request: PeerRequest) {
+        self.send_control_request(Destination::Node(node), request, NOTIFICATION_TIMEOUT);
     }
 
     pub(super) fn send_control_response(&mut self, reply_to: ReplyTo, result: ControlResult) {

@@ -16,7 +16,7 @@ use crate::control::observations::Observations;
 use crate::control::protocol::{NodeReport, PeerRequest, PeerResponse};
 use crate::control::view::{ViewUpdate, encode_value};
 use crate::control::{ClusterView, ControlRequest, NodeDescriptor, Outcome, send_outcome};
-use crate::request::{Destination, ReplyTo};
+use crate::request::ReplyTo;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Silent members are told where the directory is once in this many rounds.
@@ -24,8 +24,8 @@ const ROUND_COUNT_PER_ANNOUNCEMENT: u64 = 5;
 /// Views are pushed in batches, which bounds the buffers for a large view.
 const PUSH_BATCH_LENGTH: usize = 16;
 const PUSH_INTERVAL: Duration = Duration::from_millis(10);
-/// Shorter than the retransmit timeout: the response to a node's next report repairs a lost push.
-const PUSH_TIMEOUT: Duration = Duration::from_millis(150);
+/// The time that a pushed view gets to arrive before a node without a view is sent another.
+const PUSH_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct DirectoryLeader {
     pub observations: Observations,
@@ -36,6 +36,7 @@ pub(super) struct DirectoryLeader {
     next_round_time: Duration,
     round_count: u64,
     push_queue: BTreeSet<NodeId>,
+    push_times: BTreeMap<NodeId, Duration>,
     next_push_time: Duration,
     is_starting_world: bool,
 }
@@ -52,6 +53,7 @@ impl DirectoryLeader {
             next_round_time: now + ROUND_INTERVAL,
             round_count: 0,
             push_queue: BTreeSet::new(),
+            push_times: BTreeMap::new(),
             next_push_time: now,
             is_starting_world: false,
         }
@@ -121,6 +123,7 @@ impl DirectoryLeader {
         if self
             .round_count
             .is_multiple_of(ROUND_COUNT_PER_ANNOUNCEMENT)
+            && view.world.is_some()
         {
             let members = view.iter_members().map(|(node, _)| node);
             self.push_queue
@@ -129,7 +132,7 @@ impl DirectoryLeader {
     }
 
     /// Sends `node` the pages that it lacks, or only the version if its own is unknown.
-    fn push_view(&self, context: &mut Context, view: &ClusterView, node: NodeId) {
+    fn push_view(&mut self, context: &mut Context, view: &ClusterView, node: NodeId) {
         let update = match self.observations.get_live_report(node) {
             Some(report) => view.encode_update(report.view_version),
             None => ViewUpdate {
@@ -137,11 +140,26 @@ impl DirectoryLeader {
                 pages: Vec::new(),
             },
         };
-        context.send_control_request(
-            Destination::Node(node),
-            PeerRequest::PushView(update),
-            PUSH_TIMEOUT,
-        );
+        if !update.pages.is_empty() {
+            self.push_times.insert(node, context.now.monotonic);
+        }
+        context.send_notification(node, PeerRequest::PushView(update));
+    }
+
+    /// Returns the update for the response to a report. A whole view goes through the push queue
+    /// instead, so that many joining nodes and their retransmissions cannot overload the leader.
+    fn plan_update(&mut self, view: &ClusterView, node: NodeId, base_version: LogId) -> ViewUpdate {
+        if base_version != LogId::default() {
+            self.push_queue.remove(&node);
+            return view.encode_update(base_version);
+        }
+        let push_time = self.push_times.get(&node);
+        if view.world.is_some()
+            && push_time.is_none_or(|&time| self.observations.now >= time + PUSH_RETRY_DELAY)
+        {
+            self.push_queue.insert(node);
+        }
+        ViewUpdate::default()
     }
 
     pub fn handle_report(
@@ -161,8 +179,7 @@ impl DirectoryLeader {
             state.check_registration(node)?;
             propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
         }
-        let update = view.encode_update(report.view_version);
-        self.push_queue.remove(&node);
+        let update = self.plan_update(view, node, report.view_version);
         self.observations.record_report(node, report);
         if view.world.is_some()
             && !view.is_running()
