@@ -6,11 +6,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::Method;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::Instant;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BODY_BYTES};
 use zinc_flux_api::{BatchResponse, BatchResult, Command, CommandKey, CommandResult, Operation};
 
@@ -19,8 +20,10 @@ use crate::{Client, ClientConfig, ClientError};
 
 const BODY_PREFIX: &[u8] = br#"{"commands":["#;
 const BODY_SUFFIX: &[u8] = b"]}";
+const MAX_DOUBLING_COUNT: u32 = 6;
 
 type AttemptResult = Result<CommandResult, ClientError>;
+type Waiter = (oneshot::Sender<AttemptResult>, OwnedSemaphorePermit);
 
 /// Returns a new idempotency key, dated by the system clock.
 pub fn generate_command_key() -> CommandKey {
@@ -48,13 +51,15 @@ impl CommandQueues {
 struct RegionQueue {
     batches: Vec<Batch>,
     last_flush_time: Option<Instant>,
+    /// The number of sent batches that have no response yet.
+    in_flight_count: watch::Sender<u32>,
 }
 
 #[derive(Default)]
 struct Batch {
     /// The JSON of a `BatchRequest`, without `BODY_SUFFIX`.
     body: Vec<u8>,
-    waiters: Vec<(oneshot::Sender<AttemptResult>, OwnedSemaphorePermit)>,
+    waiters: Vec<Waiter>,
 }
 
 impl RegionQueue {
@@ -154,10 +159,11 @@ impl Client {
             let mut by_region = queues.by_region.lock();
             let queue = by_region.entry(command.region).or_default();
             if queue.batches.is_empty() {
-                tokio::spawn(
-                    self.clone()
-                        .flush_region(command.region, queue.last_flush_time),
-                );
+                tokio::spawn(self.clone().flush_region(
+                    command.region,
+                    queue.last_flush_time,
+                    queue.in_flight_count.clone(),
+                ));
             }
             queue.push_command(&json, permit)
         };
@@ -178,30 +184,58 @@ impl Client {
         Ok(())
     }
 
-    async fn flush_region(self, region: u32, last_flush_time: Option<Instant>) {
-        let due_time = last_flush_time.map(|time| time + self.transport.config.batch_interval);
-        if let Some(due_time) = due_time.filter(|&time| time > Instant::now()) {
-            tokio::time::sleep_until(due_time).await;
+    async fn flush_region(
+        self,
+        region: u32,
+        last_flush_time: Option<Instant>,
+        in_flight_count: watch::Sender<u32>,
+    ) {
+        if let Some(last_flush_time) = last_flush_time {
+            let batch_interval = self.transport.config.batch_interval;
+            wait_for_flush(last_flush_time, batch_interval, in_flight_count.subscribe()).await;
         }
-        let empty_queue = RegionQueue {
-            batches: Vec::new(),
-            last_flush_time: Some(Instant::now()),
-        };
-        let queue = self
-            .command_queues
-            .by_region
-            .lock()
-            .insert(region, empty_queue);
-        for batch in queue.unwrap_or_default().batches {
-            tokio::spawn(complete_batch(self.transport.clone(), region, batch));
+        let mut by_region = self.command_queues.by_region.lock();
+        let queue = by_region.entry(region).or_default();
+        queue.last_flush_time = Some(Instant::now());
+        for batch in queue.batches.drain(..) {
+            in_flight_count.send_modify(|count| *count += 1);
+            let (transport, in_flight_count) = (self.transport.clone(), in_flight_count.clone());
+            tokio::spawn(async move {
+                let results = send_batch(&transport, region, batch.body).await;
+                in_flight_count.send_modify(|count| *count -= 1);
+                deliver_results(batch.waiters, results);
+            });
         }
     }
 }
 
-async fn complete_batch(transport: Arc<Transport>, region: u32, batch: Batch) {
-    let results = send_batch(&transport, region, batch.body).await;
-    let results = results.unwrap_or_else(|error| vec![Err(error); batch.waiters.len()]);
-    for ((sender, permit), result) in batch.waiters.into_iter().zip(results) {
+/// Waits until a region's next batch is due. The interval doubles with each unanswered batch, so
+/// that a slow region gets larger batches instead of one more connection per interval.
+async fn wait_for_flush(
+    last_flush_time: Instant,
+    batch_interval: Duration,
+    mut in_flight_count: watch::Receiver<u32>,
+) {
+    loop {
+        let factor = match *in_flight_count.borrow_and_update() {
+            0 => 1,
+            count => 2 << count.min(MAX_DOUBLING_COUNT),
+        };
+        let due_time = last_flush_time + batch_interval * factor;
+        if due_time <= Instant::now()
+            || !matches!(
+                timeout_at(due_time, in_flight_count.changed()).await,
+                Ok(Ok(()))
+            )
+        {
+            return;
+        }
+    }
+}
+
+fn deliver_results(waiters: Vec<Waiter>, results: Result<Vec<AttemptResult>, ClientError>) {
+    let results = results.unwrap_or_else(|error| vec![Err(error); waiters.len()]);
+    for ((sender, permit), result) in waiters.into_iter().zip(results) {
         drop(permit);
         // The caller may have dropped its future.
         let _ = sender.send(result);
@@ -231,4 +265,24 @@ async fn send_batch(
         BatchResult::Problem(problem) => Err(ClientError::Problem(problem)),
     };
     Ok(results.into_iter().map(convert_result).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn unanswered_batches_delay_flush_until_their_reply() {
+        for (count, expected_delay_ms) in [(0, 2), (1, 8), (3, 32), (u32::MAX, 100)] {
+            let (sender, receiver) = watch::channel(count);
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                sender.send_replace(0);
+                sender.closed().await;
+            });
+            let start_time = Instant::now();
+            wait_for_flush(start_time, Duration::from_millis(2), receiver).await;
+            assert_eq!(start_time.elapsed().as_millis(), expected_delay_ms);
+        }
+    }
 }

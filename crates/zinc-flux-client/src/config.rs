@@ -20,7 +20,8 @@ pub struct ClientConfig {
     pub retry_timeout: Duration,
     /// The time after which an unanswered command is sent to another node. The default is 2 s.
     pub command_attempt_timeout: Duration,
-    /// The shortest time between two batches to one region. The default is 2 ms.
+    /// The shortest time between two batches to one region. The default is 2 ms. It is 4 times
+    /// as long while one batch is unanswered, and doubles with each further one, up to 128 times.
     pub batch_interval: Duration,
     /// Further commands fail with [`ClientError::QueueFull`](crate::ClientError::QueueFull) until
     /// earlier ones are answered. The default is 65,536.

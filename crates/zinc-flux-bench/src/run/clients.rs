@@ -1,6 +1,6 @@
 //! Starts the HTTP clients of a host: its players and, on host 0, the auditor.
 //!
-//! Invariant: the players have a thread of their own, so audits and exports never delay arrivals.
+//! Invariant: the players have threads of their own, so audits and exports never delay arrivals.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,6 +13,9 @@ use zinc_flux_workload::Observation;
 use super::progress::RunState;
 use super::{auditor, players};
 use crate::clock::RunClock;
+
+/// One thread saturates below 20,000 commands/s over many regions, and its own delay then causes timeouts.
+const CLIENT_THREAD_COUNT: usize = 3;
 
 /// Starts the clients. A host that has restarted has lost its players' state and runs none.
 pub fn start_clients(
@@ -44,7 +47,8 @@ pub fn start_clients(
 }
 
 fn run_client(state: &RunState, client: impl Future<Output = anyhow::Result<()>>) {
-    let runtime = tokio::runtime::Builder::new_current_thread()
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(CLIENT_THREAD_COUNT)
         .enable_all()
         .build();
     if let Err(error) = runtime
