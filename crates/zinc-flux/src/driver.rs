@@ -208,7 +208,10 @@ impl Driver {
             state.pending_batch = state.core.take_write_batch(now);
         }
         let had_lifecycle_event = state.events.has_lifecycle_event;
-        while let Some(event) = state.core.poll_event() {
+        // The core dates events at the start of `process`, which can take milliseconds.
+        let mut end_time = None;
+        while let Some(mut event) = state.core.poll_event() {
+            event.time = *end_time.get_or_insert_with(|| self.clock.get_time().monotonic);
             state.events.push(event);
         }
         let has_awaited_event = state.event_waiter_count > 0 && !state.events.is_empty();
