@@ -20,6 +20,9 @@ use zinc_flux_workload::build_report;
 use arguments::Arguments;
 use output::ReportFile;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     run_command(Arguments::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
