@@ -274,6 +274,9 @@ impl Driver {
                 .take()
                 .and_then(|batch| Some((state.writer.take()?, batch)));
             let responses = state.take_responses();
+            if state.writer.is_some() && responses.is_empty() {
+                state.core.process_idle_work();
+            }
             drop(state);
             run_callbacks(responses);
             if let Some((mut writer, mut batch)) = write {

@@ -13,7 +13,7 @@ use crate::{FatalError, RegionRequest, Request, RequestId, RequestResult};
 impl NodeCore {
     pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
         self.context.run_request_timers();
-        self.regions.run_timers(&mut self.context);
+        self.regions.run_timers(&mut self.context)?;
         loop {
             self.context.replication.process(self.context.now.monotonic);
             let mut has_progress = self.dispatch_group_events()?;

@@ -135,6 +135,14 @@ impl NodeCore {
         }
     }
 
+    /// Does a bounded amount of work that is not urgent and has no output. Call it when the
+    /// outputs are sent and no write is in flight; otherwise `process` does that work later.
+    pub fn process_idle_work(&mut self) {
+        if self.fatal_error.is_none() {
+            self.fatal_error = self.regions.apply_due_backlogs(&mut self.context).err();
+        }
+    }
+
     /// Returns the monotonic time at which [`process`](Self::process) must run even without input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let timeouts = [

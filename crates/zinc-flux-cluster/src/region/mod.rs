@@ -3,6 +3,7 @@
 //! Invariant: work per wake-up is proportional to the regions that received input or whose timer
 //! is due. Only rare changes, such as a new route or a shutdown, visit every region.
 
+mod backlog;
 mod changes;
 mod cuts;
 mod failure;
@@ -25,6 +26,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::{AccountId, AccountLookup, RegionId, RegionState};
 use zinc_flux_replication::{GroupEvent, GroupId};
 
+use self::backlog::BacklogQueue;
 pub use self::changes::{ChangeCursor, ChangeSet};
 use self::cuts::CutRetention;
 use self::failure::FailureHistory;
@@ -90,6 +92,7 @@ pub(crate) struct RegionHost {
     replicas: ReplicaSet,
     timers: BTreeSet<(Duration, RegionId)>,
     condition: NodeCondition,
+    backlogs: BacklogQueue,
     checkouts: Checkouts,
     frame_router: FrameRouter,
     cut_retention: CutRetention,
@@ -118,6 +121,10 @@ impl RegionHost {
         region: RegionId,
         event: GroupEvent,
     ) -> Result<(), FatalError> {
+        if let GroupEvent::Committed { id, data, .. } = event {
+            return self.handle_committed_record(context, region, id, data);
+        }
+        self.apply_backlog(context, region)?;
         match (event, self.replicas.mark_dirty(region)) {
             (GroupEvent::StateLoaded { index, data, .. }, _) => {
                 let state = RegionState::decode_snapshot(&data).map_err(|source| {
@@ -128,18 +135,6 @@ impl RegionHost {
                     }
                 })?;
                 self.load_state(context, region, state);
-            }
-            (GroupEvent::Committed { id, data, .. }, Some(replica)) => {
-                let marker = replica.apply_record(context, id, &data).map_err(|source| {
-                    FatalError::InvalidRecord {
-                        region,
-                        index: id.index,
-                        source,
-                    }
-                })?;
-                if let Some(marker) = marker {
-                    self.track_cut_snapshot(context, region, marker.retains_state);
-                }
             }
             (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
                 replica.elected_term = Some(term)
@@ -202,7 +197,7 @@ impl RegionHost {
         }
     }
 
-    pub(crate) fn run_timers(&mut self, context: &mut Context) {
+    pub(crate) fn run_timers(&mut self, context: &mut Context) -> Result<(), FatalError> {
         while let Some(&(time, region)) = self.timers.first()
             && time <= context.now.monotonic
         {
@@ -213,6 +208,7 @@ impl RegionHost {
         }
         self.detect_hung_ticks(context);
         self.release_expired_cuts(context);
+        self.apply_overdue_backlogs(context)
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {

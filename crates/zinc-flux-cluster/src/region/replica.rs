@@ -9,6 +9,7 @@ use std::time::Duration;
 use zinc_flux_ledger::{CutMarker, RecordError, RegionState};
 use zinc_flux_replication::LogId;
 
+use super::backlog::Backlog;
 use super::failure::FailureHistory;
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
@@ -18,6 +19,7 @@ use crate::{CommitId, CommitOutcome, HostEventKind};
 
 pub(super) struct Replica {
     pub state: RegionState,
+    pub backlog: Backlog,
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
     pub elected_term: Option<u64>,
     pub leadership: Option<Box<Leadership>>,
@@ -37,6 +39,7 @@ impl Replica {
         let is_host_ready = !context.config.requires_region_ready;
         Self {
             state,
+            backlog: Backlog::default(),
             elected_term: None,
             leadership: None,
             unresolved_commits: VecDeque::new(),

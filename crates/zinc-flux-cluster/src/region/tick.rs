@@ -109,6 +109,7 @@ struct Checkout {
 #[derive(Default)]
 pub(super) struct Checkouts {
     last_id: u64,
+    last_region: RegionId,
     /// Ordered by ID, and therefore by deadline.
     open: BTreeMap<u64, Checkout>,
     hung_ids: BTreeSet<u64>,
@@ -174,6 +175,7 @@ impl RegionHost {
             .monotonic
             .saturating_add(context.config.open_tick_timeout);
         self.checkouts.last_id += 1;
+        self.checkouts.last_region = region;
         let checkout_id = self.checkouts.last_id;
         self.checkouts.open.insert(
             checkout_id,
@@ -284,6 +286,13 @@ impl RegionHost {
                 failures.record_failure(context, leadership, tick, TickFailure::Hang);
             }
         }
+    }
+
+    /// Whether a tick is open, or the node's latest tick is uncommitted.
+    pub(super) fn is_tick_in_progress(&self) -> bool {
+        let replica = self.replicas.by_region.get(&self.checkouts.last_region);
+        !self.checkouts.open.is_empty()
+            || replica.is_some_and(|replica| !replica.unresolved_commits.is_empty())
     }
 
     fn end_checkout(&mut self, checkout_id: u64) {

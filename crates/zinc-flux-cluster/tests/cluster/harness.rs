@@ -258,6 +258,7 @@ impl TestCluster {
             return;
         }
         core.process(now);
+        core.process_idle_work();
         assert!(
             core.get_fatal_error().is_none(),
             "node {node}: {:?}",
