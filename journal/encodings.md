@@ -70,5 +70,5 @@ Ranges are of three runs; other rows ran once.
 
 - The last row is the worst per transfer. An acknowledgement lists every quantity's total, and a
   checkpoint scans a whole column for a few changes.
-- The three applies are a third of a tick. A follower that applied several records of one region together
-  would load its counters once.
+- The three applies are a third of a tick here, where each record is applied at once. A node applies its
+  followers' records in bulk, which this benchmark does not measure.
