@@ -98,8 +98,12 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
     for (name, value, precision) in [
         ("transfers_per_s", performance.transfers_per_s, 0),
         ("commands_per_s", performance.commands_per_s, 0),
-        ("unknown_command_count", performance.unknown_command_count as f64, 0),
-("cpu_cores", performance.cpu_cores, 3),
+        (
+            "unknown_command_count",
+            performance.unknown_command_count as f64,
+            0,
+        ),
+        ("cpu_cores", performance.cpu_cores, 3),
         ("generator_cpu_cores", performance.generator_cpu_cores, 3),
         (
             "on_time_tick_fraction",

@@ -10,6 +10,9 @@ use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
 use crate::{CoreConfig, CoreMetrics, HostEvent, HostEventKind, Now, PacketError};
 
+/// The channel of a packet that carries link frames.
+pub const FRAME_CHANNEL: u8 = Channel::Frame as u8;
+
 /// The kinds of message that share a packet.
 #[derive(Clone, Copy)]
 #[repr(u8)]

@@ -18,6 +18,7 @@ mod route;
 
 pub use account_lookup::{AccountLocation, AccountSearch, AccountSearchResult};
 pub use config::{CoreConfig, Now, Tuning};
+pub use context::FRAME_CHANNEL;
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use metrics::CoreMetrics;

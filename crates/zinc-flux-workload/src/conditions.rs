@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
+use zinc_flux_cluster::FRAME_CHANNEL;
+use zinc_flux_replication::{NodeId, Outbox, split_packet};
 
-use crate::file::FaultKind;
+use crate::file::{FaultKind, NetworkDegradation};
 use crate::random::round_randomly;
 
 /// Delay of a reordered message: longer than a 60 Hz frame, so that later messages overtake it.
 const REORDER_DELAY: Duration = Duration::from_millis(25);
+/// Copies of frames beyond this size per packet are omitted.
+const MAX_REPEATED_FRAME_BYTES: usize = 4 << 20;
 
 /// The faults in force at one time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -112,21 +116,56 @@ impl Conditions {
         })
     }
 
+    fn list_degradations(
+        &self,
+        source: u32,
+        destination: u32,
+    ) -> impl Iterator<Item = NetworkDegradation> {
+        self.faults
+            .iter()
+            .filter_map(move |fault| match fault.kind {
+                FaultKind::NetworkDegradation(degradation)
+                    if fault.affects_node(source) || fault.affects_node(destination) =>
+                {
+                    Some(degradation)
+                }
+                _ => None,
+            })
+    }
+
+    /// Appends `duplicate_frame_count` copies of the link frames in `packet` to it.
+    pub fn repeat_frames(&self, source: u32, destination: u32, packet: &mut Vec<u8>) {
+        let degradations = self.list_degradations(source, destination);
+        let copy_count: usize = degradations
+            .map(|degradation| degradation.duplicate_frame_count as usize)
+            .sum();
+        if copy_count == 0 {
+            return;
+        }
+        let mut outbox = Outbox::default();
+        for (channel, payload) in split_packet(packet.clone().into()).flatten() {
+            if channel == FRAME_CHANNEL {
+                outbox.push(NodeId(destination), channel, |buffer| {
+                    buffer.extend_from_slice(&payload)
+                });
+            }
+        }
+        if let Some((_, frames)) = outbox.pop() {
+            packet.extend(frames.repeat(copy_count.min(MAX_REPEATED_FRAME_BYTES / frames.len())));
+        }
+    }
+
     /// Draws the treatment of one message from `source` to `destination`, partitions included.
     pub fn draw_delivery(&self, source: u32, destination: u32, rng: &mut Rng) -> Delivery {
         let mut is_lost = self.is_partitioned(source, destination);
         let mut copy_count = 1;
         let mut delay = Duration::ZERO;
-        for fault in &self.faults {
-            if let FaultKind::NetworkDegradation(degradation) = fault.kind
-                && (fault.affects_node(source) || fault.affects_node(destination))
-            {
-                is_lost |= rng.f64() * 100.0 < degradation.loss_percent;
-                copy_count += round_randomly(degradation.duplicate_percent / 100.0, rng);
-                delay += Duration::from_secs_f64(rng.f64() * degradation.jitter_ms / 1e3);
-                if rng.f64() * 100.0 < degradation.reorder_percent {
-                    delay += REORDER_DELAY;
-                }
+        for degradation in self.list_degradations(source, destination) {
+            is_lost |= rng.f64() * 100.0 < degradation.loss_percent;
+            copy_count += round_randomly(degradation.duplicate_percent / 100.0, rng);
+            delay += Duration::from_secs_f64(rng.f64() * degradation.jitter_ms / 1e3);
+            if rng.f64() * 100.0 < degradation.reorder_percent {
+                delay += REORDER_DELAY;
             }
         }
         Delivery {

@@ -50,7 +50,8 @@ impl Clock for SystemClock {
 /// Its methods run under the node's lock, so they must not block or call the node.
 pub trait PacketFilter: Send {
     /// Pushes one delay onto the empty `delays` for each copy of the packet to send to `peer`.
-    fn filter_packet(&mut self, peer: NodeId, byte_count: usize, delays: &mut Vec<Duration>);
+    /// It may also change `packet`.
+    fn filter_packet(&mut self, peer: NodeId, packet: &mut Vec<u8>, delays: &mut Vec<Duration>);
 
     /// Returns whether to hide closed and refused connections of `peer`, as a power loss does.
     fn is_silent(&mut self, _peer: NodeId) -> bool {

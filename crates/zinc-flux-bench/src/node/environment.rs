@@ -150,12 +150,10 @@ impl FaultyNetwork {
 }
 
 impl PacketFilter for FaultyNetwork {
-    fn filter_packet(&mut self, peer: NodeId, _byte_count: usize, delays: &mut Vec<Duration>) {
-        let delivery = self.conditions.lock_conditions().draw_delivery(
-            self.conditions.node,
-            peer.0,
-            &mut self.rng,
-        );
+    fn filter_packet(&mut self, peer: NodeId, packet: &mut Vec<u8>, delays: &mut Vec<Duration>) {
+        let conditions = self.conditions.lock_conditions();
+        conditions.repeat_frames(self.conditions.node, peer.0, packet);
+        let delivery = conditions.draw_delivery(self.conditions.node, peer.0, &mut self.rng);
         delays.resize(
             delivery.copy_count,
             delivery.delay + self.one_way_delays[peer.0 as usize],

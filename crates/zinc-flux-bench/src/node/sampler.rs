@@ -47,7 +47,7 @@ impl Sampler {
             network_bytes: metrics.sent_byte_count,
             message_count: metrics.sent_packet_count,
             stale_frame_count: node.inspect_core(|core| core.get_metrics().stale_frame_count),
-peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
+            peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
             data_directory_bytes: sum_file_sizes(&node.get_config().data_dir),
             connection_count: metrics.connection_count,
         }

@@ -26,8 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STATUS_LAG: Duration = Duration::from_secs(5);
 const MAX_PENDING_AUDIT_COUNT: usize = 16;
 const MAX_PENDING_SNAPSHOT_COUNT: usize = 16;
-/// A leader change during an export may discard the retained cut.
-const EXPORT_ATTEMPT_COUNT: usize = 3;
+/// A failed export is repeated within this time, because a leader change may discard the cut.
+const EXPORT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Auditor<'a> {
     state: &'a RunState,
@@ -51,16 +51,13 @@ pub async fn run_auditor(
         auditor.measure_restorations(),
         auditor.wait_for_drain()
     );
-    for _ in 1..EXPORT_ATTEMPT_COUNT {
+    let retry_deadline = clock.get_time() + EXPORT_RETRY_TIMEOUT;
+    loop {
         match auditor.export_final_cut().await {
-            Ok(()) => return Ok(()),
-            Err(error) => eprintln!("repeating the export of the final cut: {error:#}"),
+            Err(_) if !clock.has_reached(retry_deadline) => sleep(POLL_INTERVAL).await,
+            result => return result.context("cannot export the final cut"),
         }
     }
-    auditor
-        .export_final_cut()
-        .await
-        .context("cannot export the final cut")
 }
 
 impl Auditor<'_> {

@@ -74,6 +74,13 @@ fn network_degradation_delays_frames() {
 }
 
 #[test]
+fn duplicate_frames_are_applied_once() {
+    let (report, _) =
+        run_fault("kind='network_degradation', duplicate_frame_count=100, duration_s=2");
+    assert!(report.performance.stale_frames_per_s > report.performance.messages_per_s);
+}
+
+#[test]
 fn wall_clock_step_loses_no_command() {
     let (report, _) = run_fault("kind='wall_clock_step', node_index=1, step_ms=3600000");
     assert_eq!(report.performance.unknown_command_count, 0);

@@ -119,7 +119,11 @@ impl NodeContext {
         )));
     }
 
-    pub fn send_packet(&mut self, environment: &Environment, peer: NodeId, packet: Bytes) {
+    pub fn send_packet(&mut self, environment: &Environment, peer: NodeId, mut packet: Vec<u8>) {
+        environment
+            .conditions
+            .repeat_frames(self.id.0, peer.0, &mut packet);
+        let packet = Bytes::from(packet);
         self.trace_hasher
             .update(&self.time.as_nanos().to_le_bytes());
         self.trace_hasher.update(&packet);

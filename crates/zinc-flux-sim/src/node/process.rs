@@ -293,7 +293,7 @@ impl Process {
             }
             self.sample.message_count += 1;
             self.sample.network_bytes += packet.len() as u64;
-            context.send_packet(environment, peer, packet.into());
+            context.send_packet(environment, peer, packet);
         }
         while let Some(event) = self.core.poll_event() {
             self.host.handle_event(environment, context, event);

@@ -155,6 +155,7 @@ impl Generator<'_> {
             11 => FaultKind::NetworkDegradation(NetworkDegradation {
                 loss_percent: choose_value(self.rng, &[0.0, 5.0, 40.0]),
                 duplicate_percent: choose_value(self.rng, &[0.0, 10.0, 100.0]),
+                duplicate_frame_count: 0,
                 reorder_percent: choose_value(self.rng, &[0.0, 30.0]),
                 jitter_ms: choose_value(self.rng, &[0.0, 5.0, 100.0, 1000.0]),
                 duration_s,

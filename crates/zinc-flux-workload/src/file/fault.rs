@@ -175,6 +175,9 @@ pub struct NetworkDegradation {
     /// Additional copies per 100 messages; 300 delivers every message four times.
     #[serde(default)]
     pub duplicate_percent: f64,
+    /// Additional copies of each link frame, without the other messages that share its packet.
+    #[serde(default)]
+    pub duplicate_frame_count: u32,
     /// Share of the messages that are delayed past later ones.
     #[serde(default)]
     pub reorder_percent: f64,

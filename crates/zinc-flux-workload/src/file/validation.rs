@@ -374,7 +374,7 @@ impl Workload {
                 require_within(
                     "duplicate_percent",
                     degradation.duplicate_percent,
-                    FACTOR_RANGE,
+                    0.0..=1000.0,
                 )?;
                 require_within(
                     "reorder_percent",

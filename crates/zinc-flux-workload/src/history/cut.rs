@@ -69,7 +69,8 @@ fn subtract_amounts(minuend: &[i128], subtrahend: &[i128]) -> Vec<i128> {
 /// An unsigned value above the largest possible world total can only be a wrapped debit.
 fn is_negative(plan: &Plan, quantity_index: usize, value: i128) -> bool {
     let [_, max_initial_value] = plan.get_quantity_group(quantity_index).initial_cell_range;
-    let cell_count = plan.world.regions.len() as i128 * i128::from(plan.workload.world.cells_per_region);
+    let cell_count =
+        plan.world.regions.len() as i128 * i128::from(plan.workload.world.cells_per_region);
     !(0..=cell_count * i128::from(max_initial_value)).contains(&value)
 }
 
@@ -128,8 +129,11 @@ impl CutObservation {
         }
         for (key, balances) in &line.accounts {
             let balances = parse_amounts(balances)?;
-            cut.negative_cell_count +=
-                balances.iter().enumerate().filter(|&(index, &value)| is_negative(plan, index, value)).count() as u64;
+            cut.negative_cell_count += balances
+                .iter()
+                .enumerate()
+                .filter(|&(index, &value)| is_negative(plan, index, value))
+                .count() as u64;
             cut.accounts.push((parse_integer(key)?, balances));
         }
         for link in &line.outbound {

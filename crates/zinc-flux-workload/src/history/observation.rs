@@ -335,8 +335,8 @@ pub struct ResourceSample {
     /// Packets sent to peers.
     pub message_count: u64,
     /// Received frames without new transfers.
-pub stale_frame_count: u64,
-/// The peak resident set size so far.
+    pub stale_frame_count: u64,
+    /// The peak resident set size so far.
     pub peak_rss_bytes: u64,
     /// The current size of the data directory.
     pub data_directory_bytes: u64,

@@ -53,8 +53,8 @@ pub struct Performance {
     pub network_bytes_per_s: f64,
     /// Packets sent between nodes.
     pub messages_per_s: f64,
-/// Received frames without new transfers: duplicates and acknowledgements.
-pub stale_frames_per_s: f64,
+    /// Received frames without new transfers: duplicates and acknowledgements.
+    pub stale_frames_per_s: f64,
 }
 
 pub(super) struct PerformanceMeter<'a> {
@@ -119,7 +119,7 @@ impl<'a> PerformanceMeter<'a> {
             network_bytes_per_s: measure_rates(|sample| sample.network_bytes).calculate_sum(),
             messages_per_s: measure_rates(|sample| sample.message_count).calculate_sum(),
             stale_frames_per_s: measure_rates(|sample| sample.stale_frame_count).calculate_sum(),
-..Performance::default()
+            ..Performance::default()
         };
         self.measure_ticks(&mut performance);
         self.measure_commands(run_end_us, &mut performance);

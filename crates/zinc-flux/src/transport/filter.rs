@@ -32,12 +32,12 @@ impl DelayQueue {
         }
     }
 
-    pub fn push(&mut self, now: Duration, peer_id: NodeId, packet: Vec<u8>) {
+    pub fn push(&mut self, now: Duration, peer_id: NodeId, mut packet: Vec<u8>) {
         if self.byte_count >= MAX_DELAYED_BYTES {
             return;
         }
         self.filter
-            .filter_packet(peer_id, packet.len(), &mut self.delays);
+            .filter_packet(peer_id, &mut packet, &mut self.delays);
         let copies = std::iter::repeat_n(packet, self.delays.len());
         for (delay, copy) in self.delays.drain(..).zip(copies) {
             self.byte_count += copy.len();

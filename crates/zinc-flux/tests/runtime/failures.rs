@@ -94,7 +94,7 @@ struct FaultyNetwork {
 }
 
 impl PacketFilter for FaultyNetwork {
-    fn filter_packet(&mut self, peer: NodeId, _byte_count: usize, delays: &mut Vec<Duration>) {
+    fn filter_packet(&mut self, peer: NodeId, _packet: &mut Vec<u8>, delays: &mut Vec<Duration>) {
         if !(self.is_partitioned.load(Ordering::Relaxed)
             && [self.node_id, peer].contains(&NodeId(0)))
         {
