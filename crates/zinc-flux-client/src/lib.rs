@@ -2,24 +2,7 @@
 //!
 //! The client creates idempotency keys, routes to region leaders, batches concurrent commands and
 //! retries with the same key, so that a command takes effect at most once.
-//!
-//! ```no_run
-//! use zinc_flux_client::api::{ClusterFile, Location, Operation};
-//! use zinc_flux_client::{Client, ClientConfig};
-//!
-//! # async fn mine_ore() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::new(ClientConfig::from(&ClusterFile::load("cluster.json")?))?;
-//! let mine = Operation::Move {
-//!     from: Location::Cell(1),
-//!     to: Location::Account(42.into()),
-//!     quantity: "ore".into(),
-//!     amount: 5.into(),
-//! };
-//! client.execute_operations(7, vec![mine]).await?;
-//! println!("{}", client.get_account(7, 42).await?.get_balance("ore"));
-//! # Ok(())
-//! # }
-//! ```
+//! Start with [`Client::new`] and [`Client::execute_operations`].
 
 mod admin;
 mod commands;
@@ -53,3 +36,7 @@ impl Client {
         })
     }
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/clients.md")]
+mod manual {}

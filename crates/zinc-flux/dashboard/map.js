@@ -149,7 +149,7 @@ export class WorldMap {
     };
     const style = this.overlay?.(region);
     if (style && size < MIN_LABELED_REGION_PIXELS) {
-      fillRegion(style.color, 0.4);
+      fillRegion(style.color, 0.6);
     } else if (style) {
       fillRegion(style.color, 0.1);
       outlineRegion(style.color, 1);

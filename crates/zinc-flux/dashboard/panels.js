@@ -7,6 +7,7 @@
 import { formatColor, formatPercent, getNodeColor } from "./colors.js";
 
 const MAX_LISTED_PROBLEM_COUNT = 100;
+const MAX_OVERLAY_SWATCH_COUNT = 8;
 /** @type {Record<string, string>} */
 const VERDICT_CLASSES = { balanced: "healthy", incomplete: "warning", violation: "critical" };
 
@@ -158,7 +159,7 @@ export function renderAudits(audits) {
  * @param {WorldMap} map
  * @param {Quantity[]} quantities
  */
-export function renderLegend({ layer, ranges }, quantities) {
+export function renderLegend({ layer, ranges, overlay, regions }, quantities) {
   const entries = ranges.map(({ minimum, maximum }, index) => {
     const quantity = quantities.find(({ name }) => name === layer?.quantities[index]);
     const [low, high] = [minimum, maximum].map((value, level) => {
@@ -171,7 +172,15 @@ export function renderLegend({ layer, ranges }, quantities) {
     });
     return createElement("span", [`${quantity?.name}: `, low, " to ", high, ` ${quantity?.unit}`]);
   });
+  const styles = overlay ? regions.map(overlay) : [];
+  const colors = [...new Map(styles.map(({ label, color }) => [label, color]))];
+  colors.sort(([left], [right]) => left.localeCompare(right, "en", { numeric: true }));
+  const step = Math.ceil(colors.length / MAX_OVERLAY_SWATCH_COUNT);
+  const swatches = colors
+    .filter((_, index) => index % step === 0)
+    .map(([label, color]) => createSwatch(color, label));
   updateChildren("legend", entries);
+  updateChildren("overlay-legend", swatches);
 }
 
 /** @param {Region | undefined} region */
@@ -181,9 +190,7 @@ export function renderRegionDetails(region) {
         `Region ${region.id}`,
         `leader ${region.leader ?? "none"}`,
         `replicas ${region.replicas.join(", ")}`,
-        `tick ${region.tick} at ${region.tick_hz} Hz, ${region.tick_cost_us} µs each`,
-        `escrow use ${formatPercent(region.escrow_fraction)}`,
-        `${region.account_count} accounts`,
+        ...describeActivity(region),
         `neighbors ${region.neighbors.join(", ")}`,
         region.blocked_cause,
       ]
@@ -191,4 +198,14 @@ export function renderRegionDetails(region) {
         "Click a region for details. Drag to pan and scroll to zoom. A red region is blocked; a thick yellow border marks a throttled or halted link.",
       ];
   getElement("region-details").textContent = parts.filter(Boolean).join(" · ");
+}
+
+/** @param {Region} region */
+function describeActivity(region) {
+  if (region.tick_hz === 0) return ["no report from a leader"];
+  return [
+    `tick ${region.tick} at ${region.tick_hz} Hz, ${region.tick_cost_us} µs each`,
+    `escrow use ${formatPercent(region.escrow_fraction)}`,
+    `${region.account_count} accounts`,
+  ];
 }

@@ -1,0 +1,66 @@
+"""A typed client for the Zinc Flux HTTP API."""
+
+from .client import Client, generate_command_key
+from .errors import (
+    ApiError,
+    FeedGapError,
+    OutcomeUnknownError,
+    RefusedError,
+    UnavailableError,
+    ZincFluxError,
+)
+from .models import (
+    AccountState,
+    Audit,
+    CellRange,
+    CommandResult,
+    FeedEntry,
+    FeedPage,
+    Problem,
+    Region,
+    StateEntry,
+)
+from .operations import (
+    Account,
+    Carry,
+    Cell,
+    Delete,
+    Get,
+    Move,
+    Operation,
+    Put,
+    RequireAccount,
+    Sink,
+    Source,
+)
+
+__all__ = [
+    "Account",
+    "AccountState",
+    "ApiError",
+    "Audit",
+    "Carry",
+    "Cell",
+    "CellRange",
+    "Client",
+    "CommandResult",
+    "Delete",
+    "FeedEntry",
+    "FeedGapError",
+    "FeedPage",
+    "Get",
+    "Move",
+    "Operation",
+    "OutcomeUnknownError",
+    "Problem",
+    "Put",
+    "RefusedError",
+    "Region",
+    "RequireAccount",
+    "Sink",
+    "Source",
+    "StateEntry",
+    "UnavailableError",
+    "ZincFluxError",
+    "generate_command_key",
+]

@@ -1,0 +1,184 @@
+"""Commands, reads, the command feed and audits."""
+
+import os
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Self
+from uuid import UUID, uuid4
+
+from pydantic import BaseModel, TypeAdapter
+
+from ._transport import Request, Transport
+from .errors import FeedGapError
+from .models import (
+    AccountState,
+    Audit,
+    AuditList,
+    CellRange,
+    CommandResult,
+    FeedEntry,
+    FeedPage,
+    Region,
+    RegionList,
+    StateEntry,
+)
+from .operations import Operation
+
+_DEFAULT_RETRY_TIMEOUT_S = 30
+_COMMAND_ATTEMPT_TIMEOUT_S = 2
+_AUDIT_ATTEMPT_TIMEOUT_S = 20
+_FEED_POLL_INTERVAL_S = 0.1
+_OPERATION_LIST = TypeAdapter(list[Operation])
+
+
+class _ClusterNode(BaseModel):
+    http_url: str
+
+
+class _ClusterFile(BaseModel, hide_input_in_errors=True):
+    token: str
+    ca_certificate: str | None = None
+    nodes: list[_ClusterNode]
+
+
+def generate_command_key() -> UUID:
+    """Returns a new idempotency key: a UUIDv7."""
+    # uuid.uuid7 needs Python 3.14. A UUIDv4 supplies the variant and the random bits.
+    return UUID(f"{time.time_ns() // 1_000_000:012x}7{uuid4().hex[13:]}")
+
+
+class Client:
+    """A thread-safe client of one cluster. It retries on other nodes for `retry_timeout_s`.
+
+    `ca_certificate` is PEM text. With `routes_to_leaders`, requests go to the URLs that region
+    leaders advertise; turn it off behind a tunnel or a load balancer.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        ca_certificate: str | None = None,
+        retry_timeout_s: float = _DEFAULT_RETRY_TIMEOUT_S,
+        routes_to_leaders: bool = True,
+    ) -> None:
+        urls = [urls] if isinstance(urls, str) else urls
+        self._transport = Transport(urls, token, ca_certificate, retry_timeout_s, routes_to_leaders)
+
+    @classmethod
+    def from_cluster_file(
+        cls, path: str | os.PathLike[str], *, retry_timeout_s: float = _DEFAULT_RETRY_TIMEOUT_S
+    ) -> Self:
+        """Reads the URLs, the token and the certificate authority from a `cluster.json`."""
+        file = _ClusterFile.model_validate_json(Path(path).read_text(encoding="utf-8-sig"))
+        urls = [node.http_url for node in file.nodes]
+        return cls(
+            urls, file.token, ca_certificate=file.ca_certificate, retry_timeout_s=retry_timeout_s
+        )
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._transport.http_client.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def execute_command(
+        self, region: int, operations: Iterable[Operation], *, key: UUID | None = None
+    ) -> CommandResult:
+        """Executes `operations` atomically and at most once per `key`, which defaults to a new one.
+
+        After any `ZincFluxError` except `OutcomeUnknownError`, this call had no effect.
+        """
+        encoded_operations = _OPERATION_LIST.dump_python(
+            list(operations), mode="json", by_alias=True, warnings="error"
+        )
+        request = Request(
+            "POST",
+            "commands",
+            region,
+            body={"operations": encoded_operations},
+            key=key or generate_command_key(),
+            attempt_timeout_s=_COMMAND_ATTEMPT_TIMEOUT_S,
+        )
+        return self._transport.fetch_model(CommandResult, request)
+
+    def get_account(self, region: int, account: int) -> AccountState:
+        """Reads `account` linearizably. Status 404 means that `region` does not hold it."""
+        request = Request("GET", f"accounts/{account:d}", region)
+        return self._transport.fetch_model(AccountState, request)
+
+    def locate_account(self, account: int, *, region_hint: int | None = None) -> AccountState:
+        """Finds `account`, in transit too. `region_hint` spares a search of every node."""
+        request = Request("GET", f"accounts/{account:d}", query={"region_hint": region_hint})
+        return self._transport.fetch_model(AccountState, request)
+
+    def read_cells(
+        self, region: int, *quantities: str, first_cell: int = 0, cell_count: int | None = None
+    ) -> CellRange:
+        """Reads committed cell values. The default is every quantity and every cell."""
+        names = ",".join(quantities) or None
+        request = Request(
+            "GET",
+            "cells",
+            region,
+            {"quantities": names, "first_cell": first_cell, "cell_count": cell_count},
+        )
+        return self._transport.fetch_model(CellRange, request)
+
+    def read_state(self, region: int, key: str) -> StateEntry:
+        """Reads the region's own application state. Status 404 means that `key` is absent."""
+        return self._transport.fetch_model(
+            StateEntry, Request("GET", "state", region, {"key": key})
+        )
+
+    def list_regions(self) -> list[Region]:
+        """Returns the state of every region. It may lag."""
+        return self._transport.fetch_model(RegionList, Request("GET", "regions")).regions
+
+    def read_feed(self, region: int, after_sequence: int = 0) -> FeedPage:
+        """Reads a page of the retained commands that follow `after_sequence`."""
+        request = Request("GET", "feed", region, {"after": after_sequence})
+        return self._transport.fetch_model(FeedPage, request)
+
+    def iterate_feed(
+        self,
+        region: int,
+        after_sequence: int = 0,
+        *,
+        follow: bool = False,
+        allow_gaps: bool = False,
+    ) -> Iterator[FeedEntry]:
+        """Yields the commands after `after_sequence`, and with `follow` waits for further ones.
+
+        Raises `FeedGapError` at an entry that is no longer retained, unless `allow_gaps` is true.
+        """
+        while True:
+            page = self.read_feed(region, after_sequence)
+            for entry in page.entries:
+                if entry.sequence != after_sequence + 1 and not allow_gaps:
+                    raise FeedGapError(
+                        f"region {region} no longer retains the sequence numbers "
+                        f"{after_sequence + 1} to {entry.sequence - 1}"
+                    )
+                after_sequence = entry.sequence
+                yield entry
+            if not page.entries or after_sequence >= page.last_sequence:
+                if not follow:
+                    return
+                time.sleep(_FEED_POLL_INTERVAL_S)
+
+    def run_audit(self) -> Audit:
+        """Takes and checks a cut of the whole world."""
+        request = Request("POST", "audits", attempt_timeout_s=_AUDIT_ATTEMPT_TIMEOUT_S)
+        return self._transport.fetch_model(Audit, request)
+
+    def list_audits(self, max_count: int | None = None) -> list[Audit]:
+        """Returns at most the `max_count` latest retained audits, oldest first."""
+        request = Request("GET", "audits", query={"limit": max_count})
+        return self._transport.fetch_model(AuditList, request).audits

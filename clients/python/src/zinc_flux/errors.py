@@ -1,0 +1,43 @@
+"""The client's exceptions."""
+
+from uuid import UUID
+
+from .models import Problem
+
+
+class ZincFluxError(Exception):
+    """The base class of every failed request."""
+
+
+class ApiError(ZincFluxError):
+    """A node answered with `problem`."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(problem)
+        self.problem = problem
+
+    def __str__(self) -> str:
+        return f"{self.problem.detail} (HTTP {self.problem.status})"
+
+
+class RefusedError(ApiError):
+    """The region's state does not permit the command, which had no effect."""
+
+
+class UnavailableError(ZincFluxError):
+    """No node gave a final answer within `retry_timeout_s`."""
+
+
+class OutcomeUnknownError(ZincFluxError):
+    """The command may have taken effect. Only a retry with `key` is safe."""
+
+    def __init__(self, key: UUID) -> None:
+        super().__init__(key)
+        self.key = key
+
+    def __str__(self) -> str:
+        return f"the outcome of the command with key {self.key} is unknown"
+
+
+class FeedGapError(ZincFluxError):
+    """The region no longer retains the next entry of its feed."""

@@ -1,0 +1,133 @@
+"""Response documents. Amounts and totals are exact Python integers."""
+
+from typing import Literal
+from uuid import UUID
+
+from pydantic import Base64Bytes, BaseModel
+
+from .operations import Operation
+
+
+class Problem(BaseModel):
+    """An RFC 9457 problem document. `code` is stable, such as `insufficient_balance`."""
+
+    status: int
+    code: str
+    detail: str
+    operation_index: int | None = None
+    to_region: int | None = None
+
+
+class OperationOutput(BaseModel):
+    """What a `Get` read or a `Put` wrote. `version` is 0 if the entry is absent."""
+
+    operation_index: int
+    version: int
+    value: Base64Bytes | None = None
+
+
+class CommandResult(BaseModel):
+    """The result of a committed command."""
+
+    tick: int
+    outputs: list[OperationOutput]
+
+
+class StateEntry(BaseModel):
+    """One versioned value of application state."""
+
+    version: int
+    value: Base64Bytes
+
+
+class AccountState(BaseModel):
+    """An account and its location. `balances` omits zeros."""
+
+    region: int
+    in_transit_to: int | None = None
+    balances: dict[str, int]
+    state: dict[str, StateEntry]
+
+
+class CellRange(BaseModel):
+    """The committed values of consecutive cells, by quantity name."""
+
+    tick: int
+    first_cell: int
+    cells: dict[str, list[int]]
+
+
+class Region(BaseModel):
+    """The state of one region. It may lag."""
+
+    id: int
+    leader: int | None
+    tick_hz: float
+    tick: int
+    neighbors: list[int]
+    blocked_cause: str | None
+
+
+class FeedEntry(BaseModel):
+    """One committed command. `refusal` is None if it was applied."""
+
+    sequence: int
+    unix_time_ms: int
+    tick: int
+    key: UUID
+    caller: str
+    operations: list[Operation]
+    refusal: str | None = None
+
+
+class FeedPage(BaseModel):
+    """A range of a region's feed. It has no gaps from `first_retained_sequence` on."""
+
+    entries: list[FeedEntry]
+    first_retained_sequence: int
+    last_sequence: int
+
+
+class QuantityBalance(BaseModel):
+    """The world totals of one quantity. `drift` is None if a region did not report."""
+
+    initial: int
+    sources: int
+    sinks: int
+    cells: int
+    accounts: int
+    escrow: int
+    drift: int | None
+
+
+class ReasonTotal(BaseModel):
+    """The cumulative sources and sinks of one quantity with one reason."""
+
+    quantity: str
+    reason: str
+    sources: int
+    sinks: int
+
+
+class Audit(BaseModel):
+    """The checked totals of one cut."""
+
+    epoch: int
+    verdict: Literal["balanced", "violation", "incomplete"]
+    unix_time_ms: int
+    missing_regions: list[int]
+    quantities: dict[str, QuantityBalance]
+    reasons: list[ReasonTotal]
+    violations: list[str]
+
+
+class AuditList(BaseModel):
+    """Earlier audits, oldest first."""
+
+    audits: list[Audit]
+
+
+class RegionList(BaseModel):
+    """Every region, in order of ID."""
+
+    regions: list[Region]

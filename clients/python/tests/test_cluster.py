@@ -1,0 +1,107 @@
+"""Tests against real nodes. The variable ZINC_FLUX is the path of the binary."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import zinc_flux as zf
+
+TIMEOUT_S = 120
+WORLD = """
+name = "test"
+grid = { topology = "grid", column_count = 2, row_count = 2, region_width = 4, region_height = 4 }
+ticks = { default_hz = 1 }
+quantities = [{ name = "ore", initial_cell_value = 1000 }]
+"""
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_S} s"
+        time.sleep(0.02)
+
+
+@pytest.fixture
+def cluster_path(tmp_path: Path) -> Iterator[Path]:
+    (tmp_path / "world.toml").write_text(WORLD)
+    command = [os.environ.get("ZINC_FLUX", "zinc-flux"), "up", "world.toml", "--nodes", "3"]
+    path = tmp_path / "zinc-flux-data" / "cluster.json"
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        try:
+            wait_until(lambda: path.exists() or process.poll() is not None)
+            yield path
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def client(cluster_path: Path) -> Iterator[zf.Client]:
+    with zf.Client.from_cluster_file(cluster_path, retry_timeout_s=TIMEOUT_S) as client:
+        yield client
+
+
+def test_every_operation_round_trips_exactly(client: zf.Client) -> None:
+    amount = 2**63 + 1
+    operations: list[zf.Operation] = [
+        zf.Source(zf.Account(42), "ore", amount, "quest_reward"),
+        zf.Move(zf.Cell(1), zf.Account(42), "ore", 5),
+        zf.Sink(zf.Account(42), "ore", 3, "crafting"),
+        zf.RequireAccount(42),
+        zf.Put("sword", b"\xff\x00", account=42, expected_version=0),
+        zf.Put("weather/é?", b"rain"),
+        zf.Delete("shield", account=42),
+        zf.Get("sword", account=42),
+        zf.Carry(42, to_region=1),
+    ]
+    assert client.execute_command(0, operations).outputs[-1].value == b"\xff\x00"
+    assert [entry.operations for entry in client.iterate_feed(0)] == [operations]
+    assert client.read_cells(0, "ore", cell_count=2).cells == {"ore": [1000, 995]}
+    assert client.read_state(0, "weather/é?").value == b"rain"
+    wait_until(lambda: client.locate_account(42).region == 1)
+    assert client.get_account(1, 42).balances == {"ore": amount + 2}
+
+    with pytest.raises(zf.RefusedError, match="carried to region 1") as refusal:
+        client.execute_command(0, [zf.RequireAccount(42)])
+    assert refusal.value.problem.to_region == 1
+    audit = client.run_audit()
+    assert (audit.verdict, audit.quantities["ore"].sources) == ("balanced", amount)
+    assert audit in client.list_audits()
+
+
+def test_duplicates_take_effect_once_across_a_leader_kill(
+    client: zf.Client, cluster_path: Path
+) -> None:
+    leader = client.list_regions()[0].leader
+    leader_pid = json.loads(cluster_path.read_bytes())["nodes"][leader]["pid"]
+    keys = [zf.generate_command_key() for _ in range(100)]
+
+    def mine_ore(index: int) -> zf.CommandResult:
+        if index == 50:
+            os.kill(leader_pid, signal.SIGKILL)
+        mine = zf.Move(zf.Cell(1), zf.Account(42), "ore", 1)
+        return client.execute_command(0, [mine], key=keys[index % 100])
+
+    with ThreadPoolExecutor(8) as executor:
+        results = list(executor.map(mine_ore, range(200)))
+    assert results[:100] == results[100:]
+    assert client.get_account(0, 42).balances == {"ore": 100}
+    assert sorted(entry.key for entry in client.iterate_feed(0)) == sorted(keys)
+
+
+def test_the_manual_example_runs(cluster_path: Path) -> None:
+    manual = (Path(__file__).parents[3] / "docs" / "clients.md").read_text(encoding="utf-8")
+    [example] = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
+    output = subprocess.check_output(
+        [sys.executable, "-c", example], cwd=cluster_path.parents[1], text=True
+    )
+    assert output.splitlines() == ["{'ore': 2}", "1 bootstrap", "2 bootstrap", "balanced"]

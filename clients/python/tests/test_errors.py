@@ -1,0 +1,94 @@
+"""Tests against a mock server that sends a fixed sequence of responses."""
+
+import contextlib
+import json
+import threading
+import time
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+
+import zinc_flux as zf
+
+Response = tuple[int, object]
+
+
+def create_problem(status: int) -> Response:
+    return status, {"status": status, "code": "test", "detail": "test"}
+
+
+@contextlib.contextmanager
+def connect_to_mock(responses: list[Response]) -> Iterator[zf.Client]:
+    """Also checks that every response is requested, and always with the same key."""
+    keys = set()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            keys.add(self.headers["Idempotency-Key"])
+            status, body = responses.pop(0)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        do_POST = do_GET
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            with zf.Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
+                yield client
+        finally:
+            server.shutdown()
+    assert (responses, len(keys)) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected_error"),
+    [
+        ([401], zf.ApiError),
+        ([429, 401], zf.ApiError),
+        ([503, 401], zf.OutcomeUnknownError),
+        ([503, 429, 409], zf.RefusedError),
+        ([410], zf.OutcomeUnknownError),
+    ],
+)
+def test_a_failure_is_definite_only_if_no_attempt_can_have_run(
+    statuses: list[int], expected_error: type[Exception]
+) -> None:
+    with (
+        connect_to_mock([create_problem(status) for status in statuses]) as client,
+        pytest.raises(zf.ZincFluxError) as error,
+    ):
+        client.execute_command(0, [zf.RequireAccount(42)])
+    assert error.type is expected_error
+
+
+def test_the_feed_reports_evicted_entries() -> None:
+    key = str(zf.generate_command_key())
+    entry = {
+        "sequence": 9,
+        "unix_time_ms": 0,
+        "tick": 0,
+        "key": key,
+        "caller": "",
+        "operations": [],
+    }
+    page = {"entries": [entry], "first_retained_sequence": 9, "last_sequence": 9}
+    with connect_to_mock([(200, page), (200, page)]) as client:
+        with pytest.raises(zf.FeedGapError, match="4 to 8"):
+            list(client.iterate_feed(0, 3))
+        assert [entry.sequence for entry in client.iterate_feed(0, 3, allow_gaps=True)] == [9]
+
+
+def test_keys_are_unique_and_never_dated_ahead() -> None:
+    keys = {zf.generate_command_key() for _ in range(20_000)}
+    assert (len(keys), {key.version for key in keys}) == (20_000, {7})
+    assert max(keys).int >> 80 <= time.time() * 1000
+
+
+@pytest.mark.parametrize("url", ["http://node.invalid", "node.invalid:7400", ""])
+def test_refuses_a_url_that_would_expose_the_token(url: str) -> None:
+    with pytest.raises(ValueError, match="expected https://"):
+        zf.Client(url, "token")
