@@ -48,6 +48,8 @@ pub(super) struct AuditCoordinator {
     /// The callers of the cut whose epoch is being allocated or whose reports are being collected.
     active_callers: Option<Callers>,
     collection: Option<Collection>,
+    /// The result for `active_callers`, while its record is being committed.
+    pending_record: Option<AuditRecord>,
     next_scheduled_time: Option<Duration>,
     /// Each region's latest report to this leader, for the check that counters never decrease.
     previous_reports: Vec<Option<CutReport>>,
@@ -59,6 +61,7 @@ impl AuditCoordinator {
             queued_callers: None,
             active_callers: None,
             collection: None,
+            pending_record: None,
             next_scheduled_time: get_scheduled_time(context),
             previous_reports: Vec::new(),
         }
@@ -102,8 +105,8 @@ impl AuditCoordinator {
         self.active_callers.is_some()
     }
 
-    /// Makes the callers retry, because the epoch could not be proposed.
-    pub fn cancel_start(&mut self, context: &mut Context) {
+    /// Makes the callers retry, because the epoch or the record could not be proposed.
+    pub fn cancel_audit(&mut self, context: &mut Context) {
         for reply_to in self
             .active_callers
             .take()
@@ -159,7 +162,7 @@ impl AuditCoordinator {
             .is_some_and(|collection| collection.pending_requests.contains_key(&id))
     }
 
-    /// Records one region's report. After the last, answers the callers and returns the record to store.
+    /// Records one region's report. After the last, returns the record to store.
     pub fn handle_response(
         &mut self,
         context: &mut Context,
@@ -178,12 +181,21 @@ impl AuditCoordinator {
             collection.pending_requests.is_empty() && collection.next_batch_time.is_none()
         })?;
         let mut record = self.check_cut(context.now, view, collection);
-        for reply_to in self.active_callers.take()?.reply_addresses {
-            context.send_control_response(reply_to, Ok(ControlResponse::Audit(record.clone())));
-        }
+        self.pending_record = Some(record.clone());
         record.result.violations.truncate(STORED_DETAIL_COUNT);
         record.result.missing_regions.truncate(STORED_DETAIL_COUNT);
         Some(record)
+    }
+
+    /// Answers the callers once the record has committed, so that their next request finds it.
+    pub fn answer_callers(&mut self, context: &mut Context) {
+        let Some(record) = self.pending_record.take() else {
+            return;
+        };
+        let callers = self.active_callers.take().unwrap_or_default();
+        for reply_to in callers.reply_addresses {
+            context.send_control_response(reply_to, Ok(ControlResponse::Audit(record.clone())));
+        }
     }
 
     fn check_cut(&mut self, now: Now, view: &ClusterView, collection: Collection) -> AuditRecord {

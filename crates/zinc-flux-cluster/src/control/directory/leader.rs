@@ -83,7 +83,7 @@ impl DirectoryLeader {
                 observed_epoch: self.observations.max_epoch,
             };
             if propose_command(context, &command).is_none() {
-                self.audits.cancel_start(context);
+                self.audits.cancel_audit(context);
             }
         }
         self.audits.send_due_requests(context);
@@ -235,6 +235,7 @@ impl DirectoryLeader {
                 }
             }
             DirectoryCommand::AllocateEpoch { .. } => starts_audit = true,
+            DirectoryCommand::RecordAudit(_) => self.audits.answer_callers(context),
             DirectoryCommand::RegisterNode(..) | DirectoryCommand::SetMemberState(..) => {}
             _ => notifies_all = true,
         }

@@ -95,8 +95,10 @@ impl Directory {
                 leader
                     .audits
                     .handle_response(context, &self.state.view, id, result)
+            && leader::propose_command(context, &state::DirectoryCommand::RecordAudit(record))
+                .is_none()
         {
-            leader::propose_command(context, &state::DirectoryCommand::RecordAudit(record));
+            leader.audits.cancel_audit(context);
         }
     }
 

@@ -186,6 +186,23 @@ async fn traces_a_source_of_a_quantity_added_while_a_node_is_down() {
 }
 
 #[tokio::test]
+async fn a_cut_is_readable_as_soon_as_its_audit_returns() {
+    let cluster = HttpCluster::start(3);
+    for _ in 0..20 {
+        let audit = cluster.client.run_audit(false).await.unwrap();
+        cluster.client.get_region_cut(0, audit.epoch).await.unwrap();
+        assert!(
+            cluster
+                .client
+                .list_audits(2)
+                .await
+                .unwrap()
+                .contains(&audit)
+        );
+    }
+}
+
+#[tokio::test]
 async fn exports_every_metric_of_the_alert_rules() {
     let cluster = HttpCluster::start(1);
     cluster.post_new_command(json!([build_mine(42, 5)])).await;
