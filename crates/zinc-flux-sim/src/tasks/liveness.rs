@@ -98,7 +98,10 @@ async fn check_region(simulation: &Simulation, region: RegionId) {
     if !wait_until(simulation, HEALING_TIMEOUT, has_ticked).await {
         record_timeout(simulation, GroupId(region.0), "tick");
     }
-    if has_diverged(&simulation.get_cluster(), region) {
+    let cluster = simulation.get_cluster();
+    let is_inconsistent = has_diverged(&cluster, region) || has_differing_cuts(&cluster, region);
+    drop(cluster);
+    if is_inconsistent {
         simulation.record_error(format!(
             "region {region}: replicas differ at the same log index"
         ));
@@ -115,6 +118,25 @@ fn has_diverged(cluster: &Cluster, region: RegionId) -> bool {
                 .insert(state.get_applied_index(), snapshot.clone())
                 .is_some_and(|other| other != snapshot)
         })
+}
+
+/// Followers apply records in bulk and are rarely at one index, but their cuts always are.
+fn has_differing_cuts(cluster: &Cluster, region: RegionId) -> bool {
+    let states: Vec<_> = list_cores(cluster)
+        .filter_map(|core| core.get_region_state(region))
+        .collect();
+    let max_epoch = states.iter().map(|state| state.get_epoch()).max();
+    (1..=max_epoch.unwrap_or(0)).any(|epoch| {
+        let cuts: Vec<_> = states
+            .iter()
+            .filter_map(|state| state.get_cut(epoch).ok())
+            .collect();
+        cuts.windows(2).any(|pair| {
+            let snapshots = pair[0].snapshot.as_ref().zip(pair[1].snapshot.as_ref());
+            pair[0].report != pair[1].report
+                || snapshots.is_some_and(|(first, second)| first != second)
+        })
+    })
 }
 
 async fn wait_until(
