@@ -8,7 +8,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use zinc_flux_sim::{Coverage, Outcome, Scenario};
 
-const MAX_PRINTED_FAILURE_COUNT: usize = 8;
+const MAX_PRINTED_FAILURE_COUNT: usize = 12;
 const PROGRESS_INTERVAL: u64 = 10_000;
 
 /// Runs random fault schedules in virtual time. RUST_LOG=info prints the events of a run.

@@ -16,8 +16,8 @@ use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{RegionEvent, RegionObservation};
 
-use crate::Coverage;
 use crate::node::{Environment, Input, MIN_NETWORK_LATENCY, Node, NodeContext};
+use crate::{Coverage, FaultPath};
 
 /// With fewer active nodes in a window, waking other threads costs more than it saves.
 const MIN_PARALLEL_NODE_COUNT: usize = 16;
@@ -172,6 +172,9 @@ impl Cluster {
             ..
         }) = observation
         {
+            let has_changed = self.find_leader(region).0 != node;
+            self.coverage
+                .add_count(FaultPath::LeaderChanged, has_changed.into());
             let first_leader = *self.leaders.entry((region, term)).or_insert(node);
             if first_leader != node {
                 let message = format!(

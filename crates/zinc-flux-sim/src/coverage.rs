@@ -25,6 +25,8 @@ pub enum FaultPath {
     IdentityDuplicated,
     /// A node finished a graceful shutdown.
     ShutdownCompleted,
+    /// Another node took over a region.
+    LeaderChanged,
     /// A rejoin found a peer's log ahead of its own.
     RejoinLagged,
     /// A message from or to an earlier incarnation was discarded.
@@ -43,7 +45,7 @@ pub enum FaultPath {
     StaleTickRefused,
     /// A proposed tick was overwritten by a later leader.
     TickDiscarded,
-    /// A region refused a tick after repeated physics failures.
+    /// A region was paused after repeated physics failures.
     RegionPaused,
     /// An escrow bound refused outflow.
     LinkThrottled,

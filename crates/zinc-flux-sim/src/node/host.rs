@@ -102,9 +102,7 @@ impl Host {
                 Err(TickError::Backpressure { .. }) => {
                     context.coverage.mark_path(FaultPath::TickBackpressure)
                 }
-                Err(TickError::Paused { .. }) => {
-                    context.coverage.mark_path(FaultPath::RegionPaused)
-                }
+
                 Err(_) => {}
             }
         }
@@ -165,7 +163,13 @@ impl RunningTick {
     ) {
         if self.has_panicked || context.rng.f64() < environment.options.tick_rollback_probability {
             context.coverage.mark_path(FaultPath::TickRolledBack);
-            return core.abort_tick(now, self.tick, self.has_panicked);
+            core.abort_tick(now, self.tick, self.has_panicked);
+            let is_paused = core
+                .get_region_status(self.observation.region)
+                .is_some_and(|status| status.is_paused);
+            return context
+                .coverage
+                .add_count(FaultPath::RegionPaused, is_paused.into());
         }
         let cost = TICK_COST_PER_VALUE
             * self.tick.get_cell_count()

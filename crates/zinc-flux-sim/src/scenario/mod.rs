@@ -24,6 +24,7 @@ use crate::node::{Environment, Node};
 use crate::simulation::Simulation;
 use crate::{Action, Coverage, SimulationOptions, tasks};
 
+const MAX_LISTED_ERROR_COUNT: usize = 3;
 /// Above this many nodes, logs are compacted earlier so that all disks fit in memory.
 const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
 
@@ -267,6 +268,7 @@ fn list_failures(plan: &Plan, history: &History) -> Vec<String> {
         .into_iter()
         .filter(|&(_, value)| value > 0);
     let mut failures = history.get_errors().to_vec();
+    failures.truncate(MAX_LISTED_ERROR_COUNT);
     failures.extend(fields.map(|(name, value)| format!("{name} is {value}")));
     failures.extend(correctness.findings);
     failures
