@@ -38,6 +38,8 @@ pub struct GroupStatus {
     pub route: Route,
     /// The nodes that hold learners.
     pub learners: Vec<NodeId>,
+    /// The sets of nodes of which a quorum needs a majority each: two during a replacement.
+    pub voter_sets: Vec<Vec<NodeId>>,
     /// The ID of this replica.
     pub replica: ReplicaId,
     /// The node and ID of each voter, those of an uncommitted change included. After a disk

@@ -124,6 +124,7 @@ pub(super) struct ReplicaSummary {
     /// Whether the replica is a voter that has finished its rejoin.
     pub can_vote: bool,
     pub id: ReplicaId,
+    pub voter_sets: Vec<Vec<NodeId>>,
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.

@@ -159,16 +159,20 @@ fn plan_recovery(
             "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
         )));
     };
-    let is_quorum = |count: usize| count * 2 > newest.voter_nodes.len();
+    let is_quorum = |nodes: &[NodeId]| {
+        newest
+            .voter_sets
+            .iter()
+            .all(|set| 2 * set.iter().filter(|node| nodes.contains(node)).count() > set.len())
+    };
     let voters = replicas
         .iter()
         .filter(|(node, _, replica)| holds_voter(&newest.voter_replicas, *node, replica.id));
-    if is_quorum(
-        voters
-            .clone()
-            .filter(|(_, _, replica)| replica.can_vote)
-            .count(),
-    ) {
+    let active_nodes: Vec<_> = voters
+        .clone()
+        .filter_map(|&(node, _, replica)| replica.can_vote.then_some(node))
+        .collect();
+    if is_quorum(&active_nodes) {
         return Err(ControlError::Conflict(format!(
             "{name} has a quorum and needs no recovery"
         )));
@@ -193,10 +197,7 @@ fn plan_recovery(
         risks: Vec::new(),
         is_applied: false,
     };
-    let committed_voters = voter_nodes
-        .iter()
-        .filter(|node| newest.voter_nodes.contains(node));
-    if is_quorum(committed_voters.count()) {
+    if is_quorum(&voter_nodes) {
         report.risks.push(format!(
             "Nodes {} are a quorum, so no committed entry is lost, unless one of their disks is old or corrupt.",
             format_nodes(&voter_nodes)

@@ -18,6 +18,7 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
                 status.replica,
             ),
         id: status.replica,
+        voter_sets: status.voter_sets,
         voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,
         reaches_all_voters: status.healthy_voters.len() == status.route.voters.len(),

@@ -149,6 +149,11 @@ impl Replica {
             route: self.get_route(),
             learners: collect_nodes(&self.membership.learners),
             replica: self.get_id(),
+            voter_sets: [&self.membership.voters, &self.membership.outgoing_voters]
+                .into_iter()
+                .filter(|voters| !voters.is_empty())
+                .map(collect_nodes)
+                .collect(),
             voter_replicas: self.list_voter_replicas(),
             is_reconfiguring: self.is_reconfiguring(),
             healthy_voters: collect_voters(Readiness::Following),

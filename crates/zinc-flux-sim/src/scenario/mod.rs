@@ -158,6 +158,10 @@ impl Scenario {
             perform_actions(simulation, &self.actions),
             simulation.sleep_until(simulation.plan.get_load_end()),
         );
+        // This corrects the wall clocks. A leader whose clock is far behind refuses every new key.
+        simulation
+            .get_cluster()
+            .update_environment(|environment| environment.conditions = Conditions::default());
         tasks::check_liveness(simulation, self.allows_recovery()).await;
         let drain_timeout = get_drain_timeout(&simulation.plan);
         if simulation

@@ -137,7 +137,7 @@ impl Generator<'_> {
                 duration_s,
             },
             6 => FaultKind::WallClockStep {
-                step_ms: choose_value(self.rng, &[-2e4, -2e3, 2e3, 1e7]),
+                step_ms: choose_value(self.rng, &[-1e7, -2e3, 2e3, 1e7]),
             },
             7 => FaultKind::RollingRestart {
                 interval_s: choose_value(self.rng, &[0.0, 0.1, 0.5]),
