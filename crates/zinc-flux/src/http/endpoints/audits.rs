@@ -1,6 +1,7 @@
 //! Audits and the state of regions at their cuts.
 
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
@@ -82,13 +83,23 @@ pub async fn get_region_cut(
     }))
 }
 
+const AUDIT_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
+const AUDIT_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Only the directory allocates epochs: `TakeCut` with a later one would preempt future audits.
 async fn require_audited_epoch(session: &Session, epoch: u64) -> ApiResult<()> {
     let audited_epoch = &session.server.audited_epoch;
-    if epoch > audited_epoch.load(Ordering::Relaxed)
-        && let Some(audit) = fetch_audits(session, 1).await?.pop()
-    {
-        audited_epoch.fetch_max(audit.epoch, Ordering::Relaxed);
+    // An audit answers before the directory commits its record, so a new epoch is listed late.
+    let deadline = Instant::now() + AUDIT_RECORD_TIMEOUT;
+    while epoch > audited_epoch.load(Ordering::Relaxed) && Instant::now() < deadline {
+        let latest_epoch = fetch_audits(session, 1)
+            .await?
+            .pop()
+            .map_or(0, |audit| audit.epoch);
+        audited_epoch.fetch_max(latest_epoch, Ordering::Relaxed);
+        if epoch > latest_epoch {
+            tokio::time::sleep(AUDIT_RECORD_POLL_INTERVAL).await;
+        }
     }
     if (1..=audited_epoch.load(Ordering::Relaxed)).contains(&epoch) {
         return Ok(());
