@@ -1,6 +1,7 @@
 //! `audit` and `backup`: commands that take a cut.
 
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -17,14 +18,47 @@ use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
 
+/// The HTTP status of a cut that a region no longer retains.
+const CUT_EVICTED_STATUS: u16 = 410;
+
 pub async fn run_audit(arguments: &AuditArguments) -> Result<()> {
-    let client = arguments.report.connection.create_client()?;
+    retry_evicted_cut(&arguments.report.connection, async |client| {
+        try_audit(client, arguments).await
+    })
+    .await
+}
+
+pub async fn save_backup(path: &Path, connection: &Connection) -> Result<()> {
+    retry_evicted_cut(connection, async |client| try_backup(client, path).await).await
+}
+
+/// Repeats `run_attempt` while a region move or a concurrent export evicts its cut.
+async fn retry_evicted_cut(
+    connection: &Connection,
+    run_attempt: impl AsyncFn(&Client) -> Result<()>,
+) -> Result<()> {
+    let client = connection.create_client()?;
+    let start_time = Instant::now();
+    loop {
+        let result = run_attempt(&client).await;
+        let client_error = result.as_ref().err().and_then(|error| error.downcast_ref());
+        if client_error.and_then(ClientError::get_status) != Some(CUT_EVICTED_STATUS)
+            || start_time.elapsed() >= connection.timeout
+        {
+            return result;
+        }
+        // The jitter keeps two callers from evicting each other's cuts in turn.
+        tokio::time::sleep(start_time.elapsed().mul_f64(fastrand::f64())).await;
+    }
+}
+
+async fn try_audit(client: &Client, arguments: &AuditArguments) -> Result<()> {
     let export_file = arguments
         .export
         .as_deref()
         .map(AtomicFile::create)
         .transpose()?;
-    let audit = take_cut(&client, export_file.is_some()).await;
+    let audit = take_cut(client, export_file.is_some()).await;
     let audit = match audit {
         Err(error) if error.is_retryable() => {
             if arguments.report.json {
@@ -37,7 +71,7 @@ pub async fn run_audit(arguments: &AuditArguments) -> Result<()> {
         audit => audit?,
     };
     if let Some(file) = export_file.filter(|_| audit.missing_regions.is_empty()) {
-        export_cut(&client, &audit, file).await?;
+        export_cut(client, &audit, file).await?;
     }
     if arguments.report.json {
         print_json(&audit)?;
@@ -47,9 +81,8 @@ pub async fn run_audit(arguments: &AuditArguments) -> Result<()> {
     require_balance(&audit)
 }
 
-pub async fn save_backup(path: &Path, connection: &Connection) -> Result<()> {
-    let client = connection.create_client()?;
-    let audit = take_cut(&client, true).await?;
+async fn try_backup(client: &Client, path: &Path) -> Result<()> {
+    let audit = take_cut(client, true).await?;
     require_balance(&audit)?;
     // Read after the cut, the definition has every quantity that a snapshot can hold.
     let definition = client.get_world_definition().await?;
@@ -61,7 +94,7 @@ pub async fn save_backup(path: &Path, connection: &Connection) -> Result<()> {
         definition,
     };
     let mut writer = BackupWriter::create(path, header)?;
-    download_cut(&client, &audit, Ok, |snapshot| {
+    download_cut(client, &audit, Ok, |snapshot| {
         writer.append_snapshot(&snapshot)
     })
     .await?;
@@ -123,10 +156,11 @@ async fn download_cut<T: Send + 'static>(
     let bar = start_progress_bar("Downloading regions", Some(audit.region_count as usize));
     let download_region = async |region| match client.read_cut_snapshot(region, audit.epoch).await {
         Ok(snapshot) => spawn_blocking(move || convert_snapshot(snapshot)).await?,
-        Err(error) => Err(Failure::Incomplete(format!(
-            "the cut is incomplete: region {region}: {error}"
-        ))
-        .into()),
+        Err(error) => Err(
+            anyhow::Error::new(error).context(Failure::Incomplete(format!(
+                "the cut is incomplete at region {region}"
+            ))),
+        ),
     };
     let mut regions = stream::iter(0..audit.region_count)
         .map(download_region)

@@ -123,3 +123,28 @@ fn tick_rate_set_by_an_operator_survives_a_failover() {
             && region["tick_hz"] == 60.0
     });
 }
+
+#[test]
+fn concurrent_backups_and_exports_all_complete() {
+    let cluster = Cluster::start("--nodes 1");
+    let workspace = &cluster.workspace;
+    std::thread::scope(|scope| {
+        for command in [
+            "backup 0.backup",
+            "audit --export 0.jsonl",
+            "backup 1.backup",
+            "audit --export 1.jsonl",
+        ] {
+            scope.spawn(move || workspace.run_command(&format!("{command} --timeout 2m")));
+        }
+    });
+    for index in 0..2 {
+        workspace.run_command(&format!("restore {index}.backup --dry-run"));
+        assert!(
+            workspace
+                .run_export_checker(&[format!("{index}.jsonl")])
+                .status
+                .success()
+        );
+    }
+}
