@@ -11,10 +11,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use socket2::{Domain, Socket, Type};
 use uuid::Uuid;
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
@@ -191,7 +192,7 @@ impl NodeLayout {
         let port_count = node_count.saturating_mul(2);
         let mut candidates: Vec<u16> = LOOPBACK_PORTS.collect();
         fastrand::Rng::with_seed(generate_seed()).shuffle(&mut candidates);
-        let is_free = |port: &u16| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok();
+        let is_free = |port: &u16| reserve_loopback_port(*port).is_ok();
         let ports: Vec<u16> = candidates
             .into_iter()
             .filter(is_free)
@@ -348,6 +349,18 @@ fn write_node_files(
             (PRIVATE_KEY_FILE, &certificate.private_key_pem),
         ],
     )
+}
+
+/// Leaves the free `port` in TCP's TIME_WAIT state. For about a minute a node can bind it, because
+/// it sets `SO_REUSEADDR`, while a concurrent layout cannot select it.
+fn reserve_loopback_port(port: u16) -> io::Result<()> {
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+    let listener = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    listener.bind(&address.into())?;
+    listener.set_reuse_address(true)?;
+    listener.listen(1)?;
+    let _client = TcpStream::connect(address)?;
+    listener.accept().map(drop)
 }
 
 fn format_node_directory(node_id: NodeId) -> String {

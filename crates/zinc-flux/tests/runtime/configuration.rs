@@ -187,3 +187,16 @@ fn added_node_shares_world_seeds_and_authority() {
         Err(LayoutError::NotExtensible { node_count: 1, .. })
     ));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn consecutive_layouts_share_no_port() {
+    let layouts = [(); 2]
+        .map(|()| NodeLayout::find_loopback_layouts(150).unwrap())
+        .concat();
+    let ports: std::collections::BTreeSet<_> = layouts
+        .iter()
+        .flat_map(|node| [node.peer_port, node.http_port])
+        .collect();
+    assert_eq!(ports.len(), 600);
+}
