@@ -16,13 +16,54 @@ use zinc_flux_workload::file::{Fault, FaultKind, FaultTarget, NetworkDegradation
 use super::Scenario;
 use super::random::choose_value;
 use crate::Action;
+use ActionType::*;
+use FaultType::*;
 
-/// Fault kinds are numbered so that those valid in a one-node world come first, disk damage last.
-const LOCAL_FAULT_KIND_COUNT: u8 = 8;
-const NON_DESTRUCTIVE_FAULT_KIND_COUNT: u8 = 12;
-const FAULT_KIND_COUNT: u8 = 17;
-const LOCAL_ACTION_KIND_COUNT: u8 = 5;
-const ACTION_KIND_COUNT: u8 = 11;
+#[derive(Clone, Copy, PartialEq)]
+enum FaultType {
+    Kill,
+    PowerLoss,
+    Pause,
+    DiskStall,
+    DiskFull,
+    DiskLatency,
+    ClockStep,
+    RollingRestart,
+    Partition,
+    OneWayPartition,
+    Degradation,
+    Wipe,
+    Corruption,
+    Rollback,
+}
+
+#[derive(Clone, Copy)]
+enum ActionType {
+    AddQuantity,
+    Panic,
+    Hang,
+    Resign,
+    Unload,
+    Join,
+    Drain,
+    Move,
+}
+
+// A repeated element is drawn more often. A one-node world has only the local types.
+const LOCAL_FAULTS: &[FaultType] = &[
+    Kill,
+    PowerLoss,
+    Pause,
+    DiskStall,
+    DiskFull,
+    DiskLatency,
+    ClockStep,
+    RollingRestart,
+];
+const NETWORK_FAULTS: &[FaultType] = &[Partition, Partition, OneWayPartition, Degradation];
+const DISK_DAMAGE: &[FaultType] = &[Wipe, Corruption, Rollback, Rollback, Rollback];
+const LOCAL_ACTIONS: &[ActionType] = &[AddQuantity, Panic, Hang, Resign, Unload];
+const MEMBERSHIP_ACTIONS: &[ActionType] = &[Join, Drain, Drain, Move, Move, Move];
 
 struct Generator<'a> {
     scenario: &'a mut Scenario,
@@ -41,30 +82,30 @@ pub(super) fn add_random_faults(scenario: &mut Scenario, rng: &mut Rng) {
         node_count,
         previous_time_s: 0.0,
     };
-    let (fault_kind_count, action_kind_count) = if node_count == 1 {
-        (LOCAL_FAULT_KIND_COUNT, LOCAL_ACTION_KIND_COUNT)
-    } else if generator.add_exclusive_disk_fault() {
-        (NON_DESTRUCTIVE_FAULT_KIND_COUNT, ACTION_KIND_COUNT)
-    } else {
-        (FAULT_KIND_COUNT, ACTION_KIND_COUNT)
-    };
-    let fault_kinds = generator.draw_subset(fault_kind_count);
-    let action_kinds = generator.draw_subset(action_kind_count);
-    let action_probability = choose_value(generator.rng, &[0.0, 0.3, 0.5]);
-    for _ in 0..generator.rng.u8(1..=16) {
-        let is_action = generator.rng.f64() < action_probability;
-        let kind = choose_value(
-            generator.rng,
-            if is_action {
-                &action_kinds
-            } else {
-                &fault_kinds
-            },
-        );
-        if is_action {
-            generator.add_action(kind)
+    let (mut faults, mut actions) = (LOCAL_FAULTS.to_vec(), LOCAL_ACTIONS.to_vec());
+    if node_count > 1 {
+        faults.extend(NETWORK_FAULTS);
+        actions.extend(MEMBERSHIP_ACTIONS);
+        if generator.rng.u8(..4) == 0 {
+            // Rejoins during membership changes have the most interleavings.
+            (faults, actions) = (
+                vec![Rollback, Rollback, PowerLoss, Partition, DiskStall],
+                vec![Move],
+            );
+        } else if !generator.add_exclusive_disk_fault() {
+            faults.extend(DISK_DAMAGE);
+        }
+    }
+    let (faults, actions) = (
+        generator.draw_subset(&faults),
+        generator.draw_subset(&actions),
+    );
+    let action_probability = choose_value(generator.rng, &[0.0, 0.3, 0.3, 0.5]);
+    for _ in 0..generator.rng.u8(1..=20) {
+        if generator.rng.f64() < action_probability {
+            generator.add_action(&actions);
         } else {
-            generator.add_fault(kind)
+            generator.add_fault(&faults);
         }
     }
     if generator.rng.u8(..10) == 0 {
@@ -73,9 +114,9 @@ pub(super) fn add_random_faults(scenario: &mut Scenario, rng: &mut Rng) {
 }
 
 impl Generator<'_> {
-    fn draw_subset(&mut self, kind_count: u8) -> Vec<u8> {
+    fn draw_subset<T: Copy>(&mut self, values: &[T]) -> Vec<T> {
         (0..self.rng.u8(2..=7))
-            .map(|_| self.rng.u8(..kind_count))
+            .map(|_| choose_value(self.rng, values))
             .collect()
     }
 
@@ -124,35 +165,35 @@ impl Generator<'_> {
         })
     }
 
-    fn draw_fault_kind(&mut self, kind: u8, duration_s: f64) -> FaultKind {
+    fn draw_fault_kind(&mut self, fault_type: FaultType, duration_s: f64) -> FaultKind {
         let restart_after_s = duration_s;
-        match kind {
-            0 => FaultKind::ProcessKill { restart_after_s },
-            1 => FaultKind::PowerLoss { restart_after_s },
-            2 => FaultKind::ProcessPause { duration_s },
-            3 => FaultKind::DiskStall { duration_s },
-            4 => FaultKind::DiskFull { duration_s },
-            5 => FaultKind::DiskLatency {
+        match fault_type {
+            Kill => FaultKind::ProcessKill { restart_after_s },
+            PowerLoss => FaultKind::PowerLoss { restart_after_s },
+            Pause => FaultKind::ProcessPause { duration_s },
+            DiskStall => FaultKind::DiskStall { duration_s },
+            DiskFull => FaultKind::DiskFull { duration_s },
+            DiskLatency => FaultKind::DiskLatency {
                 added_sync_latency_ms: choose_value(self.rng, &[10.0, 50.0, 400.0]),
                 duration_s,
             },
-            6 => FaultKind::WallClockStep {
+            ClockStep => FaultKind::WallClockStep {
                 step_ms: choose_value(self.rng, &[-1e7, -2e3, 2e3, 1e7]),
             },
-            7 => FaultKind::RollingRestart {
+            RollingRestart => FaultKind::RollingRestart {
                 interval_s: choose_value(self.rng, &[0.0, 0.1, 0.5]),
                 restart_after_s,
             },
-            8 | 9 => FaultKind::Partition {
+            Partition => FaultKind::Partition {
                 isolated_node_range: self.draw_node_range(),
                 duration_s,
             },
-            10 => FaultKind::OneWayPartition {
+            OneWayPartition => FaultKind::OneWayPartition {
                 source_node_range: self.draw_node_range(),
                 destination_node_range: self.draw_node_range(),
                 duration_s,
             },
-            11 => FaultKind::NetworkDegradation(NetworkDegradation {
+            Degradation => FaultKind::NetworkDegradation(NetworkDegradation {
                 loss_percent: choose_value(self.rng, &[0.0, 5.0, 40.0]),
                 duplicate_percent: choose_value(self.rng, &[0.0, 10.0, 100.0]),
                 duplicate_frame_count: 0,
@@ -160,25 +201,26 @@ impl Generator<'_> {
                 jitter_ms: choose_value(self.rng, &[0.0, 5.0, 100.0, 1000.0]),
                 duration_s,
             }),
-            12 => FaultKind::DiskWipe { restart_after_s },
-            13 => FaultKind::DiskCorruption { restart_after_s },
-            _ => FaultKind::DiskRollback {
+            Wipe => FaultKind::DiskWipe { restart_after_s },
+            Corruption => FaultKind::DiskCorruption { restart_after_s },
+            Rollback => FaultKind::DiskRollback {
                 age_s: choose_value(self.rng, &[0.01, 0.1, 0.5, 2.0, 20.0]),
                 restart_after_s,
             },
         }
     }
 
-    fn add_fault(&mut self, kind: u8) {
+    fn add_fault(&mut self, types: &[FaultType]) {
+        let fault_type = choose_value(self.rng, types);
         let (at_s, duration_s) = self.draw_interval();
-        let is_disk_damage = kind >= NON_DESTRUCTIVE_FAULT_KIND_COUNT;
+        let is_disk_damage = DISK_DAMAGE.contains(&fault_type);
         let target = match self.rng.u8(..if is_disk_damage { 6 } else { 9 }) {
             0..3 => FaultTarget::NodeIndex(self.draw_node().0),
             3..6 => FaultTarget::OwnerOfRegion([0, 0]),
             6..8 => FaultTarget::NodeRange(self.draw_node_range()),
             _ => FaultTarget::NodeRange([0, self.node_count - 1]),
         };
-        let kind = self.draw_fault_kind(kind, duration_s);
+        let kind = self.draw_fault_kind(fault_type, duration_s);
         let has_target = !matches!(
             kind,
             FaultKind::Partition { .. } | FaultKind::OneWayPartition { .. }
@@ -190,26 +232,26 @@ impl Generator<'_> {
         });
     }
 
-    fn add_action(&mut self, kind: u8) {
+    fn add_action(&mut self, types: &[ActionType]) {
         let (at_s, duration_s) = self.draw_interval();
         let (region, node, duration) = (
             self.draw_region(),
             self.draw_node(),
             Duration::from_secs_f64(duration_s),
         );
-        let action = match kind {
-            0 => Action::AddQuantity(format!("added_{}", self.rng.u8(..3))),
-            1 => Action::PanicPhysics(region, duration),
-            2 => Action::HangPhysics(region, duration),
-            3 => Action::ResignRegion(region),
-            4 => Action::UnloadRegion(region, duration),
-            5 => Action::JoinNode(NodeId(self.node_count)),
-            6 | 7 => Action::SetMemberState(
+        let action = match choose_value(self.rng, types) {
+            AddQuantity => Action::AddQuantity(format!("added_{}", self.rng.u8(..3))),
+            Panic => Action::PanicPhysics(region, duration),
+            Hang => Action::HangPhysics(region, duration),
+            Resign => Action::ResignRegion(region),
+            Unload => Action::UnloadRegion(region, duration),
+            Join => Action::JoinNode(NodeId(self.node_count)),
+            Drain => Action::SetMemberState(
                 node,
                 choose_value(self.rng, &[MemberState::Draining, MemberState::Removed]),
                 duration,
             ),
-            _ => {
+            Move => {
                 let mut nodes: Vec<_> = (0..self.node_count).map(NodeId).collect();
                 self.rng.shuffle(&mut nodes);
                 nodes.truncate(choose_value(self.rng, &[1, 3, 3]));

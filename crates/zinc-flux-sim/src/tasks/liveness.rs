@@ -201,11 +201,21 @@ async fn recover_blocked_groups(simulation: Simulation) {
     }
 }
 
-async fn recover_group(simulation: &Simulation, group: GroupId) {
-    let is_blocked = list_cores(&simulation.get_cluster())
+fn waits_for_lost_voter(cluster: &Cluster, group: GroupId) -> bool {
+    let statuses: Vec<_> = list_cores(cluster)
         .filter_map(|core| core.get_replication().get_group_status(group))
-        .any(|status| matches!(status.rejoin, RejoinStatus::Waiting { .. }));
-    if !is_blocked {
+        .collect();
+    let is_awaited = |node| {
+        statuses.iter().any(|status| matches!(&status.rejoin, RejoinStatus::Waiting { nodes } if nodes.contains(node)))
+    };
+    let mut voters = statuses.iter().flat_map(|status| &status.voter_replicas);
+    voters.any(|(node, replica)| {
+        is_awaited(node) && statuses.iter().all(|status| status.replica != *replica)
+    })
+}
+
+async fn recover_group(simulation: &Simulation, group: GroupId) {
+    if !waits_for_lost_voter(&simulation.get_cluster(), group) {
         return;
     }
     for _ in 0..MAX_RECOVERY_ATTEMPT_COUNT {
