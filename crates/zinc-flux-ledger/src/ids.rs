@@ -92,6 +92,18 @@ impl CommandKey {
         Self(builder.into_uuid().as_u128())
     }
 
+    /// Validates a UUIDv7 in network byte order.
+    pub fn from_bytes(bytes: [u8; 16]) -> Result<Self, ParseIdError> {
+        let uuid = Uuid::from_bytes(bytes);
+        match uuid.get_version_num() {
+            7 => Ok(Self(uuid.as_u128())),
+            version => Err(ParseIdError::WrongVersion {
+                text: uuid.to_string(),
+                version,
+            }),
+        }
+    }
+
     /// Returns the creation time that the key states.
     pub fn get_unix_time_ms(self) -> u64 {
         (self.0 >> 80) as u64
@@ -108,14 +120,7 @@ impl FromStr for CommandKey {
     type Err = ParseIdError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let uuid = parse_uuid(text)?;
-        match uuid.get_version_num() {
-            7 => Ok(Self(uuid.as_u128())),
-            version => Err(ParseIdError::WrongVersion {
-                text: text.to_owned(),
-                version,
-            }),
-        }
+        Self::from_bytes(parse_uuid(text)?.into_bytes())
     }
 }
 

@@ -1,0 +1,301 @@
+//! The replies to commands and reads.
+//!
+//! Invariant: a reply is written once, so views of it stay valid until it is freed.
+
+use std::mem::MaybeUninit;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use zinc_flux::{
+    Account, AccountId, AccountLookup, CommandOutcome, CommandReply, NodeHandle, OperationOutput,
+    Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestResult, Response,
+};
+
+use crate::account::{ZfStateView, copy_balances};
+use crate::arguments::require_pointer;
+use crate::node::{ZfNode, call_node};
+use crate::status::{CallResult, Failure, ZfStatus, run_call};
+
+/// A reply that may not have arrived yet. One thread at a time may use it. Its getters return
+/// `ZF_STATUS_PENDING` until `zf_reply_wait` has returned another status.
+pub struct ZfReply(ReplyState);
+
+enum ReplyState {
+    Pending(mpsc::Receiver<RequestResult>),
+    Complete(Box<RequestResult>),
+}
+
+/// What became of an executed command. Any value but the first is a refusal without effect.
+#[repr(u32)]
+#[allow(missing_docs, reason = "the names are those of `Refusal`")]
+pub enum ZfOutcome {
+    Applied = 0,
+    InsufficientBalance = 1,
+    BalanceOverflow = 2,
+    UnknownCell = 3,
+    UnknownQuantity = 4,
+    AccountNotFound = 5,
+    AccountMoved = 6,
+    NotNeighbor = 7,
+    ParcelEscrowFull = 8,
+    LinkHalted = 9,
+    VersionMismatch = 10,
+    LimitExceeded = 11,
+}
+
+/// The stored result of a command. A retry returns it again.
+#[repr(C)]
+pub struct ZfCommandResult {
+    /// Whether the command was applied, or why not.
+    pub outcome: ZfOutcome,
+    /// For `ZF_OUTCOME_ACCOUNT_MOVED`, the region that the account was carried to.
+    pub to_region: u32,
+    /// The region's tick number at the first execution.
+    pub tick: u64,
+    /// For a refusal, the index of the refused operation.
+    pub operation_index: u16,
+    /// Whether the key was already known, so that nothing was executed.
+    pub is_duplicate: bool,
+}
+
+/// What a region knows about an account.
+#[repr(u32)]
+pub enum ZfPresence {
+    /// The region has never held the account.
+    Unknown = 0,
+    /// The region holds the account.
+    Present = 1,
+    /// The account is in a parcel that `to_region` has not acknowledged; it may have arrived.
+    InTransit = 2,
+    /// The account was carried to `to_region`, which has credited it.
+    Moved = 3,
+}
+
+/// The result of `zf_node_read_account`.
+#[repr(C)]
+#[allow(missing_docs, reason = "`ZfPresence` documents the fields")]
+pub struct ZfAccountLookup {
+    pub presence: ZfPresence,
+    pub to_region: u32,
+}
+
+impl From<&Refusal> for ZfOutcome {
+    fn from(refusal: &Refusal) -> Self {
+        match refusal {
+            Refusal::InsufficientBalance { .. } => Self::InsufficientBalance,
+            Refusal::BalanceOverflow { .. } => Self::BalanceOverflow,
+            Refusal::UnknownCell { .. } => Self::UnknownCell,
+            Refusal::UnknownQuantity { .. } => Self::UnknownQuantity,
+            Refusal::AccountNotFound { .. } => Self::AccountNotFound,
+            Refusal::AccountMoved { .. } => Self::AccountMoved,
+            Refusal::NotNeighbor { .. } => Self::NotNeighbor,
+            Refusal::ParcelEscrowFull { .. } => Self::ParcelEscrowFull,
+            Refusal::LinkHalted { .. } => Self::LinkHalted,
+            Refusal::VersionMismatch { .. } => Self::VersionMismatch,
+            Refusal::LimitExceeded { .. } => Self::LimitExceeded,
+        }
+    }
+}
+
+impl From<&CommandReply> for ZfCommandResult {
+    fn from(reply: &CommandReply) -> Self {
+        let mut result = Self {
+            outcome: ZfOutcome::Applied,
+            to_region: 0,
+            tick: reply.tick,
+            operation_index: 0,
+            is_duplicate: reply.is_duplicate,
+        };
+        if let CommandOutcome::Refused {
+            operation_index,
+            refusal,
+        } = &reply.outcome
+        {
+            (result.outcome, result.operation_index) = (refusal.into(), *operation_index);
+            if let Refusal::AccountMoved { to_region, .. } = refusal {
+                result.to_region = to_region.0;
+            }
+        }
+        result
+    }
+}
+
+impl ZfReply {
+    pub(crate) fn submit_request(
+        node: &NodeHandle,
+        region: u32,
+        request: RegionRequest,
+    ) -> Box<Self> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let request = Request::Region(RegionId(region), request);
+        node.submit_request(request, move |result| drop(sender.send(result)));
+        Box::new(Self(ReplyState::Pending(receiver)))
+    }
+
+    pub(crate) fn from_response(response: RegionResponse) -> Box<Self> {
+        let result = Box::new(Ok(Response::Region(response)));
+        Box::new(Self(ReplyState::Complete(result)))
+    }
+
+    fn get_response(&self) -> CallResult<&Response> {
+        match &self.0 {
+            ReplyState::Pending(_) => Err(Failure::new(ZfStatus::Pending, "reply is pending")),
+            ReplyState::Complete(result) => Ok((**result).as_ref().map_err(Clone::clone)?),
+        }
+    }
+
+    fn get_command_reply(&self, command_index: usize) -> CallResult<&CommandReply> {
+        let Response::Region(RegionResponse::Commands(results)) = self.get_response()? else {
+            return Err(Failure::from_invalid("reply does not answer commands"));
+        };
+        let result = results.get(command_index).ok_or_else(|| {
+            let command_count = results.len();
+            Failure::from_invalid(format!(
+                "command_index {command_index} is not below command_count {command_count}"
+            ))
+        })?;
+        Ok(result.as_ref().map_err(Clone::clone)?)
+    }
+}
+
+/// Begins a linearizable read of `account` at the leader of `region`, and does not block. Read the
+/// `reply` with `zf_reply_get_account`.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_node_read_account(
+    node: Option<&ZfNode>,
+    region: u32,
+    account: u64,
+    reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
+) -> ZfStatus {
+    call_node(node, |node| {
+        let request = RegionRequest::ReadAccount(AccountId(account));
+        require_pointer("reply", reply)?.write(ZfReply::submit_request(node, region, request));
+        Ok(())
+    })
+}
+
+/// Blocks until the reply arrives or `timeout_ms` passes; 0 polls. It returns `ZF_STATUS_PENDING`
+/// or the status of the request. A region serves no command while its tick is open.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_wait(reply: Option<&mut ZfReply>, timeout_ms: u32) -> ZfStatus {
+    run_call(|| {
+        let reply = require_pointer("reply", reply)?;
+        if let ReplyState::Pending(receiver) = &reply.0
+            && let Ok(result) = receiver.recv_timeout(Duration::from_millis(timeout_ms.into()))
+        {
+            reply.0 = ReplyState::Complete(Box::new(result));
+        }
+        reply.get_response().map(drop)
+    })
+}
+
+/// Reads the result of the command at `command_index`. The status is `ZF_STATUS_OK` for a refusal
+/// too; another status means that the command was not executed by this request.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_get_command_result(
+    reply: Option<&ZfReply>,
+    command_index: usize,
+    result: Option<&mut MaybeUninit<ZfCommandResult>>,
+) -> ZfStatus {
+    run_call(|| {
+        let reply = require_pointer("reply", reply)?.get_command_reply(command_index)?;
+        require_pointer("result", result)?.write(reply.into());
+        Ok(())
+    })
+}
+
+fn get_outputs(reply: Option<&ZfReply>, command_index: usize) -> CallResult<&[OperationOutput]> {
+    let reply = require_pointer("reply", reply)?.get_command_reply(command_index)?;
+    match &reply.outcome {
+        CommandOutcome::Applied { outputs } => Ok(outputs),
+        CommandOutcome::Refused { refusal, .. } => Err(Failure::new(ZfStatus::Refused, refusal)),
+    }
+}
+
+/// Returns `ZF_STATUS_OK` if the command at `command_index` was applied. A refusal is
+/// `ZF_STATUS_REFUSED`, and `zf_get_error_message` then explains it.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_check_applied(
+    reply: Option<&ZfReply>,
+    command_index: usize,
+) -> ZfStatus {
+    run_call(|| get_outputs(reply, command_index).map(drop))
+}
+
+/// Borrows the entry that a get read, or the version that a put wrote, until `reply` is freed.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_get_output(
+    reply: Option<&ZfReply>,
+    command_index: usize,
+    operation_index: u16,
+    view: Option<&mut MaybeUninit<ZfStateView>>,
+) -> ZfStatus {
+    let convert_output = |output: &OperationOutput| match *output {
+        OperationOutput::Read {
+            operation_index,
+            ref entry,
+        } => (operation_index, entry.as_ref().into()),
+        OperationOutput::Written {
+            operation_index,
+            version,
+        } => (
+            operation_index,
+            ZfStateView {
+                version,
+                ..ZfStateView::default()
+            },
+        ),
+    };
+    run_call(|| {
+        let mut outputs = get_outputs(reply, command_index)?
+            .iter()
+            .map(convert_output);
+        let Some((_, output)) = outputs.find(|(index, _)| *index == operation_index) else {
+            let message = format!("operation_index {operation_index} is not a get or a put");
+            return Err(Failure::from_invalid(message));
+        };
+        require_pointer("view", view)?.write(output);
+        Ok(())
+    })
+}
+
+/// Reads the reply to `zf_node_read_account`, with the balances of the first `quantity_count`
+/// quantities. They are 0 unless the account is present or in transit.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_reply_get_account(
+    reply: Option<&ZfReply>,
+    balances: *mut MaybeUninit<u64>,
+    quantity_count: usize,
+    lookup: Option<&mut MaybeUninit<ZfAccountLookup>>,
+) -> ZfStatus {
+    run_call(|| {
+        let response = require_pointer("reply", reply)?.get_response()?;
+        let Response::Region(RegionResponse::Account(result)) = response else {
+            return Err(Failure::from_invalid(
+                "reply does not answer an account read",
+            ));
+        };
+        let (presence, to_region, account) = match result {
+            AccountLookup::Unknown => (ZfPresence::Unknown, 0, &Account::default()),
+            AccountLookup::Present(account) => (ZfPresence::Present, 0, account),
+            AccountLookup::InTransit { to_region, account } => {
+                (ZfPresence::InTransit, to_region.0, account)
+            }
+            AccountLookup::Moved { to_region } => {
+                (ZfPresence::Moved, to_region.0, &Account::default())
+            }
+        };
+        require_pointer("lookup", lookup)?.write(ZfAccountLookup {
+            presence,
+            to_region,
+        });
+        // SAFETY: the crate's pointer contract.
+        unsafe { copy_balances(account, balances, quantity_count) }
+    })
+}
+
+/// Frees `reply`. A pending command may still take effect. NULL is ignored.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_free(reply: Option<Box<ZfReply>>) {
+    drop(reply);
+}
