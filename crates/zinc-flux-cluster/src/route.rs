@@ -4,6 +4,7 @@
 //! Routes come from a group's own replicas, so they stay current without the directory.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -13,6 +14,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::context::{Channel, Context};
+use crate::control::ClusterView;
 use crate::request::compute_backoff;
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);
@@ -77,38 +79,62 @@ pub(crate) struct RouteTable {
     routes: FxHashMap<GroupId, Route>,
     subscribers: FxHashMap<GroupId, NodeList>,
     changed_groups: BTreeSet<GroupId>,
-    region_count: Option<u32>,
+    view: Arc<ClusterView>,
 }
 
 impl RouteTable {
-    /// Records the directory's placement of `group`, the preferred leader first.
-    pub(crate) fn set_replica_nodes(&mut self, group: GroupId, nodes: &[NodeId]) {
-        let route = self.routes.entry(group).or_default();
-        let previous_target = route.get_target();
-        route.placed_nodes = NodeList::from_slice(nodes);
-        if route.get_target() != previous_target {
-            self.changed_groups.insert(group);
+    /// Replaces the directory's placement.
+    pub(crate) fn set_view(&mut self, view: Arc<ClusterView>) {
+        for (&group, route) in &mut self.routes {
+            if let Some(nodes) = view
+                .find_group_nodes(group)
+                .filter(|nodes| !nodes.is_empty())
+            {
+                let previous_target = route.get_target();
+                route.placed_nodes = NodeList::from_slice(nodes);
+                if route.get_target() != previous_target {
+                    self.changed_groups.insert(group);
+                }
+            }
         }
+        self.view = view;
     }
 
-    /// Records the size of the world, so that a request for another region fails at once.
-    pub(crate) fn set_region_count(&mut self, region_count: u32) {
-        self.region_count = Some(region_count);
+    /// Sets the nodes that are asked for the directory until a view names its replicas.
+    pub(crate) fn set_seed_nodes(&mut self, nodes: &[NodeId]) {
+        self.get_route_mut(GroupId::DIRECTORY).placed_nodes = NodeList::from_slice(nodes);
     }
 
     /// Returns the size of the world, once it is known.
     pub(crate) fn get_region_count(&self) -> Option<u32> {
-        self.region_count
+        self.view
+            .world
+            .is_some()
+            .then_some(self.view.regions.len() as u32)
     }
 
     /// Whether `region` is known not to exist.
     pub(crate) fn is_unknown_region(&self, region: RegionId) -> bool {
-        region.0 >= self.region_count.unwrap_or(GroupId::DIRECTORY.0)
+        region.0 >= self.get_region_count().unwrap_or(GroupId::DIRECTORY.0)
     }
 
     /// Returns the node that most likely leads `group`.
     pub(crate) fn get_target(&self, group: GroupId) -> Option<NodeId> {
-        self.routes.get(&group)?.get_target()
+        match self.routes.get(&group) {
+            Some(route) => route.get_target(),
+            None => self.view.find_group_nodes(group)?.first().copied(),
+        }
+    }
+
+    /// Creates the route on first use, so that the table does not grow with the world.
+    fn get_route_mut(&mut self, group: GroupId) -> &mut Route {
+        self.routes.entry(group).or_insert_with(|| {
+            let nodes = self.view.find_group_nodes(group).into_iter().flatten();
+            Route {
+                placed_nodes: nodes.copied().collect(),
+                ..Route::default()
+            }
+        })
     }
 
     /// Returns the groups whose target changed since the last call.
@@ -118,7 +144,7 @@ impl RouteTable {
 
     /// Records that `leader` led `group` in `term`.
     pub(crate) fn observe_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
-        let route = self.routes.entry(group).or_default();
+        let route = self.get_route_mut(group);
         if term < route.term {
             return;
         }
@@ -132,7 +158,7 @@ impl RouteTable {
     }
 
     fn apply_update(&mut self, from: NodeId, update: &RouteUpdate) {
-        let route = self.routes.entry(update.group).or_default();
+        let route = self.get_route_mut(update.group);
         if update.leader == Some(from) {
             route.query_count = 0;
         } else if route.leader == Some(from) {
@@ -166,7 +192,7 @@ impl Context {
     /// Calls within the query interval do nothing.
     pub(crate) fn query_route(&mut self, group: GroupId) {
         let (now, node) = (self.now.monotonic, self.config.node_id);
-        let route = self.routes.routes.entry(group).or_default();
+        let route = self.routes.get_route_mut(group);
         if now < route.next_query_time {
             return;
         }

@@ -16,7 +16,7 @@ use super::protocol::{
     ControlResult, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe, describe_group,
 };
 use super::replica::{can_vote, summarize_replica};
-use super::view::ViewUpdate;
+use super::view::{PageKey, ViewUpdate};
 use super::view_cache::{ViewCache, get_seed_nodes};
 use super::{ClusterView, ControlResponse, DIRECTORY_LEADER, NodeDescriptor};
 use crate::context::Context;
@@ -201,9 +201,8 @@ impl Agent {
     }
 
     fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
-        let previous_view = Arc::clone(&self.cache.view);
-        if self.cache.apply_update(context, update) && self.cache.view.world != previous_view.world
-        {
+        let changes_world = update.pages.iter().any(|page| page.key == PageKey::World);
+        if self.cache.apply_update(context, update) && changes_world {
             self.schedule_report(context);
         }
     }

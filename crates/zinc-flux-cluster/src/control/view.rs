@@ -197,7 +197,7 @@ impl ClusterView {
         std::iter::once((GroupId::DIRECTORY, &self.directory_nodes)).chain(regions)
     }
 
-    pub(super) fn find_group_nodes(&self, group: GroupId) -> Option<&ReplicaNodes> {
+    pub(crate) fn find_group_nodes(&self, group: GroupId) -> Option<&ReplicaNodes> {
         if group == GroupId::DIRECTORY {
             return Some(&self.directory_nodes);
         }
@@ -324,4 +324,69 @@ pub(super) fn encode_value(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value)
         .expect("control values contain only sized collections")
         .into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn move_region(view: &mut ClusterView, region: u32, node: u32, [term, index]: [u64; 2]) {
+        view.regions[region as usize].nodes = [NodeId(node)][..].into();
+        view.mark_changed(PageKey::for_region(RegionId(region)), LogId { term, index });
+    }
+
+    fn build_view() -> ClusterView {
+        let world = WorldSummary {
+            name: "test".into(),
+            is_running: true,
+            format_version: 1,
+            quantities: Vec::new(),
+            escrow_bounds: Vec::new(),
+            grid: None,
+            host_parameters: Bytes::new(),
+        };
+        let mut view = ClusterView {
+            world: Some(world),
+            regions: vec![RegionPlacement::default(); 30],
+            ..ClusterView::default()
+        };
+        view.mark_changed(PageKey::World, LogId { term: 1, index: 1 });
+        (0..30).for_each(|region| move_region(&mut view, region, 0, [1, 2]));
+        view
+    }
+
+    /// Updates `copy` from `source`, and returns the number of transferred pages.
+    fn synchronize_view(copy: &mut ClusterView, source: &ClusterView) -> usize {
+        let pages = source.encode_update(copy.version).pages;
+        pages.iter().for_each(|page| copy.apply_page(page).unwrap());
+        assert_eq!(copy, source);
+        pages.len()
+    }
+
+    #[test]
+    fn a_move_transfers_one_page() {
+        let (mut copy, mut source) = (ClusterView::default(), build_view());
+        synchronize_view(&mut copy, &source);
+        move_region(&mut source, 29, 1, [1, 3]);
+        assert_eq!(synchronize_view(&mut copy, &source), 1);
+        assert_eq!(synchronize_view(&mut copy, &source), 0);
+    }
+
+    #[test]
+    fn reverts_an_entry_that_a_recovery_discarded() {
+        let (mut copy, mut source) = (build_view(), build_view());
+        move_region(&mut copy, 0, 1, [1, 3]);
+        move_region(&mut source, 29, 2, [5, 3]);
+        assert!(synchronize_view(&mut copy, &source) > 2);
+    }
+
+    #[test]
+    fn the_manifest_detects_a_missing_page() {
+        let (mut copy, source) = (ClusterView::default(), build_view());
+        let mut pages = source.encode_update(copy.version).pages;
+        pages.pop();
+        pages.iter().for_each(|page| copy.apply_page(page).unwrap());
+        assert_eq!(copy.version, source.version);
+        assert_ne!(copy.encode_manifest(), source.encode_manifest());
+    }
 }

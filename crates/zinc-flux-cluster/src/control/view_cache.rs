@@ -14,7 +14,6 @@ use super::ClusterView;
 use super::view::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate, encode_value};
 use crate::context::Context;
 
-#[derive(Default)]
 pub(super) struct ViewCache {
     pub view: Arc<ClusterView>,
     /// The groups that the view places on this node.
@@ -33,8 +32,12 @@ impl ViewCache {
             tracing::warn!("discarding the stored directory view, which is incomplete");
             view = ClusterView::default();
         }
-        let mut cache = Self::default();
-        cache.install_view(context, view);
+        let mut cache = Self {
+            view: Arc::new(view),
+            assigned_groups: Vec::new(),
+        };
+        context.routes.set_seed_nodes(&get_seed_nodes(context));
+        cache.publish_view(context);
         cache
     }
 
@@ -45,13 +48,16 @@ impl ViewCache {
         {
             return false;
         }
-        let mut view = ClusterView::clone(&self.view);
+        // Without the route table's reference, the view is usually updated in place.
+        context.routes.set_view(Arc::default());
+        let view = Arc::make_mut(&mut self.view);
         if let Err(error) = update
             .pages
             .iter()
             .try_for_each(|page| view.apply_page(page))
         {
-            tracing::warn!(%error, "ignoring a malformed directory view update");
+            tracing::warn!(%error, "discarding the directory view after a malformed update");
+            *view = ClusterView::default();
             return false;
         }
         for page in &update.pages {
@@ -62,28 +68,17 @@ impl ViewCache {
         context
             .replication
             .set_node_value(MANIFEST_VALUE_KEY, view.encode_manifest());
-        self.install_view(context, view);
+        self.publish_view(context);
         true
     }
 
-    fn install_view(&mut self, context: &mut Context, view: ClusterView) {
-        self.assigned_groups.clear();
-        for (group, nodes) in view.iter_groups() {
-            if self.view.find_group_nodes(group) != Some(nodes) {
-                context.routes.set_replica_nodes(group, nodes);
-            }
-            if nodes.contains(&context.config.node_id) {
-                self.assigned_groups.push(group);
-            }
-        }
-        if view.world.is_some() {
-            context.routes.set_region_count(view.regions.len() as u32);
-        } else {
-            context
-                .routes
-                .set_replica_nodes(GroupId::DIRECTORY, &get_seed_nodes(context));
-        }
-        self.view = Arc::new(view);
+    fn publish_view(&mut self, context: &mut Context) {
+        let groups = self
+            .view
+            .iter_groups()
+            .filter(|(_, nodes)| nodes.contains(&context.config.node_id));
+        self.assigned_groups = groups.map(|(group, _)| group).collect();
+        context.routes.set_view(Arc::clone(&self.view));
     }
 }
 

@@ -79,6 +79,17 @@ fn a_replaced_node_that_returns_with_its_disk_becomes_useful_again() {
 }
 
 #[test]
+fn a_healed_partition_of_a_whole_replica_set_moves_nothing() {
+    let mut cluster = start_world(9, 9);
+    let version = cluster.get_core(0).get_cluster_view().version;
+    (6..9).for_each(|node| cluster.nodes[node].partition_index = 1);
+    cluster.run_for(Duration::from_secs(30));
+    (6..9).for_each(|node| cluster.nodes[node].partition_index = 0);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+}
+
+#[test]
 fn an_added_node_receives_regions() {
     let mut cluster = start_world(3, 12);
     let node = cluster.add_node();
