@@ -30,32 +30,74 @@ fn count_starts(log: &str) -> usize {
     log.matches("the benchmark node started").count()
 }
 
-/// Defines tests of faults that must move node 1's regions, and that start it the given number of times.
-macro_rules! define_failover_tests {
-    ($($name:ident: $fault:literal => $start_count:literal,)*) => {$(
-        #[test]
-        fn $name() {
-            let (report, log) = run_fault($fault);
-            assert!(report.leader_change_pause_ms.sample_count > 0);
-            assert_eq!(count_starts(&log), $start_count, "{log}");
+/// Runs each fault on its own cluster, concurrently because a run mostly waits. Each must cause a
+/// leader change and start node 1 the given number of times.
+fn check_failovers(cases: &[(&str, usize)]) {
+    std::thread::scope(|scope| {
+        for &(fault, expected_start_count) in cases {
+            let check_failover = move || {
+                let (report, log) = run_fault(fault);
+                assert!(report.leader_change_pause_ms.sample_count > 0);
+                assert_eq!(count_starts(&log), expected_start_count, "{log}");
+            };
+            std::thread::Builder::new()
+                .name(fault.into())
+                .spawn_scoped(scope, check_failover)
+                .unwrap();
         }
-    )*};
+    });
 }
 
-define_failover_tests! {
-    survives_process_kill: "kind='process_kill', node_index=1, restart_after_s=1" => 2,
-    survives_power_loss_of_all_nodes: "kind='power_loss', node_range=[0, 3], restart_after_s=0.5" => 2,
-    survives_machine_loss: "kind='machine_loss', machine_of_region=[1, 1]" => 1,
-    survives_disk_rollback: "kind='disk_rollback', node_index=1, age_s=0.8, restart_after_s=0.5" => 2,
-    survives_disk_wipe: "kind='disk_wipe', machine_index=1, restart_after_s=0.5" => 2,
-    survives_disk_corruption: "kind='disk_corruption', node_index=1, restart_after_s=0.5" => 2,
-    survives_disk_stall: "kind='disk_stall', node_index=1, duration_s=4" => 1,
-    survives_disk_full: "kind='disk_full', node_index=1, duration_s=1.5" => 2,
-    survives_process_pause: "kind='process_pause', owner_of_region=[1, 1], duration_s=3" => 1,
-    survives_rolling_restart: "kind='rolling_restart', interval_s=0.7, restart_after_s=0.3" => 2,
-    survives_partition: "kind='partition', isolated_node_range=[1, 1], duration_s=3" => 1,
-    survives_one_way_partition:
-        "kind='one_way_partition', source_node_range=[1, 1], destination_node_range=[0, 3], duration_s=3" => 1,
+#[test]
+fn survives_process_faults() {
+    check_failovers(&[
+        ("kind='process_kill', node_index=1, restart_after_s=1", 2),
+        (
+            "kind='power_loss', node_range=[0, 3], restart_after_s=0.5",
+            2,
+        ),
+        ("kind='machine_loss', machine_of_region=[1, 1]", 1),
+        (
+            "kind='process_pause', owner_of_region=[1, 1], duration_s=3",
+            1,
+        ),
+        (
+            "kind='rolling_restart', interval_s=0.7, restart_after_s=0.3",
+            2,
+        ),
+    ]);
+}
+
+#[test]
+fn survives_disk_faults() {
+    check_failovers(&[
+        (
+            "kind='disk_rollback', node_index=1, age_s=0.8, restart_after_s=0.5",
+            2,
+        ),
+        ("kind='disk_wipe', machine_index=1, restart_after_s=0.5", 2),
+        (
+            "kind='disk_corruption', node_index=1, restart_after_s=0.5",
+            2,
+        ),
+        ("kind='disk_stall', node_index=1, duration_s=4", 1),
+        ("kind='disk_full', node_index=1, duration_s=1.5", 2),
+    ]);
+}
+
+#[test]
+fn survives_partitions() {
+    check_failovers(&[
+        (
+            "kind='partition', isolated_node_range=[1, 1], duration_s=3",
+            1,
+        ),
+        (
+            "kind='one_way_partition', source_node_range=[1, 1], \
+             destination_node_range=[0, 3], duration_s=3",
+            1,
+        ),
+    ]);
 }
 
 #[test]

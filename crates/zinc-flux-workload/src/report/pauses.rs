@@ -12,6 +12,8 @@ use crate::history::{RegionEvent, to_microseconds};
 
 /// A fault takes effect slightly after its scheduled start, so a commit may follow that start.
 const MAX_INJECTION_DELAY_US: u64 = 50_000;
+/// Hosts stop their nodes up to this long before the last event of the run.
+const MAX_STOP_SKEW_US: u64 = 2_000_000;
 
 pub(super) struct Pause {
     pub start_us: u64,
@@ -43,7 +45,8 @@ fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evide
         }
     }
     for tick in &timelines.get_timeline(region).effective_ticks {
-        if let Some((true, time_us)) = tick.resolution {
+        // A host that is killed between two frames has not polled the outcome of its last tick.
+        if let (true, time_us) = tick.resolution.unwrap_or((true, tick.observation.begin_us)) {
             evidence.push((
                 time_us,
                 Evidence::Committed {
@@ -137,7 +140,12 @@ pub(super) fn list_pauses(
         }
         pause.start_us = pause.start_us.max(proof_us);
         proof_us = end_us;
-        if pause.start_us < end_us {
+        let tolerance_us = if end_us < run_end_us {
+            0
+        } else {
+            MAX_STOP_SKEW_US
+        };
+        if pause.start_us + tolerance_us < end_us {
             pauses.push(pause);
         }
     }

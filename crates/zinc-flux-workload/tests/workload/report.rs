@@ -107,3 +107,19 @@ fn sums_cpu_over_the_processes_of_a_restarted_node() {
     }
     assert_close(run.build_report().performance.cpu_cores, 0.5, 1e-9);
 }
+
+#[test]
+fn unpolled_commit_outcomes_are_not_a_pause() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS]);
+    run.observations.retain(|observation| {
+        !matches!(
+            observation,
+            Observation::Region(RegionObservation {
+                time_us: 1_500_000..,
+                event: RegionEvent::Resolved { term: 1, .. },
+                ..
+            })
+        )
+    });
+    assert_close(run.build_report().leader_change_pause_ms.max, 280.0, 0.002);
+}
