@@ -89,6 +89,11 @@ impl WriteBatch {
         self.header.get_padded_bytes()
     }
 
+    /// Returns the size on disk plus the bytes zero-filled since the previous batch was written.
+    pub fn get_total_written_bytes(&self) -> u64 {
+        self.get_byte_count() as u64 + self.preallocated_bytes
+    }
+
     /// Returns the encoded records.
     pub fn get_payload(&self) -> &[u8] {
         &self.buffer.as_slice()[HEADER_BYTES..][..self.header.payload_bytes]

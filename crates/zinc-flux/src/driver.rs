@@ -62,7 +62,7 @@ pub struct IoMetrics {
     pub connection_count: u64,
     /// Peer connections that either side refused, for example for a certificate or a world ID.
     pub refused_connection_count: u64,
-    /// Bytes of synced log batches.
+    /// Bytes written to log segments.
     pub disk_byte_count: u64,
     /// Synced log batches.
     pub sync_count: u64,
@@ -321,7 +321,7 @@ impl DriverState {
         batch: WriteBatch,
         duration: Duration,
     ) {
-        self.disk_metrics.disk_byte_count += batch.get_byte_count() as u64;
+        self.disk_metrics.disk_byte_count += batch.get_total_written_bytes();
         self.disk_metrics.sync_count += 1;
         self.disk_metrics.sync_duration += duration;
         self.writer = Some(writer);

@@ -280,7 +280,7 @@ impl Process {
                 return ControlFlow::Break(());
             }
             self.sample.sync_count += 1;
-            self.sample.disk_bytes += batch.get_byte_count() as u64;
+            self.sample.disk_bytes += batch.get_total_written_bytes();
             self.core.handle_batch_synced(now, batch);
         }
         ControlFlow::Continue(())

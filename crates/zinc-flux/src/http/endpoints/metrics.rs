@@ -148,7 +148,7 @@ fn register_io_metrics(registry: &mut Registry, io: &IoMetrics) {
         ("peer_received_bytes", "Bytes received from peers", io.received_byte_count),
         ("peer_dropped_packets", "Packets dropped at a full queue", io.dropped_packet_count),
         ("peer_refused_connections", "Peer handshakes refused", io.refused_connection_count),
-        ("disk_written_bytes", "Bytes of synced log batches", io.disk_byte_count),
+        ("disk_written_bytes", "Bytes written to log segments", io.disk_byte_count),
         ("syncs", "Synced log batches", io.sync_count),
         ("dropped_host_events", "Events that the host did not poll", io.dropped_event_count),
     ]);
