@@ -1,0 +1,90 @@
+"""Records what clients of a cluster observe, and checks the record against each promise.
+
+Exits with 0 if every promise holds, 1 on a violation and 2 on a usage error.
+"""
+
+import argparse
+import random
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+from .checker import check_history
+from .history import History, HistoryWriter
+from .mutations import check_mutations
+from .recorder.local_cluster import LocalCluster
+from .recorder.run import record_run
+from .recorder.session import Session
+
+
+def create_parser() -> argparse.ArgumentParser:
+    """Returns the parser of the command line."""
+    parser = argparse.ArgumentParser(prog="python3 -m tools.promise_check", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="record a history in a new directory and check it")
+    check = commands.add_parser("check", help="check a recorded history")
+    mutate = commands.add_parser("mutate", help="verify that altered copies of a history fail")
+    for command in (run, check, mutate):
+        command.add_argument("directory", type=Path)
+    run.add_argument("--binary", default="target/release/zinc-flux", help="default: %(default)s")
+    run.add_argument("--seed", type=int, default=random.getrandbits(32), help="default: random")
+    run.add_argument("--duration-s", type=float, default=60, help="default: %(default)s")
+    run.add_argument(
+        "--cluster",
+        type=Path,
+        help="use the running cluster of this cluster.json and inject no faults; "
+        "the run adds a quantity, accounts and application state to its world",
+    )
+    run.add_argument("--nodes", default="5", help="passed to up; default: %(default)s")
+    run.add_argument("--clock-rate", default="1", help="passed to up; default: %(default)s")
+    run.add_argument(
+        "--world", default=str(Path(__file__).with_name("world.toml")), help="passed to up"
+    )
+    return parser
+
+
+def record_history(arguments: argparse.Namespace) -> None:
+    """Records one run in `arguments.directory`. A timeout becomes a `failure` event."""
+    if (binary := shutil.which(arguments.binary)) is None:
+        raise ValueError(f"--binary {arguments.binary} is not an executable file")
+    directory: Path = arguments.directory.absolute()
+    directory.mkdir(parents=True)
+    history, cluster = HistoryWriter(directory), None
+    try:
+        if (cluster_path := arguments.cluster) is None:
+            options = [f"--nodes={arguments.nodes}", f"--clock-rate={arguments.clock_rate}"]
+            command = [binary, "up", arguments.world, *options]
+            cluster = LocalCluster(command, directory / "cluster", history)
+            cluster.start_nodes()
+            cluster_path = cluster.cluster_path
+        print(f"Seed: {arguments.seed}", flush=True)
+        session = Session(Path(binary).absolute(), cluster_path, history)
+        record_run(session, cluster, directory, arguments.seed, arguments.duration_s)
+    except TimeoutError as error:
+        history.append_event("failure", message=str(error))
+    finally:
+        if cluster is not None:
+            cluster.stop_nodes()
+
+
+def main() -> None:
+    """Runs the command line."""
+    parser = create_parser()
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        if arguments.command == "run":
+            record_history(arguments)
+        history = History(arguments.directory)
+    except (OSError, ValueError) as error:
+        parser.exit(2, f"error: {error}\n")
+    if arguments.command == "mutate":
+        sys.exit(0 if check_mutations(history) else 1)
+    report = check_history(history)
+    print(report.format_summary())
+    sys.exit(1 if report.violations else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,68 @@
+"""Checks a history against the promises. It reads nothing but the history."""
+
+from ..history import History
+from .carries import CarryChecker
+from .commands import order_commands
+from .cuts import check_audits, check_conservation, check_links
+from .reads import RegionTimeline
+from .report import Report
+
+CHECK_NAMES = (
+    *("conservation", "audits", "cut_contents", "link_prefixes", "parcel_prefixes"),
+    *("parcel_order", "carried_contents", "carried_location", "account_lookup"),
+    *("exactly_once", "command_order", "command_results", "retry_results", "key_reuse"),
+    *("linearizable_reads", "feed", "change_stream", "status_codes", "liveness"),
+)
+PROBE_STATUSES = {
+    "public path": 200,
+    "invalid command": 400,
+    "invalid key": 400,
+    "future key": 400,
+    "no token": 401,
+    "invalid token": 401,
+    "absent account": 404,
+    "absent region": 404,
+    "evicted key": 410,
+}
+
+
+def check_history(history: History) -> Report:
+    """Runs every check. A check without any comparison fails as `coverage`."""
+    report = Report()
+    check_liveness(history, report)
+    check_probes(history, report)
+    check_audits(history, report)
+    check_conservation(history, report)
+    for setup in history.select_events("setup"):
+        all_commands = []
+        for region, commands in order_commands(history, report).items():
+            timeline = RegionTimeline(region, commands, setup, report)
+            timeline.check_reads(history)
+            timeline.check_changes(history)
+            all_commands += commands
+        carry_checker = CarryChecker(setup, report)
+        carry_checker.check_accounts(history, all_commands)
+        check_links(history, setup["quantity"], carry_checker.parcels, report)
+    for name in CHECK_NAMES:
+        report.check_condition("coverage", report.comparison_counts[name], name, "has no input")
+    return report
+
+
+def check_liveness(history: History, report: Report) -> None:
+    """Checks that no node exited by itself and that no wait timed out."""
+    report.check_condition("liveness", history.select_events("finished"), "the run did not finish")
+    for event in history.select_events("failure"):
+        report.check_condition("liveness", False, event["message"])
+    report.statistics.update(f"{event['name']} faults" for event in history.select_events("fault"))
+    report.statistics["recovered groups"] = len(history.select_events("recovery"))
+
+
+def check_probes(history: History, report: Report) -> None:
+    """Checks the status of each probe, and that each error is an RFC 9457 problem document."""
+    for event in history.select_events("probe"):
+        status, problem = event["status"], event["body"]
+        is_valid = status == PROBE_STATUSES[event["name"]]
+        if status != 200:
+            is_valid &= isinstance(problem, dict) and problem.get("status") == status
+            is_valid &= all(name in problem for name in ("type", "title", "code", "detail"))
+        report.check_condition("status_codes", is_valid, event)

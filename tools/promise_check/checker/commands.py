@@ -1,0 +1,93 @@
+"""Matches the clients' commands with the regions' feeds.
+
+A feed is the cluster's claim of a serial order, and is not trusted: it must hold each answered
+command once, agree with real time, and explain every result when `model` replays it.
+"""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import pairwise
+
+from ..history import RETRYABLE_STATUSES, History, JsonObject
+from .report import Report
+
+
+@dataclass
+class Command:
+    """All attempts with one idempotency key."""
+
+    region: int
+    key: str
+    operations: list[JsonObject]
+    # The start of the first attempt, and the end of the first one with a known outcome.
+    start: float = math.inf
+    end: float = math.inf
+    result: JsonObject | None = None
+    # The position in the region's feed.
+    sequence: int = 0
+
+
+def collect_commands(history: History, report: Report) -> dict[str, Command]:
+    """Returns the commands by key, and checks that retries return the original result."""
+    commands: dict[str, Command] = {}
+    for event in history.select_events("command"):
+        key, status = event["key"], event["status"]
+        command = commands.setdefault(key, Command(event["region"], key, event["operations"]))
+        command.start = min(command.start, event["start"])
+        report.statistics[f"command attempts with status {status}"] += 1
+        if status in RETRYABLE_STATUSES:
+            continue
+        if not report.check_condition("status_codes", status in (200, 409), event):
+            continue
+        if command.result is None:
+            command.end, command.result = event["end"], event["body"]
+        else:
+            report.check_condition("retry_results", event["body"] == command.result, event, command)
+    for event in history.select_events("key_reuse"):
+        if event["status"] not in RETRYABLE_STATUSES:
+            report.check_condition("key_reuse", event["status"] == 422, event)
+    return commands
+
+
+def collect_feeds(history: History, report: Report) -> dict[int, list[JsonObject]]:
+    """Returns each region's entries, and checks that they have no gap and never change."""
+    feeds: defaultdict[int, dict[int, JsonObject]] = defaultdict(dict)
+    for event in history.select_events("feed", "changes"):
+        if event.get("status", 200) != 200:
+            continue
+        for entry in event["body"].get("commands", event["body"])["entries"]:
+            known_entry = feeds[event["region"]].setdefault(entry["sequence"], entry)
+            report.check_condition("feed", entry == known_entry, entry, "replaced", known_entry)
+    for region, feed in feeds.items():
+        for earlier, later in pairwise(sorted(feed)):
+            evidence = f"region {region}: sequence {later} follows {earlier}"
+            report.check_condition("feed", later == earlier + 1, evidence)
+    return {region: [feed[key] for key in sorted(feed)] for region, feed in feeds.items()}
+
+
+def order_commands(history: History, report: Report) -> dict[int, list[Command]]:
+    """Returns each region's commands in the order of its feed."""
+    commands = collect_commands(history, report)
+    ordered_commands: dict[int, list[Command]] = {}
+    entry_counts: Counter[str] = Counter()
+    for region, entries in collect_feeds(history, report).items():
+        ordered_commands[region], latest_start = [], -math.inf
+        for entry in entries:
+            # An existing cluster may have other clients.
+            if (command := commands.get(entry["key"])) is None:
+                continue
+            entry_counts[command.key] += 1
+            command.sequence = entry["sequence"]
+            ordered_commands[region].append(command)
+            latest_start = max(latest_start, command.start)
+            report.check_condition("command_order", latest_start <= command.end, command)
+            is_equal = (region, entry["operations"]) == (command.region, command.operations)
+            if command.result is not None:
+                is_equal &= entry.get("refusal") == command.result.get("detail")
+            report.check_condition("feed", is_equal, entry, "differs from", command)
+    for command in commands.values():
+        count = entry_counts[command.key]
+        is_valid = count == 1 or (count == 0 and command.result is None)
+        report.check_condition("exactly_once", is_valid, count, "feed entries for", command)
+    return ordered_commands

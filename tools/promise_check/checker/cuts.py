@@ -1,0 +1,81 @@
+"""Checks exported cuts and the results of `zinc-flux audit`."""
+
+import json
+import subprocess
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+from pathlib import Path
+
+from ..history import History, JsonObject
+from .carries import Link
+from .report import Report
+
+EXPORT_CHECKER = Path(__file__).parents[3] / "crates/zinc-flux-cli/tests/check_export.py"
+
+
+def check_conservation(history: History, report: Report) -> None:
+    """Runs the export checker, which recomputes every sum and escrow bound, on all cuts."""
+    with tempfile.TemporaryDirectory() as directory:
+        paths = []
+        for index, event in enumerate(history.select_events("export")):
+            paths.append(Path(directory, f"{index}.jsonl"))
+            paths[-1].write_text("\n".join(map(json.dumps, event["regions"])), encoding="utf-8")
+        process = subprocess.run(
+            [sys.executable, EXPORT_CHECKER, *paths], capture_output=True, text=True, check=False
+        )
+    report.statistics["exports"] = len(paths)
+    report.check_condition("conservation", process.returncode == 0, process.stderr)
+
+
+def check_links(
+    history: History, quantity: str, parcels: dict[Link, list[tuple[int, int]]], report: Report
+) -> None:
+    """Checks that both ends of a link, in every cut, hold a prefix of one sequence of sends."""
+    observations: defaultdict[Link, list[JsonObject]] = defaultdict(list)
+    for event in history.select_events("export"):
+        for line in event["regions"]:
+            for outbound in line["outbound"]:
+                inbound_links = event["regions"][outbound["to"]]["inbound"]
+                inbound = next(link for link in inbound_links if link["from"] == line["region"])
+                observations[line["region"], outbound["to"]] += [outbound, inbound]
+                escrow = parse_totals(outbound) - parse_totals(inbound)
+                report.statistics["links at their escrow bound"] += any(
+                    escrow[name] == int(bound) for name, bound in outbound["bounds"].items()
+                )
+    for link, ends in observations.items():
+        for earlier, later in pairwise(sorted(ends, key=lambda end: end["sequence"])):
+            if earlier["sequence"] == later["sequence"]:
+                is_prefix = parse_totals(earlier) == parse_totals(later)
+            else:
+                is_prefix = parse_totals(earlier) <= parse_totals(later)
+            report.check_condition("link_prefixes", is_prefix, link, earlier, later)
+        prefix_sums = {0, *accumulate(balance for _, balance in sorted(parcels.get(link, [])))}
+        for end in ends:
+            total = int(end["totals"].get(quantity, 0))
+            report.check_condition("parcel_prefixes", total in prefix_sums, link, end)
+
+
+def parse_totals(link: JsonObject) -> Counter[str]:
+    """Returns the cumulative totals at one end of a link."""
+    return Counter({quantity: int(text) for quantity, text in link["totals"].items()})
+
+
+def check_audits(history: History, report: Report) -> None:
+    """Checks that each audit is balanced with exit code 0, or incomplete with exit code 3."""
+    latest_epoch = 0
+    for event in history.select_events("cli"):
+        if event["arguments"][0] != "audit":
+            continue
+        report.statistics[f"audits with exit code {event['status']}"] += 1
+        if event["status"] == 3 or not report.check_condition(
+            "audits", event["status"] == 0, event
+        ):
+            continue
+        audit = json.loads(event["body"])
+        is_balanced = audit["verdict"] == "balanced" and not audit["missing_regions"]
+        is_exact = all(totals["drift"] == "0" for totals in audit["quantities"].values())
+        is_valid = is_balanced and is_exact and audit["epoch"] > latest_epoch
+        report.check_condition("audits", is_valid, event)
+        latest_epoch = audit["epoch"]

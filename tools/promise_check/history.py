@@ -1,0 +1,41 @@
+"""The history file: one JSON event per line, with times from one monotonic clock."""
+
+import json
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
+
+HISTORY_FILE_NAME = "history.jsonl"
+# The status of a request that got no HTTP response.
+NO_RESPONSE = 0
+RETRYABLE_STATUSES = (NO_RESPONSE, 408, 429, 503)
+
+
+class HistoryWriter:
+    """Appends events from any thread."""
+
+    def __init__(self, directory: Path) -> None:
+        self._file = (directory / HISTORY_FILE_NAME).open("x", encoding="utf-8", buffering=1)
+        self._lock = threading.Lock()
+
+    def append_event(self, kind: str, **fields: object) -> None:
+        """Writes an event whose `end` is the current time."""
+        line = json.dumps({"kind": kind, "end": time.monotonic(), **fields})
+        with self._lock:
+            self._file.write(line + "\n")
+
+
+class History:
+    """The events of one run, in the order of their completion."""
+
+    def __init__(self, directory: Path) -> None:
+        with (directory / HISTORY_FILE_NAME).open(encoding="utf-8") as file:
+            self.events: list[JsonObject] = [json.loads(line) for line in file]
+        self.events.sort(key=lambda event: event["end"])
+
+    def select_events(self, *kinds: str) -> list[JsonObject]:
+        """Returns the events that have one of `kinds`."""
+        return [event for event in self.events if event["kind"] in kinds]

@@ -1,0 +1,166 @@
+"""Shows that each check can fail: it alters one observation of a history that passes."""
+
+import json
+from collections.abc import Callable
+
+from .checker import CHECK_NAMES, check_history
+from .history import History, JsonObject
+
+
+def find_event(history: History, kind: str, **fields: object) -> JsonObject:
+    """Returns the last event of `kind` that has `fields`."""
+    return [event for event in history.select_events(kind) if fields.items() <= event.items()][-1]
+
+
+def find_feed_entries(history: History) -> list[JsonObject]:
+    """Returns the last page of a feed. Its last entry is an acknowledged command."""
+    pages = [event["body"] for event in history.select_events("feed") if event["status"] == 200]
+    entries: list[JsonObject] = [page["entries"] for page in pages if page["entries"]][-1]
+    return entries
+
+
+def find_export_line(history: History) -> JsonObject:
+    """Returns region 0 of the last cut."""
+    line: JsonObject = find_event(history, "export")["regions"][0]
+    return line
+
+
+def create_unit(history: History) -> None:
+    column = next(iter(find_export_line(history)["cells"].values()))
+    column[0] = str(int(column[0]) + 1)
+
+
+def exceed_escrow_bound(history: History) -> None:
+    for event in history.select_events("export"):
+        for link in event["regions"][0]["outbound"]:
+            link["bounds"] = dict.fromkeys(link["bounds"], "1")
+
+
+def apply_unsent_transfer(history: History) -> None:
+    find_export_line(history)["inbound"][0]["sequence"] += 10**9
+
+
+def reuse_sequence_number(history: History) -> None:
+    for link in find_export_line(history)["inbound"]:
+        link["sequence"] = 0
+
+
+def apply_partial_parcel(history: History) -> None:
+    quantity = find_event(history, "setup")["quantity"]
+    find_export_line(history)["inbound"][0]["totals"][quantity] = "1"
+
+
+def export_stale_cut(history: History) -> None:
+    find_event(history, "export")["regions"] = history.select_events("export")[0]["regions"]
+
+
+def report_violation(history: History) -> None:
+    find_event(history, "cli", arguments=["audit", "--json"])["status"] = 1
+
+
+def lose_command(history: History) -> None:
+    history.events.append(find_event(history, "command", status=200) | {"key": "lost"})
+
+
+def execute_command_twice(history: History) -> None:
+    entries = find_feed_entries(history)
+    entries.append(entries[-1] | {"sequence": entries[-1]["sequence"] + 1})
+
+
+def reorder_commands(history: History) -> None:
+    find_event(history, "command", status=200).update(start=0, end=0)
+
+
+def refuse_valid_command(history: History) -> None:
+    problem = {"code": "version_mismatch", "operation_index": 0}
+    find_event(history, "command", status=200).update(status=409, body=problem)
+
+
+def change_retry_result(history: History) -> None:
+    event = find_event(history, "command", status=200)
+    history.events.append(event | {"body": event["body"] | {"tick": -1}})
+
+
+def accept_reused_key(history: History) -> None:
+    find_event(history, "key_reuse")["status"] = 200
+
+
+def execute_evicted_key(history: History) -> None:
+    find_event(history, "probe", name="evicted key")["status"] = 200
+
+
+def rewrite_feed(history: History) -> None:
+    find_feed_entries(history)[0]["operations"] = []
+
+
+def return_stale_read(history: History) -> None:
+    last_read = find_event(history, "read", region=0, location="state", status=200)
+    fields = {name: last_read[name] for name in ("region", "location", "status")}
+    reads = (event for event in history.select_events("read") if fields.items() <= event.items())
+    last_read["body"] = next(reads)["body"]
+
+
+def skip_streamed_command(history: History) -> None:
+    pages = [event["body"]["commands"]["entries"] for event in history.select_events("changes")]
+    [entries for entries in pages if entries][1].pop()
+
+
+def drop_carried_balance(history: History) -> None:
+    find_event(history, "carried_read", status=200)["body"]["balances"] = {}
+
+
+def duplicate_account(history: History) -> None:
+    event = find_event(history, "carried_read", status=200)
+    history.events.append(event | {"region": event["region"] + 1})
+
+
+def reorder_parcels(history: History) -> None:
+    find_event(history, "carried_read", status=200).update(status=404, body={})
+
+
+def miss_account(history: History) -> None:
+    find_event(history, "lookup")["status"] = 404
+
+
+def truncate_history(history: History) -> None:
+    history.events.remove(find_event(history, "finished"))
+
+
+# The mutations that each check must report.
+MUTATIONS: dict[str, list[Callable[[History], None]]] = {
+    "conservation": [create_unit, exceed_escrow_bound, apply_unsent_transfer],
+    "audits": [report_violation],
+    "cut_contents": [export_stale_cut],
+    "link_prefixes": [reuse_sequence_number],
+    "parcel_prefixes": [apply_partial_parcel],
+    "parcel_order": [reorder_parcels],
+    "carried_contents": [drop_carried_balance],
+    "carried_location": [duplicate_account],
+    "account_lookup": [miss_account],
+    "exactly_once": [lose_command, execute_command_twice],
+    "command_order": [reorder_commands],
+    "command_results": [refuse_valid_command],
+    "retry_results": [change_retry_result],
+    "key_reuse": [accept_reused_key],
+    "linearizable_reads": [return_stale_read],
+    "feed": [rewrite_feed],
+    "change_stream": [skip_streamed_command],
+    "status_codes": [execute_evicted_key],
+    "liveness": [truncate_history],
+}
+
+
+def check_mutations(history: History) -> bool:
+    """Returns whether `history` passes and each mutation fails its check."""
+    if check_history(history).violations:
+        print("The unaltered history already fails.")
+        return False
+    original_events, missed_count = json.dumps(history.events), 0
+    for check_name in CHECK_NAMES:
+        for mutate in MUTATIONS[check_name]:
+            history.events = json.loads(original_events)
+            mutate(history)
+            is_detected = check_name in check_history(history).violations
+            missed_count += not is_detected
+            print(f"{check_name} {'detected' if is_detected else 'MISSED'} {mutate.__name__}")
+    return missed_count == 0

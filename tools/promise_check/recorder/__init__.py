@@ -1,0 +1,1 @@
+"""Clients and fault injection. They record observations and judge none of them."""

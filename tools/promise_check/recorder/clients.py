@@ -1,0 +1,162 @@
+"""Clients that send commands and reads.
+
+Invariant: they use a new quantity, new accounts and a new state key. No physics and no other
+client changes those, so that the checker can predict every value.
+"""
+
+import base64
+import random
+import threading
+from dataclasses import dataclass
+from functools import partial
+
+from ..history import JsonObject
+from .session import Response, Session, generate_key, retry_request, wait_until
+
+
+@dataclass
+class Workload:
+    """The names that one run uses."""
+
+    # Also the key of the application state.
+    quantity: str
+    # The regions in use, each with its neighbors among them.
+    neighbors: dict[int, list[int]]
+    # Every region has its own copy of these accounts, which are never carried.
+    shared_accounts: list[str]
+
+    def build_operation(self, kind: str, amount: int, **locations: JsonObject) -> JsonObject:
+        """Returns a move, source or sink between the locations `debit` and `credit`."""
+        fields = {"debit": "from", "credit": "to"}
+        operation = {"type": kind, "quantity": self.quantity, "amount": str(amount)}
+        reason = {} if kind == "move" else {"reason": "promise_check"}
+        return operation | reason | {fields[name]: value for name, value in locations.items()}
+
+    def build_put(self, rng: random.Random, **fields: object) -> JsonObject:
+        """Returns a write of a random value to the application state."""
+        value = base64.b64encode(rng.randbytes(8)).decode()
+        return {"type": "put", "key": self.quantity, "value": value, **fields}
+
+
+class ContendingClient:
+    """Competes with other clients for each region's cell 0, shared accounts and state entry."""
+
+    def __init__(self, session: Session, workload: Workload, rng: random.Random) -> None:
+        self._session = session
+        self._workload = workload
+        self._rng = rng
+        self._versions = dict.fromkeys(workload.neighbors, 0)
+        self._completed_commands: list[JsonObject] = []
+
+    def run_step(self) -> None:
+        """Sends a read, a command, another read and sometimes an earlier command."""
+        regions = list(self._workload.neighbors)
+        region = self._rng.choice(regions[: self._rng.choice((1, len(regions)))])
+        self._read_region(region)
+        self._execute_command(region)
+        self._read_region(region)
+        if self._rng.random() < 0.3:
+            self._session.send_command(self._rng.choice(self._completed_commands[-200:]))
+        if self._rng.random() < 0.05:
+            operation = self._workload.build_operation("source", 10**9, credit={"cell": 0})
+            command = self._rng.choice(self._completed_commands[-200:])
+            self._session.send_command(command | {"operations": [operation]}, "key_reuse")
+
+    def _read_region(self, region: int) -> None:
+        quantity = self._workload.quantity
+        account = self._rng.choice(self._workload.shared_accounts)
+        location, path = self._rng.choice(
+            (
+                (account, f"accounts/{account}"),
+                ("cell", f"cells?quantities={quantity}&cell_count=1"),
+                ("state", f"state?key={quantity}"),
+            )
+        )
+        status, body = self._session.record_read(
+            "read", f"/v1/regions/{region}/{path}", region=region, location=location
+        )
+        if location == "state" and status in (200, 404):
+            self._versions[region] = body.get("version", 0)
+
+    def _execute_command(self, region: int) -> None:
+        operations = [self._generate_operation(region) for _ in range(self._rng.randint(1, 3))]
+        command = {"region": region, "key": generate_key(), "operations": operations}
+        send = partial(self._session.send_command, command)
+        batch = [command, *self._completed_commands[-2:], command]
+        duplicates = [
+            threading.Thread(target=send_duplicate)
+            for send_duplicate in (send, partial(self._session.send_batch, batch))
+            if self._rng.random() < 0.15
+        ]
+        for duplicate in duplicates:
+            duplicate.start()
+        retry_request(send)
+        for duplicate in duplicates:
+            duplicate.join()
+        self._completed_commands.append(command)
+
+    def _generate_operation(self, region: int) -> JsonObject:
+        workload, rng = self._workload, self._rng
+        locations: list[JsonObject] = [{"account": key} for key in workload.shared_accounts]
+        debit, credit = rng.sample([{"cell": 0}, *locations], 2)
+        amount = rng.randint(1, 1000)
+        precondition = rng.choice(({}, {"expected_version": self._versions[region]}))
+        operations = (
+            workload.build_operation("source", amount, credit=credit),
+            workload.build_operation("sink", amount, debit=debit),
+            workload.build_operation("move", amount, debit=debit, credit=credit),
+            workload.build_put(rng, **precondition),
+            {"type": rng.choice(("get", "delete")), "key": workload.quantity, **precondition},
+        )
+        return rng.choices(operations, weights=(2, 3, 3, 2, 1))[0]
+
+
+class CarryingClient:
+    """Carries `accounts`, which no other client uses, from region to region."""
+
+    def __init__(
+        self, session: Session, workload: Workload, rng: random.Random, accounts: list[str]
+    ) -> None:
+        self._session = session
+        self._workload = workload
+        self._rng = rng
+        self._accounts = accounts
+        self._region = rng.choice(list(workload.neighbors))
+        for account in accounts:
+            # Above 2^53, so that a conversion to floating point changes the balance.
+            source = workload.build_operation("source", 2**55 + 1, credit={"account": account})
+            session.execute_command(self._region, [source])
+
+    def run_step(self) -> None:
+        """Carries every account over one link, and reads them in the reverse order."""
+        origin = self._region
+        destination = self._rng.choice(self._workload.neighbors[origin])
+        for account in self._accounts:
+            locations: list[JsonObject] = [{"cell": 0}, {"account": account}]
+            debit, credit = self._rng.sample(locations, 2)
+            amount = self._rng.randint(1, 300)
+            move = self._workload.build_operation("move", amount, debit=debit, credit=credit)
+            put = self._workload.build_put(self._rng, account=account)
+            self._execute_on_account(origin, account, move, put)
+        for account in self._accounts:
+            carry = {"type": "carry", "account": account, "to_region": destination}
+            self._execute_on_account(origin, account, carry)
+        last_account = self._accounts[-1]
+        hint = self._rng.choice(("", f"?region_hint={origin}", f"?region_hint={destination}"))
+        path = f"/v1/accounts/{last_account}{hint}"
+        self._session.record_read("lookup", path, account=last_account)
+        for account in reversed(self._accounts):
+            is_resident = partial(self._read_account, destination, account)
+            wait_until(is_resident, f"account {account} to arrive in region {destination}")
+        self._read_account(origin, last_account)
+        self._execute_on_account(origin, last_account)
+        self._region = destination
+
+    def _execute_on_account(self, region: int, account: str, *operations: JsonObject) -> Response:
+        precondition = {"type": "require_account", "account": account}
+        return self._session.execute_command(region, [precondition, *operations])
+
+    def _read_account(self, region: int, account: str) -> bool:
+        path = f"/v1/regions/{region}/accounts/{account}"
+        response = self._session.record_read("carried_read", path, region=region, account=account)
+        return response.status == 200

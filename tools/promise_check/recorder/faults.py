@@ -1,0 +1,149 @@
+"""Seeded rounds of overlapping faults.
+
+Invariant: the faults stay within the fault model. A round damages at most one node's disk, and
+the next round starts only after every group has three healthy replicas again.
+"""
+
+import json
+import random
+import re
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from .local_cluster import LocalCluster, LocalNode
+from .session import Session, wait_until
+
+PROCESS_FAULTS = ("kill", "kill", "kill_all", "pause", "pause", "terminate", "set_rate")
+DISK_FAULTS = ("old_disk", "empty_disk", "corrupt_disk")
+# `status` lags by up to 2 s, so an earlier result may describe the time before a fault.
+STATUS_LAG_S = 3
+RECOVERY_DELAY_S = 15
+
+
+@dataclass
+class Fault:
+    """One fault of a round."""
+
+    name: str
+    # Every node, in random order. A fault of one node uses the first.
+    nodes: list[LocalNode]
+    delay_s: float
+    duration_s: float
+    rng: random.Random
+
+
+class FaultInjector:
+    """Injects faults and operator commands into `cluster`."""
+
+    def __init__(
+        self, session: Session, cluster: LocalCluster, regions: list[int], rng: random.Random
+    ) -> None:
+        self._session = session
+        self._nodes = cluster.nodes
+        self._regions = regions
+        self._rng = rng
+
+    def run_round(self) -> None:
+        """Runs two to five faults concurrently, and waits until the cluster has healed."""
+        is_replicated = len(self._nodes) > 1
+        names = self._rng.choices(
+            PROCESS_FAULTS + ("move_region",) * 2 * is_replicated, k=self._rng.randint(2, 4)
+        )
+        if is_replicated and self._rng.random() < 0.75:
+            names.append(self._rng.choice(DISK_FAULTS))
+        faults = list(map(self._generate_fault, names))
+        with ThreadPoolExecutor(len(faults)) as executor:
+            list(executor.map(self._inject_fault, faults))
+        damaged_nodes = [fault.nodes[0].node_id for fault in faults if fault.name in DISK_FAULTS]
+        time.sleep(STATUS_LAG_S)
+        start = time.monotonic()
+        wait_until(lambda: self._check_health(start, damaged_nodes), "the cluster to heal", 0.5)
+        self._session.history.append_event("healed", start=start)
+
+    def _generate_fault(self, name: str) -> Fault:
+        rng = self._rng
+        # After 10 s the directory replaces a silent node's replicas.
+        duration_s = rng.choices((0, 0.3, 1.5, 4, 13), weights=(3, 3, 3, 2, 1))[0]
+        nodes = rng.sample(self._nodes, len(self._nodes))
+        return Fault(name, nodes, rng.uniform(0, 4), duration_s, random.Random(rng.random()))
+
+    def _inject_fault(self, fault: Fault) -> None:
+        time.sleep(fault.delay_s)
+        start, region = time.monotonic(), fault.rng.choice(self._regions)
+        node_ids = [node.node_id for node in fault.nodes]
+        match fault.name:
+            case "move_region":
+                self._session.run_cli("region", "move", region, *node_ids[:3], "--timeout=5s")
+            case "set_rate":
+                tick_hz = fault.rng.choice((0.1, 1, 60))
+                self._session.run_cli("region", "set-rate", region, tick_hz, "--timeout=5s")
+            case "pause":
+                fault.nodes[0].send_signal(signal.SIGSTOP)
+                time.sleep(fault.duration_s + 0.5)
+                fault.nodes[0].send_signal(signal.SIGCONT)
+            case _:
+                stopped_nodes = stop_nodes(fault)
+                time.sleep(fault.duration_s)
+                for node in stopped_nodes:
+                    node.start_process()
+        self._session.history.append_event("fault", start=start, name=fault.name, nodes=node_ids)
+
+    def _check_health(self, start: float, damaged_nodes: list[int]) -> bool:
+        for node in self._nodes:
+            node.send_signal(signal.SIGCONT)
+            node.start_process()
+        exit_code, output = self._session.run_cli("status", "--json")
+        if exit_code != 0:
+            return False
+        status = json.loads(output)
+        groups = [status["directory"] | {"id": "directory"}, *status["regions"]]
+        if damaged_nodes and time.monotonic() - start > RECOVERY_DELAY_S:
+            for group in groups:
+                if "region recover" in (group["blocked_cause"] or ""):
+                    self._recover_group(group["id"], damaged_nodes)
+        replica_count = min(3, len(self._nodes))
+        return all(
+            group["leader"] is not None
+            and group["healthy_replica_count"] == replica_count
+            and set(group["replicas"]) == set(group["target_replicas"])
+            for group in groups
+        ) and all(
+            self._session.send_request("/readyz", node=node.node_id).status == 200
+            for node in self._nodes
+        )
+
+    def _recover_group(self, group: object, damaged_nodes: list[int]) -> None:
+        """Follows the runbook if only the damaged replica is lost, which must lose no data."""
+        report = self._session.run_cli("region", "recover", group, "--dry-run").body
+        if list(map(int, re.findall(r"(\d+) +unreachable", report))) == damaged_nodes:
+            self._session.run_cli("region", "recover", group)
+            self._session.history.append_event("recovery", group=group)
+
+
+def stop_nodes(fault: Fault) -> list[LocalNode]:
+    """Stops the nodes that `fault` affects, damages the disk if it says so, and returns them."""
+    node = fault.nodes[0]
+    match fault.name:
+        case "kill_all":
+            # Pausing them first makes the crashes nearly simultaneous.
+            for node in fault.nodes:
+                node.send_signal(signal.SIGSTOP)
+            for node in fault.nodes:
+                node.stop_process()
+            return fault.nodes
+        case "kill":
+            node.stop_process()
+        case "terminate":
+            node.stop_process(signal.SIGTERM)
+        case "empty_disk":
+            node.modify_disk(node.empty_disk)
+        case "corrupt_disk":
+            node.modify_disk(lambda: node.corrupt_disk(fault.rng))
+        case "old_disk":
+            node.modify_disk(node.save_disk)
+            node.start_process()
+            time.sleep(fault.rng.uniform(1, 5))
+            node.modify_disk(node.restore_disk)
+    return [node]

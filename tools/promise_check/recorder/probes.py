@@ -1,0 +1,69 @@
+"""Requests whose documented status does not depend on timing."""
+
+import base64
+from functools import partial
+
+from ..history import JsonObject
+from .clients import Workload
+from .session import Session, generate_key, retry_request
+
+RETAINED_RESULT_BYTES = 16 << 20
+VALUE_BYTES = 64 << 10
+
+
+def send_probes(session: Session, workload: Workload) -> None:
+    """Records a `probe` event for each kind of invalid request, and for each public path."""
+    region = next(iter(workload.neighbors))
+    commands_path = f"/v1/regions/{region}/commands"
+    absent_account = str(int(workload.shared_accounts[0]) - 1)
+    source = workload.build_operation("source", 1, credit={"account": absent_account})
+
+    def send_probe(
+        name: str, path: str, body: JsonObject | None = None, headers: dict[str, str] | None = None
+    ) -> None:
+        response = retry_request(partial(session.send_request, path, body, headers))
+        problem = None if response.status == 200 else response.body
+        session.history.append_event("probe", name=name, status=response.status, body=problem)
+
+    for path in ("/", "/openapi.json", "/healthz", "/readyz"):
+        send_probe("public path", path, headers={"Authorization": ""})
+    for path in ("/metrics", "/v1/regions", f"/v1/accounts/{absent_account}"):
+        send_probe("no token", path, headers={"Authorization": ""})
+        send_probe("invalid token", path, headers={"Authorization": "Bearer invalid"})
+    send_probe("absent region", f"/v1/regions/999999/accounts/{absent_account}")
+    send_probe("invalid key", commands_path, {"operations": [source]})
+    commands = [
+        ("invalid key", "6f1c2f0e-7c1b-4d0a-9a57-3d2f8f6a1b42", [source]),
+        ("future key", generate_key(3600), [source]),
+        ("invalid command", generate_key(), []),
+        ("invalid command", generate_key(), [source] * 65),
+        ("invalid command", generate_key(), [source | {"unknown_field": 1}]),
+        *(
+            ("invalid command", generate_key(), [source, source | {"amount": amount}])
+            for amount in ("-1", "1.5", "", str(2**64))
+        ),
+    ]
+    for name, key, operations in commands:
+        send_probe(name, commands_path, {"operations": operations}, {"Idempotency-Key": key})
+
+    evicted_key = evict_keys(session, region, f"{workload.quantity}-large")
+    send_probe("evicted key", commands_path, {"operations": [source]}, evicted_key)
+    # Each rejected command would have created the account.
+    send_probe("absent account", f"/v1/regions/{region}/accounts/{absent_account}")
+    send_probe("absent account", f"/v1/accounts/{absent_account}")
+
+
+def evict_keys(session: Session, region: int, state_key: str) -> dict[str, str]:
+    """Overflows the results that `region` retains. Returns the header with the oldest key."""
+    value = base64.b64encode(bytes(VALUE_BYTES)).decode()
+    operations = [
+        {"type": "put", "key": state_key, "value": value},
+        *[{"type": "get", "key": state_key}] * (RETAINED_RESULT_BYTES // VALUE_BYTES + 1),
+        {"type": "delete", "key": state_key},
+    ]
+    # The keys are backdated, so that the region evicts them before those of other clients.
+    headers = [{"Idempotency-Key": generate_key(index - 7200)} for index in range(len(operations))]
+    for operation, header in zip(operations, headers, strict=True):
+        body = {"operations": [operation]}
+        retry_request(partial(session.send_request, f"/v1/regions/{region}/commands", body, header))
+    return headers[0]

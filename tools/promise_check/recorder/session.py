@@ -1,0 +1,168 @@
+"""Recorded access to one cluster."""
+
+import http.client
+import json
+import random
+import ssl
+import subprocess
+import threading
+import time
+import uuid
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+from ..history import NO_RESPONSE, RETRYABLE_STATUSES, HistoryWriter, JsonObject
+
+# Above the server's 5 s limit, so that a client also receives its 503 responses.
+REQUEST_TIMEOUT_S = 7.0
+PROGRESS_TIMEOUT_S = 180.0
+TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
+
+
+class Response(NamedTuple):
+    """An HTTP status or exit code, and the decoded JSON or the text that came with it."""
+
+    status: int
+    body: Any
+
+
+def wait_until(condition: Callable[[], bool], description: str, interval_s: float = 0.05) -> None:
+    """Polls `condition`, and raises `TimeoutError` after `PROGRESS_TIMEOUT_S`."""
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {PROGRESS_TIMEOUT_S} s for {description}")
+        time.sleep(interval_s)
+
+
+def generate_key(offset_s: float = 0) -> str:
+    """Returns a UUIDv7 that is dated `offset_s` after the current time."""
+    time_ms = int((time.time() + offset_s) * 1000)
+    return str(uuid.UUID(int=time_ms << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62)))
+
+
+class Session:
+    """Sends requests to the nodes of `cluster_path` and runs `binary` against them."""
+
+    def __init__(self, binary: Path, cluster_path: Path, history: HistoryWriter) -> None:
+        cluster = json.loads(cluster_path.read_text(encoding="utf-8-sig"))
+        self.binary = binary
+        self.cluster_path = cluster_path
+        self.history = history
+        self.urls: dict[int, str] = {node["id"]: node["http_url"] for node in cluster["nodes"]}
+        self.authorization = {"Authorization": f"Bearer {cluster['token']}"}
+        self.stop_event = threading.Event()
+        self._tls_context = ssl.create_default_context(cadata=cluster.get("ca_certificate"))
+
+    def open_connection(self, node: int | None, timeout_s: float) -> http.client.HTTPConnection:
+        """Returns a connection to `node`, or to a random node."""
+        url = urlsplit(self.urls[random.choice(list(self.urls)) if node is None else node])
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(
+                url.netloc, timeout=timeout_s, context=self._tls_context
+            )
+        return http.client.HTTPConnection(url.netloc, timeout=timeout_s)
+
+    def send_request(
+        self,
+        path: str,
+        body: JsonObject | None = None,
+        headers: dict[str, str] | None = None,
+        node: int | None = None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+    ) -> Response:
+        """Sends one unrecorded GET, or a POST if there is a `body`."""
+        try:
+            with closing(self.open_connection(node, timeout_s)) as connection:
+                method, payload = ("GET", None) if body is None else ("POST", json.dumps(body))
+                connection.request(method, path, payload, self.authorization | (headers or {}))
+                response = connection.getresponse()
+                text = response.read().decode()
+        except TRANSPORT_ERRORS as error:
+            return Response(NO_RESPONSE, repr(error))
+        is_json = "json" in response.getheader("Content-Type", "")
+        return Response(response.status, json.loads(text) if is_json else text)
+
+    def send_command(self, command: JsonObject, kind: str = "command") -> Response:
+        """Records one attempt. Some attempts time out early and leave the command in flight."""
+        start = time.monotonic()
+        response = self.send_request(
+            f"/v1/regions/{command['region']}/commands",
+            {"operations": command["operations"]},
+            {"Idempotency-Key": command["key"]},
+            timeout_s=random.choice((0.005, 0.5, 0.5, 0.5, REQUEST_TIMEOUT_S)),
+        )
+        self.history.append_event(kind, start=start, **command, **response._asdict())
+        return response
+
+    def execute_command(self, region: int, operations: list[JsonObject]) -> Response:
+        """Retries a new command until its outcome is known."""
+        command = {"region": region, "key": generate_key(), "operations": operations}
+        return retry_request(lambda: self.send_command(command))
+
+    def send_batch(self, commands: list[JsonObject]) -> None:
+        """Records one attempt of each of `commands`, sent in one request."""
+        start = time.monotonic()
+        response = self.send_request("/v1/commands", {"commands": commands}, timeout_s=1)
+        for index, command in enumerate(commands):
+            status, body = response
+            if status == 200:
+                status, body = decode_batch_result(body["results"][index])
+            self.history.append_event("command", start=start, **command, status=status, body=body)
+
+    def record_read(self, kind: str, path: str, **fields: object) -> Response:
+        """Records one GET as an event with `kind` and `fields`."""
+        start = time.monotonic()
+        response = self.send_request(path, timeout_s=random.choice((0.5, REQUEST_TIMEOUT_S)))
+        self.history.append_event(kind, start=start, **fields, **response._asdict())
+        return response
+
+    def run_cli(self, *arguments: object) -> Response:
+        """Records one run of the command line. Returns its exit code and standard output."""
+        start, words = time.monotonic(), list(map(str, arguments))
+        process = subprocess.run(
+            [self.binary, *words, "--cluster", self.cluster_path],
+            capture_output=True,
+            text=True,
+            timeout=PROGRESS_TIMEOUT_S,
+            check=False,
+        )
+        response = Response(process.returncode, process.stdout)
+        self.history.append_event(
+            "cli", start=start, arguments=words, stderr=process.stderr, **response._asdict()
+        )
+        return response
+
+    def start_thread(self, run_step: Callable[[], object]) -> threading.Thread:
+        """Repeats `run_step` until `stop_event` is set. An exception becomes a `failure` event."""
+
+        def run_steps() -> None:
+            try:
+                while not self.stop_event.is_set():
+                    run_step()
+            except Exception as error:
+                self.history.append_event("failure", message=f"{run_step}: {error!r}")
+
+        thread = threading.Thread(target=run_steps, daemon=True)
+        thread.start()
+        return thread
+
+
+def decode_batch_result(result: JsonObject) -> Response:
+    """Returns the response that the command of `result` would have received alone."""
+    if "applied" in result:
+        return Response(200, result["applied"])
+    return Response(result["problem"]["status"], result["problem"])
+
+
+def retry_request(send: Callable[[], Response]) -> Response:
+    """Repeats `send` until its status is not retryable."""
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+    while (response := send()).status in RETRYABLE_STATUSES:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the response is still {response} after {PROGRESS_TIMEOUT_S} s")
+        time.sleep(0.03)
+    return response
