@@ -9,6 +9,7 @@ mod columns;
 mod cut;
 mod execution;
 mod feed;
+mod key_rows;
 mod keys;
 mod link;
 mod parcel;

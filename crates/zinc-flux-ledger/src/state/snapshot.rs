@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::execution::measure_state;
+use super::key_rows::KeyRows;
 use super::link::measure_parcel;
 use super::{Columns, Link, RegionState};
 use crate::codec::{
@@ -109,6 +110,7 @@ impl RegionState {
         for column in self.copy_columns() {
             encode_vector(&column, &mut snapshot);
         }
+        self.keys.results.encode_rows(&mut snapshot);
         snapshot.shrink_to_fit();
         snapshot
     }
@@ -121,6 +123,7 @@ impl RegionState {
         let columns = (state.quantities.iter())
             .map(|_| PackedVector::read(&mut reader, state.cell_count as usize))
             .collect::<Result<Vec<_>, _>>()?;
+        state.keys.results = KeyRows::decode_rows(&mut reader)?;
         reader.check_end()?;
         for column in columns {
             state.columns.push_column(column.to_vec(), &state.links);
