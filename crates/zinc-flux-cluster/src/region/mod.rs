@@ -15,6 +15,7 @@ mod reconcile;
 mod replica;
 mod request;
 mod status;
+mod takeover;
 mod tick;
 mod writes;
 
@@ -96,6 +97,7 @@ pub(crate) struct RegionHost {
     checkouts: Checkouts,
     frame_router: FrameRouter,
     cut_retention: CutRetention,
+    takeover_budget: takeover::TakeoverBudget,
     /// Stored histories whose replica has not been loaded yet.
     recovered_failures: BTreeMap<RegionId, FailureHistory>,
 }
@@ -227,7 +229,12 @@ impl RegionHost {
                 continue;
             };
             replica.is_dirty = false;
-            let timer = replica.advance(context, self.condition, &mut self.frame_router);
+            let timer = replica.advance(
+                context,
+                self.condition,
+                &mut self.frame_router,
+                &mut self.takeover_budget,
+            );
             let previous_timer = std::mem::replace(&mut replica.timer, timer);
             if timer != previous_timer {
                 if let Some(time) = previous_timer {

@@ -13,6 +13,7 @@ use super::backlog::Backlog;
 use super::failure::FailureHistory;
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
+use super::takeover::TakeoverBudget;
 use super::{NodeCondition, get_group_id};
 use crate::context::Context;
 use crate::{CommitId, CommitOutcome, HostEventKind};
@@ -108,8 +109,14 @@ impl Replica {
         context: &mut Context,
         condition: NodeCondition,
         router: &mut FrameRouter,
+        takeover_budget: &mut TakeoverBudget,
     ) -> Option<Duration> {
-        if self.leadership.is_none() && condition.is_world_running {
+        if self.leadership.is_none() && condition.is_world_running && self.elected_term.is_some() {
+            if let Err(retry_time) =
+                takeover_budget.charge_region(context.now.monotonic, &self.state)
+            {
+                return Some(retry_time);
+            }
             self.begin_leadership(context, condition);
         }
         self.update_host(context, condition);
