@@ -59,5 +59,7 @@ pub const MAX_FEED_ARCHIVE_BYTES: usize = 4 << 20;
 pub const MAX_FEED_PAGE_BYTES: usize = 1 << 20;
 /// Recent cuts that a replica retains.
 pub const MAX_CUT_COUNT: usize = 4;
+/// Cuts with a snapshot that a replica retains, however many later cuts it takes.
+pub const MAX_CUT_SNAPSHOT_COUNT: usize = 4;
 /// Bytes in a frame.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;

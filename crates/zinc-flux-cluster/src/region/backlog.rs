@@ -135,7 +135,7 @@ impl RegionHost {
                 source,
             })?;
         if let Some(marker) = marker {
-            self.track_cut_snapshot(context, region, marker.retains_state);
+            self.track_cut_snapshot(context, region, marker);
         }
         Ok(())
     }

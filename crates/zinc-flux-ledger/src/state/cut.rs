@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RegionState, sum_values};
 use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
-use crate::limits::MAX_CUT_COUNT;
+use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 
 /// The request for a cut. It travels with every frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl RegionState {
             .ok_or(CutError::Evicted { epoch })
     }
 
-    /// Returns the size of the retained cut snapshot. A replica retains at most one.
+    /// Returns the size of the retained cut snapshots.
     pub fn get_cut_snapshot_bytes(&self) -> usize {
         self.cuts
             .iter()
@@ -68,9 +68,13 @@ impl RegionState {
             .sum()
     }
 
-    /// Frees the retained cut snapshot. The reports remain.
-    pub fn release_cut_snapshots(&mut self) {
-        for cut in &mut self.cuts {
+    /// Frees the retained snapshots of the markers up to `last_epoch`. Recent reports remain.
+    pub fn release_cut_snapshots(&mut self, last_epoch: u64) {
+        for cut in self
+            .cuts
+            .iter_mut()
+            .filter(|cut| cut.report.epoch <= last_epoch)
+        {
             cut.snapshot = None;
         }
     }
@@ -138,18 +142,28 @@ impl RegionState {
         let cell_totals = (0..self.quantities.len())
             .map(|quantity| sum_values(self.columns.get_settled_values(quantity, &self.links)))
             .collect();
-        let snapshot = marker.retains_state.then(|| {
-            self.release_cut_snapshots();
-            Bytes::from(self.encode_snapshot())
-        });
-        if self.cuts.len() == MAX_CUT_COUNT {
-            self.cuts.pop_front();
-        }
+        let snapshot = marker
+            .retains_state
+            .then(|| Bytes::from(self.encode_snapshot()));
         self.cuts.push_back(Cut {
             report: self.complete_cut_report(cell_totals),
             snapshot,
             previous_epoch,
         });
+        self.evict_cuts();
+    }
+
+    /// An audit never evicts a snapshot, because a download may outlast any number of audits.
+    fn evict_cuts(&mut self) {
+        let mut cuts_with_snapshot = self.cuts.iter_mut().filter(|cut| cut.snapshot.is_some());
+        if let Some(cut) = cuts_with_snapshot.nth_back(MAX_CUT_SNAPSHOT_COUNT) {
+            cut.snapshot = None;
+        }
+        let first_recent_epoch = self.cuts[self.cuts.len().saturating_sub(MAX_CUT_COUNT)]
+            .report
+            .epoch;
+        self.cuts
+            .retain(|cut| cut.snapshot.is_some() || cut.report.epoch >= first_recent_epoch);
     }
 
     pub(super) fn sum_cells(&self) -> Vec<u128> {

@@ -1,7 +1,7 @@
 //! Cut markers, their retention, and restoring a world from a cut.
 
 use zinc_flux_ledger::audit::AuditVerdict;
-use zinc_flux_ledger::limits::MAX_CUT_COUNT;
+use zinc_flux_ledger::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 use zinc_flux_ledger::*;
 
 use crate::harness::*;
@@ -56,18 +56,31 @@ fn retention_of_cuts_is_bounded() {
         state.get_cut(last_epoch + 1),
         Err(CutError::NotReached { .. })
     ));
-    assert_eq!(
-        state.get_cut_snapshot_bytes(),
-        state
-            .get_cut(last_epoch)
-            .unwrap()
-            .snapshot
-            .as_ref()
-            .unwrap()
-            .len()
-    );
-    state.release_cut_snapshots();
+    state.release_cut_snapshots(last_epoch - 1);
+    let last_snapshot = state.get_cut(last_epoch).unwrap().snapshot.as_ref();
+    assert_eq!(state.get_cut_snapshot_bytes(), last_snapshot.unwrap().len());
+    state.release_cut_snapshots(last_epoch);
     assert_eq!(state.get_cut(last_epoch).unwrap().snapshot, None);
+}
+
+#[test]
+fn overlapping_snapshots_outlast_later_audits() {
+    let mut region = World::create_pair().regions.swap_remove(0);
+    let snapshot_epochs = 1..=MAX_CUT_SNAPSHOT_COUNT as u64;
+    for epoch in 1..30 {
+        let retains_state = snapshot_epochs.contains(&epoch);
+        region.get_leader().append_marker(CutMarker {
+            epoch,
+            retains_state,
+        });
+        region.commit_tick(|_| ());
+    }
+    for epoch in snapshot_epochs {
+        let cut = region.state.get_cut(epoch).unwrap();
+        let state = RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap()).unwrap();
+        assert_eq!(state.get_epoch(), epoch);
+    }
+    assert_eq!(region.state.get_cut(9), Err(CutError::Evicted { epoch: 9 }));
 }
 
 #[test]
