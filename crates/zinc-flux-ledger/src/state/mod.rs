@@ -109,6 +109,12 @@ impl RegionState {
         &self.quantities
     }
 
+    /// Returns whether a tick is likely to write a small, scattered part of the lane counters.
+    #[inline]
+    pub(crate) fn has_many_quantities(&self) -> bool {
+        self.quantities.len() >= 32
+    }
+
     /// Returns the ID of the quantity called `name`.
     pub fn find_quantity(&self, name: &str) -> Option<QuantityId> {
         let index = self

@@ -50,6 +50,12 @@ impl OpenTick {
             }
         }
 
+        if leader.logged.has_many_quantities()
+            && amounts.iter().fold(0, |bits, amount| bits | amount) == 0
+        {
+            accepted_amounts.fill(0);
+            return Ok(SendSummary::default());
+        }
         let (column, cells) = (
             leader.live_columns[quantity].as_mut_slice(),
             state.local_cells.as_slice(),

@@ -309,6 +309,35 @@ fn receiver_learns_a_new_quantity_from_its_neighbor() {
 }
 
 #[test]
+fn sparse_sends_of_256_quantities_arrive() {
+    let mut world = World::create_pair();
+    let mut registry = world.regions[0].state.get_quantities().to_vec();
+    registry
+        .extend((registry.len()..256).map(|index| QuantityDefinition::new(format!("ore{index}"))));
+    world.regions[0]
+        .get_leader()
+        .add_quantities(&registry, 50)
+        .unwrap();
+    let get_amount = |index: u16| u64::from(index.is_multiple_of(7));
+    world.regions[0].commit_tick(|tick| {
+        for index in 3..256 {
+            let (amounts, mut accepted_amounts) = ([0, get_amount(index), 0, 0], [9; 4]);
+            tick.apply_sources(QuantityId(index), "deposit", 1, &[5])
+                .unwrap();
+            tick.send(LINK, QuantityId(index), &amounts, &mut accepted_amounts)
+                .unwrap();
+            assert_eq!(accepted_amounts, amounts);
+        }
+    });
+    world.drain_escrow();
+    for index in 3..256 {
+        let cells = world.regions[1].state.get_cells(QuantityId(index)).unwrap();
+        assert_eq!(cells[1], get_amount(index));
+    }
+    world.assert_balanced();
+}
+
+#[test]
 fn heal_traffic_does_not_depend_on_the_partition_length() {
     let measure_heal = |tick_count| {
         let mut world = World::create_pair();
