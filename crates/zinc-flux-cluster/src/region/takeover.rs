@@ -32,3 +32,29 @@ impl TakeoverBudget {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_ledger::{QuantityDefinition, RegionDefinition, RegionId, TickRate};
+
+    use super::*;
+
+    #[test]
+    fn region_beyond_the_budget_starts_after_the_retry_delay() {
+        let definition = RegionDefinition {
+            id: RegionId(0),
+            cell_count: MAX_VALUE_COUNT as u32 / 2,
+            tick_rate: TickRate::from_hz(1.0).unwrap(),
+            quantities: vec![QuantityDefinition::new("ore")],
+            links: Vec::new(),
+            host_parameters: Default::default(),
+        };
+        let state = RegionState::new(&definition, Default::default()).unwrap();
+        let mut budget = TakeoverBudget::default();
+        let times = [Duration::ZERO, Duration::ZERO, Duration::ZERO, RETRY_DELAY];
+        assert_eq!(
+            times.map(|now| budget.charge_region(now, &state)),
+            [Ok(()), Ok(()), Err(RETRY_DELAY), Ok(())]
+        );
+    }
+}

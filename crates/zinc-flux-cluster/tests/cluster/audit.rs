@@ -11,22 +11,21 @@ use zinc_flux_ledger::{RegionId, RegionState};
 use crate::harness::TestCluster;
 use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan, build_snapshots, start_world};
 
+fn download_region(cluster: &mut TestCluster, region: u32, epoch: u64) -> Option<RegionState> {
+    let request = Request::Region(RegionId(region), RegionRequest::ReadCutSnapshot { epoch });
+    let Ok(Response::Region(RegionResponse::Snapshot(snapshot))) =
+        cluster.execute_request(0, request)
+    else {
+        return None;
+    };
+    Some(RegionState::decode_snapshot(&snapshot).unwrap())
+}
+
 /// Returns each region's state at a new cut, prepared for a restore.
 fn take_backup(cluster: &mut TestCluster) -> Vec<Bytes> {
     let result = cluster.run_audit(0, true).result;
     let snapshots = (0..result.region_count).map(|region| {
-        let request = Request::Region(
-            RegionId(region),
-            RegionRequest::ReadCutSnapshot {
-                epoch: result.epoch,
-            },
-        );
-        let Ok(Response::Region(RegionResponse::Snapshot(snapshot))) =
-            cluster.execute_request(0, request)
-        else {
-            panic!("region {region} returned no snapshot");
-        };
-        let mut state = RegionState::decode_snapshot(&snapshot).unwrap();
+        let mut state = download_region(cluster, region, result.epoch).unwrap();
         state.reset_for_restore();
         state.encode_snapshot().into()
     });
@@ -96,6 +95,40 @@ fn scheduled_audits_are_bounded_and_survive_a_failover() {
             .all(|record| record.result.verdict == AuditVerdict::Balanced)
     );
     assert!(records[64].result.epoch > 95);
+}
+
+#[test]
+fn overlapping_cuts_outlast_audits_and_expire_separately() {
+    let mut cluster = start_world(1, 2);
+    let epochs = [(); 2].map(|()| {
+        let epoch = cluster.run_audit(0, true).result.epoch;
+        (0..5).for_each(|_| drop(cluster.run_audit(0, false)));
+        cluster.run_for(Duration::from_mins(4));
+        epoch
+    });
+    let download_cuts = |cluster: &mut TestCluster| {
+        epochs.map(|epoch| download_region(cluster, 1, epoch).map(|state| state.get_epoch()))
+    };
+    assert_eq!(download_cuts(&mut cluster), epochs.map(Some));
+    cluster.run_for(Duration::from_mins(3));
+    assert_eq!(download_cuts(&mut cluster), [None, Some(epochs[1])]);
+}
+
+#[test]
+fn balancing_waits_for_the_download_of_a_cut() {
+    let mut cluster = start_world(3, 12);
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    let node = cluster.add_node();
+    cluster.run_for(Duration::from_secs(20));
+    assert!((0..12).all(|region| download_region(&mut cluster, region, epoch).is_some()));
+    cluster.wait_until(30, |cluster| {
+        (0..12).any(|region| {
+            cluster
+                .get_core(node)
+                .get_region_state(RegionId(region))
+                .is_some()
+        })
+    });
 }
 
 #[test]

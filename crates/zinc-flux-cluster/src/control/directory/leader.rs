@@ -30,7 +30,7 @@ const PUSH_RETRY_DELAY: Duration = Duration::from_secs(2);
 pub(super) struct DirectoryLeader {
     pub observations: Observations,
     pub audits: AuditCoordinator,
-    scheduler: Scheduler,
+    pub scheduler: Scheduler,
     /// The requests that are answered when the entry with this ID is applied.
     waiters: BTreeMap<LogId, (ReplyTo, ControlRequest)>,
     next_round_time: Duration,

@@ -22,6 +22,8 @@ const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
 const LOAD_SMOOTHING_FACTOR: f64 = 0.2;
 /// The time for which a region stays with the leader that a failover gave it.
 const FAILBACK_DELAY: Duration = Duration::from_secs(5);
+/// The time for which balancing moves no region after the cut of an export or a backup.
+const DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
 const MIN_TRANSFER_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(60);
 
@@ -35,6 +37,7 @@ pub(super) struct Scheduler {
     /// Since when this leader has been receiving reports without interruption.
     observation_start_time: Duration,
     previous_round_time: Duration,
+    balancing_resume_time: Duration,
     tick_loads: Vec<f64>,
     change_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
@@ -45,9 +48,18 @@ impl Scheduler {
         Self {
             observation_start_time: now,
             previous_round_time: now,
+            balancing_resume_time: now,
             tick_loads: Vec::new(),
             change_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
+        }
+    }
+
+    /// A new replica lacks the retained cuts, so a move would fail their download. A pause is never
+    /// extended, so that frequent exports cannot prevent balancing.
+    pub fn pause_balancing(&mut self, now: Duration) {
+        if self.previous_round_time >= self.balancing_resume_time {
+            self.balancing_resume_time = now + DOWNLOAD_PAUSE;
         }
     }
 
@@ -89,7 +101,9 @@ impl Scheduler {
             observations,
             GroupId::DIRECTORY,
         ));
-        if now >= self.observation_start_time + LIVENESS_TIMEOUT {
+        if now >= self.observation_start_time + LIVENESS_TIMEOUT
+            && now >= self.balancing_resume_time
+        {
             let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
                 self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
             };

@@ -37,6 +37,9 @@ impl DirectoryLeader {
             }
             ControlRequest::Audit { retains_state } => {
                 view.require_running()?;
+                if retains_state {
+                    self.scheduler.pause_balancing(context.now.monotonic);
+                }
                 self.audits.enqueue_caller(reply_to, retains_state);
                 return Ok(None);
             }
