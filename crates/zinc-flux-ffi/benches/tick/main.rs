@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use lake::{LakePhysics, REGION_COUNT, WATER, create_lake};
 use zinc_flux::{HostEventKind, Node, NodeConfig, NodeId, RegionId, generate_world_id};
 
-const ROUND_COUNT: usize = 7;
-const FRAME_COUNT: usize = 1000;
+const ROUND_COUNT: usize = 21;
+const FRAME_COUNT: usize = 300;
 
 struct Measurement {
     median_tick_ns: u64,
@@ -109,6 +109,10 @@ fn main() {
     for (name, samples) in ["Rust", "C++, static", "C++, shared"].iter().zip(samples) {
         let median = samples[ROUND_COUNT / 2];
         let ratio = median as f64 / rust_median as f64;
-        println!("{name:12} {median} ns per tick, ratio {ratio:.3}, rounds {samples:?}");
+        println!(
+            "{name:12} {median} ns per tick, ratio {ratio:.3}, range {} to {}",
+            samples[0],
+            samples[ROUND_COUNT - 1]
+        );
     }
 }
