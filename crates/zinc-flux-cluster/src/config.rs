@@ -87,6 +87,9 @@ pub struct Tuning {
     pub fold_commands: bool,
     /// Whether a faster sender transmits only shortly before the receiver's next tick.
     pub rate_matching: bool,
+    /// How long the driver of a busy node leaves inbound frames unread, so that they share a
+    /// wake-up; 0 wakes for each packet. `journal/wake-ups.md` has the trade-off.
+    pub frame_poll_interval_ms: u64,
 }
 
 impl Default for Tuning {
@@ -97,6 +100,7 @@ impl Default for Tuning {
             lazy_follower_delay_ms: 100,
             fold_commands: true,
             rate_matching: true,
+            frame_poll_interval_ms: 5,
         }
     }
 }

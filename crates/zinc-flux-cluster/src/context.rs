@@ -89,3 +89,9 @@ impl Context {
         });
     }
 }
+
+/// Returns whether `packet` holds only link frames, which no commit or response waits for.
+pub fn has_only_frames(packet: &bytes::Bytes) -> bool {
+    zinc_flux_replication::split_packet(packet.clone())
+        .all(|message| message.is_ok_and(|(channel, _)| channel == Channel::Frame as u8))
+}

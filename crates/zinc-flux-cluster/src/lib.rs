@@ -19,6 +19,7 @@ mod route;
 pub use account_lookup::{AccountLocation, AccountSearch, AccountSearchResult};
 pub use config::{CoreConfig, Now, Tuning};
 pub use context::FRAME_CHANNEL;
+pub use context::has_only_frames;
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use metrics::CoreMetrics;

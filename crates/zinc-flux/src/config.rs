@@ -228,6 +228,13 @@ impl NodeConfig {
             open_tick_timeout_ms,
             "1 to 3600000",
         )?;
+        let interval_ms = self.tuning.frame_poll_interval_ms;
+        check_value(
+            interval_ms <= 50,
+            "tuning.frame_poll_interval_ms",
+            interval_ms,
+            "0 to 50",
+        )?;
         if let Some(byte_count) = self.wal_max_bytes {
             check_value(
                 byte_count >= MIN_WAL_BYTES,

@@ -203,6 +203,9 @@ impl Driver {
 
     /// Runs the core, sends its packets, and collects its batch and its events.
     fn process_inputs(&self, state: &mut DriverState, now: Now) -> io::Result<()> {
+        if let Some(transport) = &mut state.transport {
+            transport.poll_connections(now.monotonic)?;
+        }
         state.exchange_packets(now);
         if state.pending_batch.is_none() {
             state.pending_batch = state.core.take_write_batch(now);

@@ -48,6 +48,7 @@ impl TestCluster {
                 lazy_follower_delay_ms: 50,
                 fold_commands: true,
                 rate_matching: true,
+                ..Default::default()
             };
         });
         let mut plan = build_plan(node_count, region_count, tick_hz);

@@ -31,6 +31,17 @@ pub(crate) struct SocketEvent {
     pub requires_drain: bool,
 }
 
+impl From<&mio::event::Event> for SocketEvent {
+    fn from(event: &mio::event::Event) -> Self {
+        let is_closed = event.is_read_closed() || event.is_error();
+        Self {
+            token: event.token(),
+            is_readable: is_closed || event.is_readable(),
+            requires_drain: is_closed || cfg!(not(target_os = "linux")),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     macro_rules! define_poller_tests {

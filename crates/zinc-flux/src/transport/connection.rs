@@ -9,6 +9,7 @@ use std::time::Duration;
 use zinc_flux_replication::NodeId;
 
 use super::message::Control;
+use super::polling::TrafficSample;
 use super::stream::MessageStream;
 
 /// Shorter than TCP's first SYN retransmission, so that a heal is noticed within a second.
@@ -48,6 +49,9 @@ pub(super) struct Connection {
     /// The `generation` of the lower node's hello.
     pub generation: u64,
     pub phase: Phase,
+    /// Whether the socket is registered with the polled sockets, where it wakes no thread.
+    pub is_polled: bool,
+    pub traffic: TrafficSample,
     pub phase_start_time: Duration,
     pub last_read_time: Duration,
     last_write_time: Duration,
@@ -73,6 +77,8 @@ impl Connection {
             boot_id: 0,
             generation: 0,
             phase: Phase::Connecting,
+            is_polled: false,
+            traffic: TrafficSample::default(),
             phase_start_time: now,
             last_read_time: now,
             last_write_time: now,

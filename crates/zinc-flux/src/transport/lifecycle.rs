@@ -186,8 +186,7 @@ impl Transport {
         } else {
             self.report_refusal(now, &mut connection, error);
         }
-        // Closing the socket releases the registration even if this fails.
-        let _ = self.registry.deregister(&mut connection.stream.socket);
+
         let Some(peer_id) = connection.peer_id else {
             return;
         };

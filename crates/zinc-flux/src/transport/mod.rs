@@ -11,6 +11,7 @@ mod handshake;
 mod lifecycle;
 mod message;
 mod peer;
+mod polling;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
+use zinc_flux_cluster::has_only_frames;
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
@@ -31,6 +33,7 @@ use self::error::ConnectionError;
 use self::filter::DelayQueue;
 use self::message::{Control, Hello, Message, WIRE_VERSIONS};
 use self::peer::Peer;
+use self::polling::PolledSockets;
 use crate::certificates::Credentials;
 use crate::environment::generate_seed;
 use crate::poller::SocketEvent;
@@ -57,6 +60,7 @@ pub(crate) struct Transport {
     /// The credentials of future connections.
     pub credentials: Credentials,
     registry: Registry,
+    polled_sockets: PolledSockets,
     listener: TcpListener,
     /// Tokens are never reused, so a stale event cannot reach a newer connection.
     last_token: Token,
@@ -100,6 +104,7 @@ impl Transport {
             },
             credentials,
             registry: registry.try_clone()?,
+            polled_sockets: PolledSockets::new()?,
             listener,
             last_token: LISTENER_TOKEN,
             connections: FxHashMap::default(),
@@ -131,7 +136,11 @@ impl Transport {
             .delay_queue
             .as_ref()
             .and_then(DelayQueue::get_next_timeout);
-        self.next_sweep_time.min(due_time.unwrap_or(Duration::MAX))
+        let poll_time = self.polled_sockets.get_next_timeout();
+        [due_time, poll_time]
+            .into_iter()
+            .flatten()
+            .fold(self.next_sweep_time, Duration::min)
     }
 
     pub fn poll_event(&mut self) -> Option<TransportEvent> {
@@ -274,9 +283,12 @@ impl Transport {
             .get_mut(&event.token)
             .expect("the connection is open");
         let interest = Interest::READABLE | Interest::WRITABLE;
-        Ok(self
-            .registry
-            .reregister(&mut connection.stream.socket, event.token, interest)?)
+        let registry = if connection.is_polled {
+            self.polled_sockets.poll.registry()
+        } else {
+            &self.registry
+        };
+        Ok(registry.reregister(&mut connection.stream.socket, event.token, interest)?)
     }
 
     /// Reads the open connection `token` once, and returns the number of bytes read.
@@ -329,6 +341,7 @@ impl Transport {
                 let peer_id = connection
                     .peer_id
                     .expect("an established connection has a peer");
+                connection.traffic.record_packet(has_only_frames(&packet));
                 self.metrics.received_packet_count += 1;
                 self.events
                     .push_back(TransportEvent::Packet(peer_id, packet));

@@ -347,3 +347,48 @@ fn accepts_second_process_when_first_is_silent() {
         });
     }
 }
+
+#[test]
+fn polls_connection_only_while_it_carries_many_frames() {
+    let mut network = Network::new();
+    let interval = Duration::from_millis(5);
+    network.endpoints[1]
+        .transport
+        .set_frame_poll_interval(interval);
+    let (replication_channel, frame_channel) = (0, 1);
+    for (channel, packet_count, is_polled) in [
+        (frame_channel, 50, true),
+        (replication_channel, 50, false),
+        (frame_channel, 50, true),
+        (frame_channel, 10, false),
+    ] {
+        for index in 0..packet_count {
+            let mut outbox = zinc_flux_replication::Outbox::default();
+            outbox.push(NodeId(1), channel, |buffer| buffer.push(index));
+            network.send_packet(0, 1, &outbox.pop().unwrap().1);
+        }
+        network.wait_until(|network| {
+            let transport = &mut network.endpoints[1].transport;
+            network.now = transport
+                .polled_sockets
+                .get_next_timeout()
+                .unwrap_or(network.now);
+            transport.poll_connections(network.now).unwrap();
+            network.endpoints[1].events.len() == usize::from(packet_count)
+        });
+        network.now += polling::CLASSIFICATION_INTERVAL;
+        let Endpoint {
+            transport, events, ..
+        } = &mut network.endpoints[1];
+        events.clear();
+        transport.poll_connections(network.now).unwrap();
+        assert_eq!(
+            transport
+                .connections
+                .values()
+                .all(|connection| connection.is_polled),
+            is_polled
+        );
+        assert!(!is_polled || transport.get_next_timeout() <= network.now + interval);
+    }
+}
