@@ -84,7 +84,8 @@ impl Transport {
         };
         let token =
             self.add_connection(now, TcpStream::connect(address)?, address, Some(peer_id))?;
-        self.peers.entry(peer_id).or_default().dial_token = Some(token);
+        let peer = self.peers.entry(peer_id).or_default();
+        (peer.dial_token, peer.dial_packet_count) = (Some(token), peer.queue.len());
         self.send_introduction(token);
         Ok(())
     }
@@ -196,7 +197,7 @@ impl Transport {
             .take_if(|active_token| *active_token == token)
             .is_some()
         {
-            peer.handle_dial_failure(now, !error.is_network_failure(), &mut self.random);
+            peer.handle_dial_failure(now, error, &mut self.random);
             self.report_disconnect(peer_id);
         } else if peer
             .dial_token
@@ -235,7 +236,7 @@ impl Transport {
         {
             return;
         }
-        peer.handle_dial_failure(now, !error.is_network_failure(), &mut self.random);
+        peer.handle_dial_failure(now, error, &mut self.random);
         if matches!(error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
         {
             self.report_disconnect(peer_id);

@@ -11,6 +11,7 @@ use std::time::Duration;
 use mio::Token;
 use zinc_flux_replication::MAX_PACKET_BYTES;
 
+use super::error::ConnectionError;
 use super::message::HEADER_BYTES;
 
 /// A queue that holds this many bytes drops further packets. The protocols retransmit.
@@ -29,6 +30,8 @@ pub(super) struct Peer {
     /// The earliest time of the next connection attempt.
     pub next_dial_time: Duration,
     pub failed_dial_count: u32,
+    /// The length of `queue` when the latest connection attempt began.
+    pub dial_packet_count: usize,
     pub queue: PacketQueue,
     resolver: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
 }
@@ -54,21 +57,25 @@ impl Peer {
         Ok(None)
     }
 
-    /// Discards the queued packets and delays the next attempt, with exponential backoff and jitter.
+    /// Discards the packets that `error` has outdated, and delays the next attempt with jitter.
     pub fn handle_dial_failure(
         &mut self,
         now: Duration,
-        is_refusal: bool,
+        error: &ConnectionError,
         random: &mut fastrand::Rng,
     ) {
-        let delay = if is_refusal {
-            REFUSAL_RECONNECT_DELAY
-        } else {
-            MAX_RECONNECT_DELAY.min(MIN_RECONNECT_DELAY * (1 << self.failed_dial_count.min(8)))
+        let backoff = MIN_RECONNECT_DELAY * (1 << self.failed_dial_count.min(8));
+        let (delay, discard_count) = match error {
+            // The timeout was the backoff. Packets queued during it start the next attempt.
+            ConnectionError::Timeout => (MIN_RECONNECT_DELAY, self.dial_packet_count),
+            ConnectionError::Io(_) => (backoff.min(MAX_RECONNECT_DELAY), usize::MAX),
+            _ => (REFUSAL_RECONNECT_DELAY, usize::MAX),
         };
         self.next_dial_time = now + delay.mul_f64(0.5 + random.f64() / 2.0);
         self.failed_dial_count = self.failed_dial_count.wrapping_add(1);
-        self.queue = PacketQueue::default();
+        std::iter::from_fn(|| self.queue.pop())
+            .take(discard_count)
+            .for_each(drop);
     }
 }
 
@@ -95,7 +102,33 @@ impl PacketQueue {
             .inspect(|packet| self.byte_count -= HEADER_BYTES + packet.capacity())
     }
 
+    pub fn len(&self) -> usize {
+        self.packets.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.packets.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timed_out_dial_keeps_later_packets_and_adds_no_backoff() {
+        let mut peer = Peer {
+            failed_dial_count: 9,
+            dial_packet_count: 1,
+            ..Peer::default()
+        };
+        assert!(peer.queue.push(vec![1]) && peer.queue.push(vec![2]));
+        peer.handle_dial_failure(
+            Duration::ZERO,
+            &ConnectionError::Timeout,
+            &mut fastrand::Rng::with_seed(1),
+        );
+        assert_eq!([peer.queue.pop(), peer.queue.pop()], [Some(vec![2]), None]);
+        assert!(peer.next_dial_time <= MIN_RECONNECT_DELAY);
     }
 }
