@@ -71,7 +71,7 @@ pub struct Report {
     pub incomplete_audit_count: u64,
     /// The duration of the complete audits.
     pub audit_duration_ms: Latency,
-    /// The pause of each leader change, planned or not.
+    /// The pause of each leader change during warm-up and load, planned or not.
     pub leader_change_pause_ms: Latency,
     /// The effect of each fault.
     pub faults: Vec<FaultReport>,
@@ -159,7 +159,10 @@ impl Report {
                 .for_each(|meter| meter.add_pauses(region, &pauses));
             for pause in pauses {
                 let duration_us = pause.end_us - pause.start_us;
-                if pause.has_leader_change {
+                // Hosts stop at different times after the drain, which causes failovers.
+                if pause.has_leader_change
+                    && pause.start_us <= to_microseconds(timelines.plan.get_load_end())
+                {
                     leader_change_pauses.record_sample(duration_us);
                 }
                 if let Some(second) =
