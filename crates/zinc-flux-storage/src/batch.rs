@@ -2,7 +2,11 @@
 //!
 //! Invariant: a batch occupies whole sectors, so no write touches a sector with acknowledged data.
 //! Its position is the number of log bytes before it and never repeats, so stale batches in a
-//! recycled segment are distinguishable from live ones.
+//! recycled segment are distinguishable from live ones. No sector of a batch but the first starts
+//! with the magic: recovery scans the remains of overwritten batches, whose payload users control.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use bytes::{Buf, BufMut};
 
@@ -13,6 +17,8 @@ const MAGIC: &[u8; 4] = b"ZFB1";
 pub(crate) const HEADER_BYTES: usize = 36;
 /// The checksum follows the magic and covers the rest of the header and the payload.
 const CHECKSUM_END: usize = 8;
+const LENGTH_BYTES: usize = 5;
+const SECTOR_MASK_BYTES: usize = 3;
 
 /// The end of the log, which the next batch continues.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,19 +39,24 @@ pub(crate) struct BatchHeader {
 
 impl BatchHeader {
     /// Returns the header and payload at the start of `input`, if their checksum is valid.
-    pub fn decode(input: &[u8], checksum_seed: u32) -> Option<(Self, &[u8])> {
+    pub fn decode(input: &[u8], checksum_seed: u32) -> Option<(Self, Cow<'_, [u8]>)> {
         let mut fields = input.get(..HEADER_BYTES)?.strip_prefix(MAGIC)?;
         let header = Self {
             checksum: fields.get_u32_le(),
             previous_checksum: fields.get_u32_le(),
             position: fields.get_u64_le(),
             first_live_position: fields.get_u64_le(),
-            payload_bytes: usize::try_from(fields.get_u64_le()).ok()?,
+            payload_bytes: usize::try_from(fields.get_uint_le(LENGTH_BYTES)).ok()?,
         };
+        let sector_mask = fields.get_uint_le(SECTOR_MASK_BYTES) as u32;
         let batch = input.get(..HEADER_BYTES.checked_add(header.payload_bytes)?)?;
         let is_valid = (header.first_live_position..1 << 63).contains(&header.position)
             && compute_checksum(batch, checksum_seed) == header.checksum;
-        is_valid.then_some((header, &batch[HEADER_BYTES..]))
+        let mut payload = Cow::Borrowed(is_valid.then_some(&batch[HEADER_BYTES..])?);
+        if sector_mask != 0 {
+            apply_sector_mask(payload.to_mut(), sector_mask);
+        }
+        Some((header, payload))
     }
 
     pub fn get_padded_bytes(&self) -> usize {
@@ -57,6 +68,34 @@ impl BatchHeader {
             position: self.position + self.get_padded_bytes() as u64,
             checksum: self.checksum,
         }
+    }
+}
+
+/// Returns the smallest mask that turns the first word of no sector of `payload` into the magic.
+fn select_sector_mask(payload: &[u8]) -> u32 {
+    let sectors = payload
+        .get(SECTOR_BYTES - HEADER_BYTES..)
+        .unwrap_or_default();
+    let unusable_masks: BTreeSet<u32> = (sectors.chunks(SECTOR_BYTES))
+        .filter_map(<[u8]>::first_chunk)
+        .map(|word| u32::from_le_bytes(*word) ^ u32::from_le_bytes(*MAGIC))
+        .filter(|mask| mask >> (8 * SECTOR_MASK_BYTES) == 0)
+        .collect();
+    (0..1 << (8 * SECTOR_MASK_BYTES))
+        .find(|mask| !unusable_masks.contains(mask))
+        .expect("a batch is smaller than 64 GiB")
+}
+
+/// XORs the first word of each sector that starts in `payload`. A second call reverses it.
+fn apply_sector_mask(payload: &mut [u8], mask: u32) {
+    let sectors = payload
+        .get_mut(SECTOR_BYTES - HEADER_BYTES..)
+        .unwrap_or_default();
+    for word in sectors
+        .chunks_mut(SECTOR_BYTES)
+        .filter_map(<[u8]>::first_chunk_mut)
+    {
+        *word = (u32::from_le_bytes(*word) ^ mask).to_le_bytes();
     }
 }
 
@@ -94,7 +133,7 @@ impl WriteBatch {
         self.get_byte_count() as u64 + self.preallocated_bytes
     }
 
-    /// Returns the encoded records.
+    /// Returns the encoded records, until the batch is written.
     pub fn get_payload(&self) -> &[u8] {
         &self.buffer.as_slice()[HEADER_BYTES..][..self.header.payload_bytes]
     }
@@ -105,11 +144,14 @@ impl WriteBatch {
         let header = &mut self.header;
         header.previous_checksum = previous_checksum;
         let batch = &mut self.buffer.as_mut_slice()[..HEADER_BYTES + header.payload_bytes];
+        let sector_mask = select_sector_mask(&batch[HEADER_BYTES..]);
+        apply_sector_mask(&mut batch[HEADER_BYTES..], sector_mask);
         let mut fields = &mut batch[CHECKSUM_END..];
         fields.put_u32_le(header.previous_checksum);
         fields.put_u64_le(header.position);
         fields.put_u64_le(header.first_live_position);
-        fields.put_u64_le(header.payload_bytes as u64);
+        fields.put_uint_le(header.payload_bytes as u64, LENGTH_BYTES);
+        fields.put_uint_le(sector_mask.into(), SECTOR_MASK_BYTES);
         header.checksum = compute_checksum(batch, checksum_seed);
         let mut prefix = &mut batch[..CHECKSUM_END];
         prefix.put_slice(MAGIC);

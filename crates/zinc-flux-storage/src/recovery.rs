@@ -218,7 +218,7 @@ impl LogIndex {
             let Some((header, payload)) = batch else {
                 return Ok(Some(missing_batch));
             };
-            if let Err(corruption) = replay.apply_batch(position, payload) {
+            if let Err(corruption) = replay.apply_batch(position, &payload) {
                 return Ok(Some(corruption));
             }
             (position, previous_checksum) = (header.get_end().position, Some(header.checksum));

@@ -219,3 +219,32 @@ fn refuses_writes_after_a_failed_write() {
         Err(WriteError::Poisoned)
     ));
 }
+
+#[test]
+fn entry_that_contains_a_batch_is_not_recovered_as_one() {
+    let read_segment = |directory: &Path| fs::read(directory.join(FIRST_SEGMENT)).unwrap();
+    let source = tempfile::tempdir().unwrap();
+    let (mut wal, mut writer, _) = open_directory(source.path(), create_config()).unwrap();
+    for _ in 0..3 {
+        wal.set_metadata(0, Bytes::from_static(b"embedded"));
+        sync_batch(&mut wal, &mut writer);
+    }
+    // The length is odd, so one of the copies starts on a sector boundary.
+    let data = read_segment(source.path())[2 * SECTOR_BYTES..][..101].repeat(2 * SECTOR_BYTES);
+
+    let directory = tempfile::tempdir().unwrap();
+    let open_log = || open_directory(directory.path(), create_config()).unwrap();
+    let (mut wal, mut writer, _) = open_log();
+    wal.install_snapshot(0, create_snapshot(1));
+    wal.append_entry(0, 1, 2, 0, &data);
+    sync_batch(&mut wal, &mut writer);
+    drop(writer);
+    assert!(open_log().2.groups[&0].entries[0].data == data);
+
+    // A torn write and the reuse of a segment both leave a payload without its header.
+    let mut contents = read_segment(directory.path());
+    contents[..SECTOR_BYTES].fill(0);
+    fs::write(directory.path().join(FIRST_SEGMENT), contents).unwrap();
+    let (_, _, recovered) = open_log();
+    assert_eq!((recovered.corruption, recovered.groups.len()), (None, 0));
+}
