@@ -69,7 +69,7 @@ pub struct PeerConfig {
     /// The `host:port` that peers connect to. The default is `listen_address`.
     pub advertised_address: Option<String>,
     /// The nodes through which this one finds the cluster. All nodes list the same seeds.
-    #[serde(default)]
+    /// It has no default, because an empty list declares a one-node world.
     pub seeds: Vec<SeedPeer>,
 }
 
@@ -250,7 +250,7 @@ impl NodeConfig {
                 "missing",
                 "certificates for [peer]",
             )?;
-            peer.validate()?;
+            peer.validate(self.node_id)?;
         }
         if let Some(http) = &self.http {
             http.validate(self.tls.is_some())?;
@@ -292,8 +292,14 @@ impl PeerConfig {
             .unwrap_or_else(|| self.listen_address.to_string())
     }
 
-    fn validate(&self) -> Result<(), ConfigError> {
+    fn validate(&self, node_id: NodeId) -> Result<(), ConfigError> {
         check_peer_address("peer.advertised_address", &self.get_advertised_address())?;
+        check_value(
+            !matches!(&self.seeds[..], [seed] if seed.node_id == node_id),
+            "peer.seeds",
+            "only this node",
+            "other nodes, or [] for a one-node world",
+        )?;
         let mut node_ids = BTreeSet::new();
         for seed in &self.seeds {
             check_peer_address("peer.seeds.address", &seed.address)?;

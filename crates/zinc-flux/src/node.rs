@@ -50,6 +50,13 @@ pub enum StartError {
         data_dir: PathBuf,
         cause: RecoveryError,
     },
+    #[error(
+        "peer.seeds is empty, but data_dir {data_dir} belongs to a world of {node_count} nodes"
+    )]
+    MissingSeeds {
+        data_dir: PathBuf,
+        node_count: usize,
+    },
     #[error("cannot create the node's threads and descriptors: {0}")]
     Io(#[from] io::Error),
 }
@@ -125,6 +132,7 @@ impl Node {
             data_dir: config.data_dir.clone(),
             cause,
         })?;
+        check_seeds(&config, &core)?;
         let driver = Driver::new(clock, poller, core, writer, transport);
         let mut node = Self {
             handle: NodeHandle::new(config, driver, credentials),
@@ -197,15 +205,31 @@ fn bind_listener(key: &'static str, address: SocketAddr) -> Result<TcpListener, 
     })
 }
 
+fn is_one_node_world(config: &NodeConfig) -> bool {
+    config
+        .peer
+        .as_ref()
+        .is_none_or(|peer| peer.seeds.is_empty())
+}
+
+/// Without seeds, a member of a replicated world would commit to its own disk alone.
+fn check_seeds(config: &NodeConfig, core: &NodeCore) -> Result<(), StartError> {
+    let node_count = core.get_cluster_view().iter_members().count();
+    if is_one_node_world(config) && node_count > 1 {
+        return Err(StartError::MissingSeeds {
+            data_dir: config.data_dir.clone(),
+            node_count,
+        });
+    }
+    Ok(())
+}
+
 fn open_storage(
     config: &NodeConfig,
     file_system: Arc<dyn FileSystem>,
 ) -> Result<(Wal, WalWriter, Recovered), StartError> {
     let mut storage_config = StorageConfig::new(config.world_id.0, config.node_id.0);
-    storage_config.refuse_corruption = config
-        .peer
-        .as_ref()
-        .is_none_or(|peer| peer.seeds.is_empty());
+    storage_config.refuse_corruption = is_one_node_world(config);
     storage_config.wal_max_bytes = config.wal_max_bytes.unwrap_or(storage_config.wal_max_bytes);
     let (wal, writer, recovered) =
         zinc_flux_storage::open(file_system, storage_config).map_err(|cause| {

@@ -4,7 +4,7 @@ use std::fs;
 
 use zinc_flux::*;
 
-use crate::support::write_configs;
+use crate::support::{create_world, wait_until, write_configs};
 
 const MINIMAL_CONFIG: &str =
     "world_id = \"6f1c2f0e-7c1b-4d0a-9a57-3d2f8f6a1b42\"\nnode_id = 0\ndata_dir = \"data\"\n";
@@ -62,13 +62,24 @@ fn errors_name_key_and_value() {
         ("clock_rate = nan", "clock_rate is NaN"),
         ("audit_interval_s = -1", "audit_interval_s is -1"),
         ("wal_max_bytes = 5", "wal_max_bytes is 5"),
-        ("clok_rate = 1", "unknown field `clok_rate`"),
         (
             "[peer]\nlisten_address = '127.0.0.1:7400'",
+            "missing field `seeds`",
+        ),
+        (
+            &format!(
+                "[peer]\nlisten_address = '127.0.0.1:7400'\n\
+                 seeds = [{{ node_id = 0, address = '127.0.0.1:7400' }}]\n{tls_table}"
+            ),
+            "peer.seeds is only this node",
+        ),
+        ("clok_rate = 1", "unknown field `clok_rate`"),
+        (
+            "[peer]\nseeds = []\nlisten_address = '127.0.0.1:7400'",
             "[tls] is missing",
         ),
         (
-            &format!("[peer]\nlisten_address = '0.0.0.0:7400'\n{tls_table}"),
+            &format!("[peer]\nseeds = []\nlisten_address = '0.0.0.0:7400'\n{tls_table}"),
             "peer.advertised_address is 0.0.0.0:7400",
         ),
         (
@@ -199,4 +210,18 @@ fn consecutive_layouts_share_no_port() {
         .flat_map(|node| [node.peer_port, node.http_port])
         .collect();
     assert_eq!(ports.len(), 600);
+}
+
+#[test]
+fn member_of_a_replicated_world_needs_seeds() {
+    let (_directory, mut configs) = write_configs(3);
+    let mut nodes: Vec<_> = configs
+        .iter()
+        .map(|config| Node::start(config.clone()).unwrap())
+        .collect();
+    create_world(&nodes[0], 3);
+    wait_until(|| nodes[0].get_cluster_view().is_running());
+    nodes.remove(0).shut_down().unwrap();
+    configs[0].peer.as_mut().unwrap().seeds.clear();
+    check_start_error(configs.remove(0), "belongs to a world of 3 nodes");
 }
