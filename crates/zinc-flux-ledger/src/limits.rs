@@ -23,8 +23,13 @@ pub const MAX_NAME_BYTES: usize = 64;
 pub const MAX_REASON_COUNT: usize = 1024;
 /// Operations in a command.
 pub const MAX_OPERATION_COUNT: usize = 64;
-/// Accounts in a region. Arriving parcels are accepted beyond it.
+/// Accounts in a region.
 pub const MAX_ACCOUNT_COUNT: usize = 1 << 20;
+/// Non-zero balances in a region's accounts.
+pub const MAX_BALANCE_COUNT: usize = 1 << 24;
+/// Parcels arrive until a region's accounts, balances or state bytes reach this multiple of their
+/// limit. Further ones stay in escrow, so that the region's snapshot fits in a packet.
+pub const ARRIVAL_LIMIT_MULTIPLE: usize = 2;
 
 /// Bytes in the key of an application state entry.
 pub const MAX_STATE_KEY_BYTES: usize = 128;
@@ -34,7 +39,7 @@ pub const MAX_STATE_VALUE_BYTES: usize = 64 << 10;
 pub const MAX_COMMAND_STATE_BYTES: usize = 256 << 10;
 /// Bytes of application state in an account. Merging a parcel may exceed it.
 pub const MAX_ACCOUNT_STATE_BYTES: usize = 256 << 10;
-/// Bytes of application state in a region, accounts included. Arriving parcels may exceed it.
+/// Bytes of application state in a region, accounts included.
 pub const MAX_REGION_STATE_BYTES: usize = 64 << 20;
 
 /// Unacknowledged parcels on a link.

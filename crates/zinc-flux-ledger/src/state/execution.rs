@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use super::{RegionState, Undo};
 use crate::limits::{
-    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_COMMAND_STATE_BYTES, MAX_REASON_COUNT,
-    MAX_REGION_STATE_BYTES,
+    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_COMMAND_STATE_BYTES,
+    MAX_REASON_COUNT, MAX_REGION_STATE_BYTES,
 };
 use crate::record::Sign;
 use crate::{
@@ -29,7 +29,7 @@ pub(super) fn measure_entry(key: &str, value: &[u8]) -> usize {
     OVERHEAD_BYTES + key.len() + value.len()
 }
 
-fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
+pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
     if size <= maximum {
         return Ok(());
     }
@@ -248,14 +248,20 @@ impl<'a> Execution<'a> {
                 if sign == Sign::Credit {
                     self.create_missing_account(account_id)?;
                 }
-                let Some(account) = self.state.accounts.get_mut(&account_id) else {
+                let Some(account) = self.state.accounts.get(&account_id) else {
                     return Err(self.state.explain_missing_account(account_id));
                 };
                 let balance = account.get_balance(quantity);
-                account.set_balance(
-                    quantity,
-                    sign.apply_checked(location, quantity, balance, amount)?,
-                );
+                let new_balance = sign.apply_checked(location, quantity, balance, amount)?;
+                if balance == 0 && new_balance > 0 {
+                    check_limit(
+                        "the region's balance count",
+                        self.state.balance_count + 1,
+                        MAX_BALANCE_COUNT,
+                    )?;
+                }
+                self.state
+                    .set_account_balance(account_id, quantity, new_balance);
                 self.record_undo(|| Undo::Balance {
                     account_id,
                     quantity,
@@ -360,6 +366,18 @@ impl<'a> Execution<'a> {
 }
 
 impl RegionState {
+    pub(super) fn set_account_balance(
+        &mut self,
+        account_id: AccountId,
+        quantity: QuantityId,
+        balance: u64,
+    ) {
+        let account = self.accounts.entry(account_id).or_default();
+        self.balance_count -= account.balances.len();
+        account.set_balance(quantity, balance);
+        self.balance_count += account.balances.len();
+    }
+
     pub(crate) fn check_cell(&self, cell: u32) -> Result<usize, Refusal> {
         let cell_count = self.cell_count;
         if cell < cell_count {

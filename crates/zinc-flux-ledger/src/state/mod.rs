@@ -70,6 +70,9 @@ pub struct RegionState {
     pub(crate) state_version: u64,
     #[serde(skip)]
     pub(crate) state_bytes: usize,
+    /// The number of non-zero balances in `accounts`.
+    #[serde(skip)]
+    pub(crate) balance_count: usize,
     pub(crate) initial_totals: Vec<u128>,
     pub(crate) reasons: BTreeMap<String, BTreeMap<QuantityId, ReasonTotals>>,
     pub(crate) keys: keys::KeyTable,

@@ -2,9 +2,12 @@
 //!
 //! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
 
-use super::execution::measure_state;
+use super::execution::{check_limit, measure_state};
 use super::{Parcel, RegionState, Undo};
-use crate::limits::MAX_STATE_KEY_BYTES;
+use crate::limits::{
+    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
+    MAX_STATE_KEY_BYTES,
+};
 use crate::record::Sign;
 use crate::{Account, AccountId, ApplicationState, Location, Refusal, RegionId};
 
@@ -52,6 +55,7 @@ impl RegionState {
 
     /// Credits `parcel`, which arrived on `link`. A refusal changes nothing.
     pub(crate) fn credit_parcel(&mut self, link: usize, parcel: &Parcel) -> Result<Undo, Refusal> {
+        self.check_arrival_limits(&parcel.account)?;
         let account_id = parcel.account_id;
         let mut merged = self.accounts.get(&account_id).cloned().unwrap_or_default();
         for (&quantity, &amount) in &parcel.account.balances {
@@ -80,6 +84,32 @@ impl RegionState {
         Ok(Undo::Arrival(Box::new(undo)))
     }
 
+    fn check_arrival_limits(&self, account: &Account) -> Result<(), Refusal> {
+        let balance_count = self.balance_count + account.balances.len();
+        let state_bytes = self.state_bytes + measure_state(&account.state);
+        [
+            (
+                "the account count",
+                self.accounts.len() + 1,
+                MAX_ACCOUNT_COUNT,
+            ),
+            (
+                "the region's balance count",
+                balance_count,
+                MAX_BALANCE_COUNT,
+            ),
+            (
+                "the region's state bytes",
+                state_bytes,
+                MAX_REGION_STATE_BYTES,
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(parameter, size, limit)| {
+            check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
+        })
+    }
+
     pub(super) fn revert_arrival(&mut self, undo: ArrivalUndo) {
         self.links[undo.link]
             .inbound
@@ -101,11 +131,15 @@ impl RegionState {
         let previous = match account {
             Some(account) => {
                 self.state_bytes += measure_state(&account.state);
+                self.balance_count += account.balances.len();
                 self.accounts.insert(account_id, account)
             }
             None => self.accounts.remove(&account_id),
         };
-        previous.inspect(|account| self.state_bytes -= measure_state(&account.state))
+        previous.inspect(|account| {
+            self.state_bytes -= measure_state(&account.state);
+            self.balance_count -= account.balances.len();
+        })
     }
 }
 
@@ -124,5 +158,79 @@ fn merge_state(resident: &mut ApplicationState, arriving: &ApplicationState) {
             free_key = format!("{stem}{suffix}");
         }
         resident.insert(free_key, entry.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::execution::Execution;
+    use super::*;
+    use crate::{
+        LinkDefinition, Operation, QuantityDefinition, QuantityId, RegionDefinition, TickRate,
+    };
+
+    const ORE: QuantityId = QuantityId(0);
+
+    fn create_state() -> RegionState {
+        let link = LinkDefinition {
+            peer: RegionId(1),
+            local_cells: vec![0],
+            peer_cells: vec![0],
+            bounds: vec![1],
+        };
+        let definition = RegionDefinition {
+            id: RegionId(0),
+            cell_count: 1,
+            tick_rate: TickRate::from_hz(1.0).unwrap(),
+            quantities: vec![QuantityDefinition::new("ore")],
+            links: vec![link],
+            host_parameters: Default::default(),
+        };
+        RegionState::new(&definition, Default::default()).unwrap()
+    }
+
+    fn credit_account(state: &mut RegionState, account: u64) -> Result<(), Refusal> {
+        let to = Location::Account(AccountId(account));
+        let source = Operation::Source {
+            to,
+            quantity: ORE,
+            amount: 1,
+            reason: "test".into(),
+        };
+        let result = Execution::for_replica(state).execute_operations(&[source]);
+        result.map(drop).map_err(|(_, refusal)| refusal)
+    }
+
+    #[test]
+    fn full_region_refuses_only_new_balances() {
+        let mut state = create_state();
+        state.balance_count = MAX_BALANCE_COUNT - 1;
+        credit_account(&mut state, 1).unwrap();
+        credit_account(&mut state, 1).unwrap();
+        assert!(matches!(
+            credit_account(&mut state, 2),
+            Err(Refusal::LimitExceeded { .. })
+        ));
+        state.send_parcel(AccountId(1), RegionId(1)).unwrap();
+        credit_account(&mut state, 2).unwrap();
+    }
+
+    #[test]
+    fn parcels_arrive_up_to_a_multiple_of_the_limits() {
+        let max_balance_count = ARRIVAL_LIMIT_MULTIPLE * MAX_BALANCE_COUNT;
+        let max_state_bytes = ARRIVAL_LIMIT_MULTIPLE * MAX_REGION_STATE_BYTES;
+        for (balance_count, state_bytes, is_accepted) in [
+            (max_balance_count - 1, max_state_bytes, true),
+            (max_balance_count, 0, false),
+            (0, max_state_bytes + 1, false),
+        ] {
+            let mut state = create_state();
+            credit_account(&mut state, 1).unwrap();
+            let link = state.send_parcel(AccountId(1), RegionId(1)).unwrap();
+            let parcel = state.links[link].pop_parcel();
+            (state.balance_count, state.state_bytes) = (balance_count, state_bytes);
+            assert_eq!(state.credit_parcel(link, &parcel).is_ok(), is_accepted);
+            assert_eq!(state.accounts.len(), usize::from(is_accepted));
+        }
     }
 }

@@ -54,6 +54,7 @@ impl RegionState {
             destinations: Default::default(),
             application_state,
             state_bytes: 0,
+            balance_count: 0,
             initial_totals: vec![0; definition.quantities.len()],
             reasons: Default::default(),
             keys: Default::default(),
@@ -190,6 +191,11 @@ impl RegionState {
     }
 
     fn recount_bytes(&mut self) {
+        self.balance_count = self
+            .accounts
+            .values()
+            .map(|account| account.balances.len())
+            .sum();
         let states = self.accounts.values().map(|account| &account.state);
         self.state_bytes = states
             .chain([&self.application_state])

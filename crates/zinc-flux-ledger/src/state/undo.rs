@@ -89,10 +89,7 @@ impl RegionState {
                 quantity,
                 balance,
             } => {
-                self.accounts
-                    .entry(account_id)
-                    .or_default()
-                    .set_balance(quantity, balance);
+                self.set_account_balance(account_id, quantity, balance);
             }
             Undo::AccountCreation(account_id) => drop(self.accounts.remove(&account_id)),
             Undo::StateEntry {

@@ -11,7 +11,7 @@ use zinc_flux_storage::{GroupSnapshot, LogEntry};
 use super::Replica;
 use crate::context::Context;
 use crate::message::{build_snapshot, encode_value, is_membership_entry};
-use crate::{GroupEvent, LogId, SnapshotRequest};
+use crate::{GroupEvent, LogId, MAX_PAYLOAD_BYTES, SnapshotRequest};
 
 /// The time after which an unacknowledged snapshot is sent again to a follower that responds.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -103,7 +103,15 @@ impl Replica {
         }
         self.snapshot.size_bytes = data.len();
         let header = encode_value(&request.membership);
-        self.send_snapshot(context, request, &header, &data);
+        if data.len() <= MAX_PAYLOAD_BYTES {
+            self.send_snapshot(context, request, &header, &data);
+        } else {
+            tracing::error!(
+                group = self.group.0,
+                size_bytes = data.len(),
+                "the snapshot exceeds {MAX_PAYLOAD_BYTES} bytes, so no follower can receive it"
+            );
+        }
         if std::mem::take(&mut self.snapshot.needs_checkpoint) {
             let LogId { term, index } = request.id;
             let tail = self.raft.store().iter_after(index).map(|entry| LogEntry {
