@@ -150,6 +150,14 @@ pub struct Command {
     pub operations: Vec<Operation>,
 }
 
+impl Command {
+    /// Returns the command's share of [`MAX_BATCH_GET_COUNT`](crate::limits::MAX_BATCH_GET_COUNT).
+    pub fn count_gets(&self) -> usize {
+        let is_get = |operation: &&Operation| matches!(operation, Operation::Get { .. });
+        self.operations.iter().filter(is_get).count()
+    }
+}
+
 /// Unlike the `Deserialize` implementation of `CommandKey`, this checks the UUID version.
 fn deserialize_key<'de, D: serde::Deserializer<'de>>(
     deserializer: D,

@@ -6,3 +6,5 @@ pub const MAX_BODY_BYTES: usize = 2 << 20;
 pub const MAX_UPLOAD_BYTES: usize = 256 << 20;
 /// Commands in one batch.
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
+/// `get` operations in one batch. Each can add a whole state value to the response.
+pub const MAX_BATCH_GET_COUNT: usize = 256;

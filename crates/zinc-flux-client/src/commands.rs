@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use reqwest::Method;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
-use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BODY_BYTES};
+use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT, MAX_BODY_BYTES};
 use zinc_flux_api::{BatchResponse, BatchResult, Command, CommandKey, CommandResult, Operation};
 
 use crate::transport::{ApiRequest, Backoff, Transport, decode_json, encode_json};
@@ -60,16 +60,19 @@ struct Batch {
     /// The JSON of a `BatchRequest`, without `BODY_SUFFIX`.
     body: Vec<u8>,
     waiters: Vec<Waiter>,
+    get_count: usize,
 }
 
 impl RegionQueue {
     fn push_command(
         &mut self,
         json: &[u8],
+        get_count: usize,
         permit: OwnedSemaphorePermit,
     ) -> oneshot::Receiver<AttemptResult> {
         let has_capacity = |batch: &mut Batch| {
             batch.waiters.len() < MAX_BATCH_COMMAND_COUNT
+                && batch.get_count + get_count <= MAX_BATCH_GET_COUNT
                 && batch.body.len() + json.len() + BODY_SUFFIX.len() < MAX_BODY_BYTES
         };
         let mut batch = self.batches.pop_if(has_capacity).unwrap_or_default();
@@ -79,6 +82,7 @@ impl RegionQueue {
             b","
         });
         batch.body.extend_from_slice(json);
+        batch.get_count += get_count;
         let (sender, receiver) = oneshot::channel();
         batch.waiters.push((sender, permit));
         self.batches.push(batch);
@@ -165,7 +169,7 @@ impl Client {
                     queue.in_flight_count.clone(),
                 ));
             }
-            queue.push_command(&json, permit)
+            queue.push_command(&json, command.count_gets(), permit)
         };
         let create_error =
             |_| ClientError::MalformedResponse("the batch has no result for the command".into());

@@ -111,6 +111,9 @@ impl Transport {
         authorization.set_sensitive(true);
         let builder = reqwest::Client::builder()
             .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+            // Another crate of the program may enable features that add public authorities.
+            .use_rustls_tls()
+            .tls_built_in_root_certs(false)
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zinc_flux_api::Scope;
 
+use super::connections::Connection;
 use super::problem::{ApiError, ApiResult, PROBLEM_CONTENT_TYPE};
 use super::session::{ServerState, Session};
 
@@ -47,6 +48,9 @@ pub(super) async fn admit_request(
     let server = &policy.server;
     let (mut parts, body) = request.into_parts();
     let session = Session::authenticate_request(server.clone(), &parts.headers)?;
+    if let Some(connection) = parts.extensions.get::<Connection>() {
+        connection.exempt_from_eviction();
+    }
     session.require_scope(policy.scope)?;
     session.check_rate()?;
     session.charge_requests(1);

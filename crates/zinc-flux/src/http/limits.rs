@@ -19,7 +19,7 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HttpLimits {
-    /// Further connections are closed at once.
+    /// A further connection replaces the oldest that has sent no valid token, or else is closed.
     pub max_connection_count: NonZeroU32,
     /// Further change streams get status 503.
     pub max_stream_count: NonZeroU32,

@@ -5,6 +5,7 @@
 //! thread, encodes and decodes outside the node's lock, and refuses work beyond [`HttpLimits`].
 
 mod admission;
+mod connections;
 mod dashboard;
 mod endpoints;
 mod limits;

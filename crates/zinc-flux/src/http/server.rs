@@ -8,7 +8,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use axum::Router;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -18,7 +20,7 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use super::limits::Quota;
+use super::connections::{Connection, ConnectionTable};
 use super::router::build_router;
 use super::session::ServerState;
 use crate::NodeHandle;
@@ -92,10 +94,7 @@ struct Acceptor {
 
 impl Acceptor {
     async fn accept_connections(self, listener: TcpListener) {
-        let connections = Quota::new(
-            "max_connection_count",
-            self.server.limits.max_connection_count,
-        );
+        let connections = ConnectionTable::new(self.server.limits.max_connection_count);
         loop {
             let (stream, address) = match listener.accept().await {
                 Ok(connection) => connection,
@@ -105,49 +104,51 @@ impl Acceptor {
                     continue;
                 }
             };
-            let Ok(permit) = connections.reserve_amount(1) else {
+            if connections.is_full() {
                 self.server.metrics.refused_connections.inc();
-                continue;
-            };
+                connections.evict_connection().await;
+            }
             let acceptor = self.clone();
-            tokio::spawn(async move {
-                if let Err(error) = acceptor.serve_connection(stream).await {
+            connections.spawn_connection(|connection| async move {
+                if let Err(error) = acceptor.serve_connection(stream, connection).await {
                     tracing::debug!(%error, %address, "an HTTP connection failed");
                 }
-                drop(permit);
             });
         }
     }
 
-    async fn serve_connection(&self, stream: TcpStream) -> io::Result<()> {
+    async fn serve_connection(&self, stream: TcpStream, connection: Connection) -> io::Result<()> {
         let io_timeout = self.server.limits.get_io_timeout();
         stream.set_nodelay(true)?;
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(io_timeout));
         let stream = Box::pin(stream);
         if !self.uses_tls {
-            return self.serve_requests(stream).await;
+            return self.serve_requests(stream, connection).await;
         }
         let config = self.server.node.get_https_config();
         let config = config.ok_or_else(|| io::Error::other("HTTPS requires a [tls] table"))?;
         let stream = timeout(io_timeout, TlsAcceptor::from(config).accept(stream)).await??;
-        self.serve_requests(stream).await
+        self.serve_requests(stream, connection).await
     }
 
     async fn serve_requests(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        connection: Connection,
     ) -> io::Result<()> {
+        let router = TowerToHyperService::new(self.router.clone());
+        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(connection.clone());
+            router.call(request)
+        });
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(self.server.limits.get_io_timeout())
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
             // Otherwise hyper may copy a body, which would release its quota before it is sent.
             .writev(true)
-            .serve_connection(
-                TokioIo::new(&mut stream),
-                TowerToHyperService::new(self.router.clone()),
-            )
+            .serve_connection(TokioIo::new(&mut stream), service)
             .await
             .map_err(io::Error::other)?;
         // Closing with unread input resets the connection, and the client would lose a refusal.

@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use futures_util::future::join_all;
-use zinc_flux_api::limits::MAX_BATCH_COMMAND_COUNT;
+use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT};
 use zinc_flux_api::{
     self as api, BatchRequest, BatchResponse, BatchResult, CommandRequest, CommandResult,
     LEADER_HEADER, RouteTable, Scope,
@@ -59,6 +59,12 @@ pub async fn execute_batch(
     if !(1..=MAX_BATCH_COMMAND_COUNT).contains(&command_count) {
         return Err(ApiError::from_invalid(format!(
             "command count {command_count} is outside the range 1 to {MAX_BATCH_COMMAND_COUNT}"
+        )));
+    }
+    let get_count: usize = batch.commands.iter().map(api::Command::count_gets).sum();
+    if get_count > MAX_BATCH_GET_COUNT {
+        return Err(ApiError::from_invalid(format!(
+            "the batch's get operation count {get_count} exceeds {MAX_BATCH_GET_COUNT}"
         )));
     }
     // The request itself has paid for one command.

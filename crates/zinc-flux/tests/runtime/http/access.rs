@@ -147,3 +147,21 @@ async fn https_requires_the_authority_of_the_cluster() {
         );
     }
 }
+
+#[tokio::test]
+async fn removed_node_refuses_a_revoked_token() {
+    let cluster = HttpCluster::start(4);
+    let secret = create_token(&cluster, "gateway", &[Scope::Read]).await;
+    poll_until(async || {
+        let request = cluster.build_request(Method::PUT, "/v1/nodes/0/state");
+        fetch_json(request.body(r#"{"state": "removed"}"#)).await.1["state"] == "removed"
+    })
+    .await;
+    wait_until(|| cluster.nodes[0].get_cluster_view().iter_members().count() == 3);
+    cluster.client.revoke_token("gateway").await.unwrap();
+    poll_until(async || {
+        let request = cluster.build_anonymous_request(Method::GET, "/v1/world");
+        fetch_json(request.bearer_auth(&secret)).await.0 == 401
+    })
+    .await;
+}

@@ -102,11 +102,8 @@ async fn refuses_connections_and_bodies_beyond_the_limits_and_recovers() {
     let mut streams = Vec::new();
     streams.push(begin_upload().await);
     assert_eq!(read_status(&mut streams[0]).await, Some(100));
-    streams.push(
-        TcpStream::connect(cluster.get_http_config().listen_address)
-            .await
-            .unwrap(),
-    );
+    streams.push(send_head(&cluster, "GET /v1/world", "Accept: */*").await);
+    assert_eq!(read_status(&mut streams[1]).await, Some(200));
     assert_eq!(read_status(&mut begin_upload().await).await, None);
     for expected_status in [503, 100] {
         streams.pop();
@@ -139,4 +136,93 @@ async fn disconnects_stalled_clients_while_commands_continue() {
     })
     .await;
     assert_eq!(read_status(&mut stalled_writer).await, Some(408));
+}
+
+#[tokio::test]
+async fn connections_without_a_token_do_not_exclude_clients() {
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.max_connection_count = NonZeroU32::new(2).unwrap();
+    });
+    let mut streams = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..3 {
+            let address = cluster.get_http_config().listen_address;
+            streams.push(TcpStream::connect(address).await.unwrap());
+        }
+        let mut stream = send_head(&cluster, "GET /v1/world", "Accept: */*").await;
+        assert_eq!(read_status(&mut stream).await, Some(200));
+        streams.push(stream);
+    }
+}
+
+#[tokio::test]
+async fn bounds_the_reads_of_a_batch() {
+    let cluster = HttpCluster::start(1);
+    let gets = vec![json!({"type": "get", "key": "map"}); 64];
+    let command = json!({"region": 0, "key": generate_command_key(), "operations": gets});
+    let request = cluster.build_request(Method::POST, "/v1/commands");
+    let request = request.body(json!({"commands": vec![command; 5]}).to_string());
+    assert_problem(&fetch_json(request).await, 400, "get operation count 320");
+
+    let commands = (0..20).map(|_| {
+        cluster
+            .client
+            .execute_operations(0, parse_operations(gets.clone()))
+    });
+    futures_util::future::try_join_all(commands).await.unwrap();
+}
+
+#[tokio::test]
+async fn extreme_values_leave_every_node_running() {
+    let cluster = HttpCluster::start(3);
+    let (max_u32, max_u64) = (u32::MAX, u64::MAX.to_string());
+    let text = "\0\r\n\"<b>\u{202e}\u{10ffff}";
+    let build_credit = |to| json!({"type": "source", "to": to, "quantity": "ore", "amount": max_u64, "reason": text});
+    for (operation, expected_status) in [
+        (build_credit(json!({"account": max_u64})), 200),
+        (build_credit(json!({"account": max_u64})), 409),
+        (build_credit(json!({"account": "42"})), 200),
+        (build_credit(json!({"cell": 0})), 409),
+        (build_credit(json!({"cell": max_u32})), 409),
+        (
+            json!({"type": "put", "account": "42", "key": text, "value": ""}),
+            200,
+        ),
+        (build_carry(0), 409),
+        (build_carry(max_u32), 409),
+        (build_carry(1), 200),
+        (
+            json!({"type": "carry", "account": max_u64, "to_region": 1}),
+            200,
+        ),
+    ] {
+        let result = cluster
+            .client
+            .execute_operations(0, parse_operations([operation.clone()]))
+            .await;
+        let status = result.map_or_else(|error| error.get_status(), |_| Some(200));
+        assert_eq!(status, Some(expected_status), "{operation}");
+    }
+    for path in [
+        format!("regions/{max_u32}/cells"),
+        format!("regions/0/cells?first_cell={max_u32}&cell_count={max_u32}"),
+        format!("regions/0/feed?after={max_u64}&limit={max_u32}"),
+        format!("regions/0/cuts/{max_u64}/snapshot"),
+        format!("accounts/{max_u64}?region_hint={max_u32}"),
+        format!("nodes/{max_u32}/restart-check"),
+        "map?regions=0&resolution=65535".to_owned(),
+        "regions/0/state?key=%00%ff".to_owned(),
+    ] {
+        poll_until(async || cluster.get_json(&format!("/v1/{path}")).await.0 < 500).await;
+    }
+    assert_eq!(
+        cluster
+            .client
+            .run_audit(false)
+            .await
+            .unwrap()
+            .violation_count,
+        0
+    );
+    assert!(cluster.nodes.iter().all(|node| !node.is_stopped()));
 }
