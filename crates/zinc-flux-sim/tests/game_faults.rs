@@ -105,6 +105,7 @@ fn slow_checkpoints_never_replace_newer_state() {
 #[test]
 fn links_keep_their_sequences_across_reconnects() {
     let degradation = FaultKind::NetworkDegradation(NetworkDegradation {
+        duplicate_frame_count: 0,
         loss_percent: 10.0,
         duplicate_percent: 100.0,
         reorder_percent: 30.0,

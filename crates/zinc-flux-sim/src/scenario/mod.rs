@@ -24,6 +24,8 @@ use crate::node::{Environment, Node};
 use crate::simulation::Simulation;
 use crate::{Action, Coverage, SimulationOptions, tasks};
 
+/// How far a key may be dated ahead of its leader's clock.
+const MAX_CLOCK_LAG_MS: f64 = 60_000.0;
 const MAX_LISTED_ERROR_COUNT: usize = 3;
 /// Above this many nodes, logs are compacted earlier so that all disks fit in memory.
 const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
@@ -158,10 +160,9 @@ impl Scenario {
             perform_actions(simulation, &self.actions),
             simulation.sleep_until(simulation.plan.get_load_end()),
         );
-        // This corrects the wall clocks. A leader whose clock is far behind refuses every new key.
         simulation
             .get_cluster()
-            .update_environment(|environment| environment.conditions = Conditions::default());
+            .update_environment(correct_lagging_clocks);
         tasks::check_liveness(simulation, self.allows_recovery()).await;
         let drain_timeout = get_drain_timeout(&simulation.plan);
         if simulation
@@ -252,6 +253,14 @@ fn start_load(simulation: &Simulation, creation: Result<(), String>) -> bool {
         .update_environment(|environment| environment.load_start = Some(time));
     simulation.spawn_task(tasks::run_periodic_audits(simulation.clone()));
     true
+}
+
+/// Corrects the wall clocks only if one is so far behind that its node refuses every new key.
+fn correct_lagging_clocks(environment: &mut Environment) {
+    let mut nodes = 0..environment.plan.workload.deployment.node_count;
+    if nodes.any(|node| environment.conditions.get_wall_clock_step_ms(node) <= -MAX_CLOCK_LAG_MS) {
+        environment.conditions = Conditions::default();
+    }
 }
 
 /// Returns the coverage and the trace checksum.

@@ -17,6 +17,8 @@ pub(crate) struct Tick<'a> {
     pub observation: &'a TickObservation,
     /// Whether the host was told that the tick is committed or discarded, and when.
     pub resolution: Option<(bool, u64)>,
+    /// Whether the host stopped before it polled the outcome of this tick, and of no earlier one.
+    pub is_unpolled: bool,
 }
 
 /// The ticks of one region, in order.
@@ -55,6 +57,7 @@ impl<'a> Timeline<'a> {
                 let tick = Tick {
                     observation,
                     resolution: term.resolutions.get(index).copied().flatten(),
+                    is_unpolled: index + 1 == term.ticks.len() && index == term.resolutions.len(),
                 };
                 if observation.tick_number <= last_effective_number {
                     last_effective_number = observation.tick_number.saturating_sub(1);

@@ -46,7 +46,11 @@ fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evide
     }
     for tick in &timelines.get_timeline(region).effective_ticks {
         // A host that is killed between two frames has not polled the outcome of its last tick.
-        if let (true, time_us) = tick.resolution.unwrap_or((true, tick.observation.begin_us)) {
+        // Any other unresolved tick proves nothing: a later leader may have committed it.
+        let presumed_commit = tick
+            .is_unpolled
+            .then_some((true, tick.observation.begin_us));
+        if let Some((true, time_us)) = tick.resolution.or(presumed_commit) {
             evidence.push((
                 time_us,
                 Evidence::Committed {
@@ -140,12 +144,10 @@ pub(super) fn list_pauses(
         }
         pause.start_us = pause.start_us.max(proof_us);
         proof_us = end_us;
-        let tolerance_us = if end_us < run_end_us {
-            0
-        } else {
-            MAX_STOP_SKEW_US
-        };
-        if pause.start_us + tolerance_us < end_us {
+        let is_shutdown = end_us >= run_end_us
+            && pause.start_us >= to_microseconds(plan.get_load_end())
+            && pause.start_us + MAX_STOP_SKEW_US >= end_us;
+        if pause.start_us < end_us && !is_shutdown {
             pauses.push(pause);
         }
     }

@@ -1,5 +1,7 @@
 use zinc_flux_workload::Observation;
-use zinc_flux_workload::history::{RegionEvent, RegionObservation, ResourceSample};
+use zinc_flux_workload::history::{
+    RegionEvent, RegionObservation, ResourceSample, TickObservation,
+};
 
 use crate::assert_close;
 use crate::reference_run::{BORDER_LATENCY, CENTER, ReferenceRun, Scenario};
@@ -109,17 +111,44 @@ fn sums_cpu_over_the_processes_of_a_restarted_node() {
 }
 
 #[test]
-fn unpolled_commit_outcomes_are_not_a_pause() {
+fn unpolled_outcome_of_the_last_tick_is_not_a_pause() {
     let mut run = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS]);
     run.observations.retain(|observation| {
         !matches!(
             observation,
             Observation::Region(RegionObservation {
-                time_us: 1_500_000..,
+                region: CENTER,
+                time_us: 1_950_000..,
                 event: RegionEvent::Resolved { term: 1, .. },
+                ..
+            }) | Observation::Tick(TickObservation {
+                region: CENTER,
+                term: 1,
+                frame: 40..,
                 ..
             })
         )
     });
     assert_close(run.build_report().leader_change_pause_ms.max, 280.0, 0.002);
+}
+
+#[test]
+fn ticks_that_the_old_leader_could_not_commit_extend_the_pause() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS]);
+    for observation in &mut run.observations {
+        if let Observation::Region(RegionObservation {
+            region: CENTER,
+            time_us: 1_500_000..,
+            event:
+                RegionEvent::Resolved {
+                    term: 1,
+                    is_committed,
+                },
+            ..
+        }) = observation
+        {
+            *is_committed = None;
+        }
+    }
+    assert_close(run.build_report().leader_change_pause_ms.max, 780.0, 0.002);
 }
