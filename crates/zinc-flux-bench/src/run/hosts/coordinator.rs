@@ -62,7 +62,7 @@ impl Coordinator {
             report: OnceLock::new(),
         });
         if arguments.get_host_count() > 1 {
-            let allowed_ips = resolve_hosts(&arguments.hosts)?;
+            let allowed_ips = resolve_hosts(&arguments.hosts[1..])?;
             let address = SocketAddr::new(listen_ip, arguments.base_port);
             let listener = TcpListener::bind(address)
                 .with_context(|| format!("cannot listen on {address} (--base-port)"))?;
@@ -129,10 +129,7 @@ impl Coordinator {
     fn accept_connections(self: Arc<Self>, listener: &TcpListener, allowed_ips: &BTreeSet<IpAddr>) {
         loop {
             match listener.accept() {
-                Ok((stream, peer))
-                    if peer.ip().is_loopback()
-                        || allowed_ips.contains(&peer.ip().to_canonical()) =>
-                {
+                Ok((stream, peer)) if is_peer_allowed(allowed_ips, peer.ip().to_canonical()) => {
                     let coordinator = self.clone();
                     // The other host reconnects after an error.
                     thread::spawn(move || coordinator.serve_connection(&stream));
@@ -232,6 +229,11 @@ impl Coordinator {
     }
 }
 
+/// A host with a loopback address may connect from any loopback address.
+fn is_peer_allowed(allowed_ips: &BTreeSet<IpAddr>, ip: IpAddr) -> bool {
+    allowed_ips.contains(&ip) || (ip.is_loopback() && allowed_ips.iter().any(IpAddr::is_loopback))
+}
+
 fn resolve_hosts(hosts: &[String]) -> anyhow::Result<BTreeSet<IpAddr>> {
     let mut ips = BTreeSet::new();
     for host in hosts {
@@ -241,4 +243,26 @@ fn resolve_hosts(hosts: &[String]) -> anyhow::Result<BTreeSet<IpAddr>> {
         ips.extend(addresses.map(|address| address.ip()));
     }
     Ok(ips)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serves_loopback_only_if_a_host_uses_it() {
+        for (host, peer, expected) in [
+            ("192.0.2.1", "192.0.2.1", true),
+            ("192.0.2.1", "192.0.2.2", false),
+            ("192.0.2.1", "127.0.0.1", false),
+            ("127.0.0.2", "127.0.0.1", true),
+        ] {
+            let allowed_ips = BTreeSet::from([host.parse().unwrap()]);
+            assert_eq!(
+                is_peer_allowed(&allowed_ips, peer.parse().unwrap()),
+                expected,
+                "{host}, {peer}"
+            );
+        }
+    }
 }
