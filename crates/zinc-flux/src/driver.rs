@@ -272,14 +272,18 @@ impl Driver {
                 None => state.handle_poll_result(now, &mut socket_events),
             }
             self.process_inputs(&mut state, now)?;
+            let mut responses = state.take_responses();
+            let is_idle =
+                state.writer.is_some() && state.pending_batch.is_none() && responses.is_empty();
+            if is_idle && state.core.process_idle_work() {
+                self.process_inputs(&mut state, self.clock.get_time())?;
+                responses = state.take_responses();
+            }
             let write = state
                 .pending_batch
                 .take()
                 .and_then(|batch| Some((state.writer.take()?, batch)));
-            let responses = state.take_responses();
-            if state.writer.is_some() && responses.is_empty() {
-                state.core.process_idle_work();
-            }
+
             drop(state);
             run_callbacks(responses);
             if let Some((mut writer, mut batch)) = write {

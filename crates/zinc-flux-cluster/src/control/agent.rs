@@ -28,6 +28,8 @@ use crate::{RegionRequest, Request, RequestError, RequestId};
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The time from a change to its report, during which further changes accumulate.
 const CHANGE_REPORT_DELAY: Duration = Duration::from_millis(50);
+/// Building the report of this many replicas would delay a commit noticeably.
+const MIN_LONG_REPORT_REPLICA_COUNT: usize = 100;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) struct Agent {
@@ -79,6 +81,18 @@ impl Agent {
         self.next_report_time = self
             .next_report_time
             .min(context.now.monotonic + CHANGE_REPORT_DELAY);
+    }
+
+    /// Makes a report due at once if it is long and soon due. Returns whether it did.
+    pub fn expedite_report(&mut self, context: &Context, regions: &RegionHost) -> bool {
+        let now = context.now.monotonic;
+        let is_expedited = regions.count_replicas() >= MIN_LONG_REPORT_REPLICA_COUNT
+            && self.pending_report.is_none()
+            && self.next_report_time <= now + CHANGE_REPORT_DELAY / 2;
+        if is_expedited {
+            self.next_report_time = now;
+        }
+        is_expedited
     }
 
     pub fn begin_shutdown(&mut self, context: &Context) {

@@ -82,6 +82,11 @@ impl Control {
         self.directory.process(context);
     }
 
+    /// Uses an idle period for the next report. Returns whether `process` now has work.
+    pub(crate) fn expedite_report(&mut self, context: &Context, regions: &RegionHost) -> bool {
+        self.agent.expedite_report(context, regions)
+    }
+
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
         self.agent
             .get_next_timeout()

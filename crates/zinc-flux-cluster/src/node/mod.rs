@@ -135,12 +135,15 @@ impl NodeCore {
         }
     }
 
-    /// Does a bounded amount of work that is not urgent and has no output. Call it when the
-    /// outputs are sent and no write is in flight; otherwise `process` does that work later.
-    pub fn process_idle_work(&mut self) {
-        if self.fatal_error.is_none() {
-            self.fatal_error = self.regions.apply_due_backlogs(&mut self.context).err();
+    /// Uses an idle period for work that would otherwise delay a later commit. A driver may call it
+    /// when the outputs are sent and no write is in flight. If it returns true, call `process`.
+    pub fn process_idle_work(&mut self) -> bool {
+        if self.fatal_error.is_some() || self.regions.is_tick_in_progress() {
+            return false;
         }
+        self.fatal_error = self.regions.apply_due_backlogs(&mut self.context).err();
+        self.context.replication.expedite_lazy_followers()
+            | self.control.expedite_report(&self.context, &self.regions)
     }
 
     /// Returns the monotonic time at which [`process`](Self::process) must run even without input.

@@ -105,12 +105,11 @@ impl RegionHost {
         Ok(())
     }
 
-    /// Applies some of the due backlogs, unless the host's latest tick is open or uncommitted.
+    /// Applies some of the due backlogs.
     pub(crate) fn apply_due_backlogs(&mut self, context: &mut Context) -> Result<(), FatalError> {
         let target_bytes = self.backlogs.byte_count.saturating_sub(IDLE_BUDGET_BYTES);
         while self.backlogs.byte_count > target_bytes
             && let Some(region) = self.backlogs.find_due_region(context.now.monotonic)
-            && !self.is_tick_in_progress()
         {
             self.apply_backlog(context, region)?;
         }

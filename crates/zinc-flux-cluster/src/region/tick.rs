@@ -289,7 +289,7 @@ impl RegionHost {
     }
 
     /// Whether a tick is open, or the node's latest tick is uncommitted.
-    pub(super) fn is_tick_in_progress(&self) -> bool {
+    pub(crate) fn is_tick_in_progress(&self) -> bool {
         let replica = self.replicas.by_region.get(&self.checkouts.last_region);
         !self.checkouts.open.is_empty()
             || replica.is_some_and(|replica| !replica.unresolved_commits.is_empty())

@@ -258,7 +258,9 @@ impl TestCluster {
             return;
         }
         core.process(now);
-        core.process_idle_work();
+        if core.process_idle_work() {
+            core.process(now);
+        }
         assert!(
             core.get_fatal_error().is_none(),
             "node {node}: {:?}",

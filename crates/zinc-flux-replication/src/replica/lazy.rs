@@ -18,6 +18,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(10);
 /// How long hedging lasts after the most recent slow entry.
 const HEDGE_DURATION: Duration = Duration::from_millis(250);
 
+/// A smaller flush is cheaper in a packet that leaves anyway than in one of its own.
+const MIN_LARGE_FLUSH_GROUP_COUNT: usize = 16;
+
 /// An entry whose commit is expected from the leader and `eager_follower` alone.
 #[derive(Debug)]
 pub(crate) struct CommitCheck {
@@ -47,6 +50,19 @@ impl LazyScheduler {
     pub fn poll_commit_check(&mut self, now: Duration) -> Option<CommitCheck> {
         self.commit_checks
             .pop_front_if(|check| check.deadline <= now)
+    }
+
+    /// Makes each large flush that is due by `deadline` due at once. Returns whether there is one.
+    pub fn expedite_large_flushes(&mut self, deadline: Duration) -> bool {
+        let mut has_flush = false;
+        for peer in self.peers.values_mut() {
+            if peer.deferred_groups.len() >= MIN_LARGE_FLUSH_GROUP_COUNT
+                && peer.next_flush_at <= deadline
+            {
+                (peer.next_flush_at, has_flush) = (Duration::ZERO, true);
+            }
+        }
+        has_flush
     }
 
     /// Returns a peer whose deferred groups are due. The first entries after an idle

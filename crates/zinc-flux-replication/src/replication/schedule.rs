@@ -40,6 +40,14 @@ impl Replication {
         }
     }
 
+    /// Makes the next `process` send any large backlog that a lazy follower is soon due, so that
+    /// it does not coincide with a commit. Returns whether there is one.
+    pub fn expedite_lazy_followers(&mut self) -> bool {
+        let context = &mut self.context;
+        let deadline = context.now + context.config.lazy_follower_delay / 5;
+        context.lazy_scheduler.expedite_large_flushes(deadline)
+    }
+
     /// Whether a call since the last `process` has left work for the next one.
     pub fn has_pending_work(&self) -> bool {
         !self.is_superseded
