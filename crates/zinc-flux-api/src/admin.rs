@@ -73,7 +73,18 @@ pub struct TickRateRequest {
     pub tick_hz: f64,
 }
 
-/// The options of a recovery or a reconciliation.
+/// The options of a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoveryRequest {
+    /// Whether to return the report without changing anything.
+    pub dry_run: bool,
+    /// Whether to refuse unless a quorum is reachable, so that no commit is discarded.
+    #[serde(default)]
+    pub requires_quorum: bool,
+}
+
+/// The options of a reconciliation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RepairRequest {

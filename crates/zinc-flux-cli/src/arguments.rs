@@ -325,7 +325,7 @@ pub enum RegionCommand {
     },
     /// Restart a blocked group from its most current reachable replica. This may lose commits
     Recover {
-        /// A region's ID, or `directory`
+        /// A region's ID, `directory`, or `all` for every blocked group that discards no commit
         #[arg(value_name = "REGION", value_parser = parse_group)]
         group: Group,
         /// List what is at risk, and change nothing
@@ -336,6 +336,7 @@ pub enum RegionCommand {
 
 #[derive(Clone, Copy)]
 pub enum Group {
+    All,
     Directory,
     Region(u32),
 }
@@ -418,10 +419,11 @@ fn parse_duration(text: &str) -> anyhow::Result<Duration> {
 
 fn parse_group(text: &str) -> Result<Group, &'static str> {
     match text {
+        "all" => Ok(Group::All),
         "directory" => Ok(Group::Directory),
         _ => text
             .parse()
             .map(Group::Region)
-            .map_err(|_| "expected a region ID or `directory`"),
+            .map_err(|_| "expected a region ID, `directory` or `all`"),
     }
 }

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use reqwest::Method;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use uuid::Uuid;
 use zinc_flux_api::{
     CheckResult, CreationProgress, MoveProgress, MoveRequest, NodeProgress, NodeState,
     NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport, RecoveryReport,
-    RepairRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
+    RecoveryRequest, RepairRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest,
+    WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -112,15 +114,18 @@ impl Client {
     pub async fn recover_region(
         &self,
         region: u32,
-        dry_run: bool,
+        request: RecoveryRequest,
     ) -> Result<RecoveryReport, ClientError> {
-        self.request_repair(format!("/v1/regions/{region}/recover"), dry_run)
+        self.request_repair(format!("/v1/regions/{region}/recover"), &request)
             .await
     }
 
     /// Restarts the directory, which has lost its quorum, from its most current replica.
-    pub async fn recover_directory(&self, dry_run: bool) -> Result<RecoveryReport, ClientError> {
-        self.request_repair("/v1/directory/recover".into(), dry_run)
+    pub async fn recover_directory(
+        &self,
+        request: RecoveryRequest,
+    ) -> Result<RecoveryReport, ClientError> {
+        self.request_repair("/v1/directory/recover".into(), &request)
             .await
     }
 
@@ -133,7 +138,7 @@ impl Client {
     ) -> Result<ReconciliationReport, ClientError> {
         self.request_repair(
             format!("/v1/regions/{region}/links/{peer}/reconcile"),
-            dry_run,
+            &RepairRequest { dry_run },
         )
         .await
     }
@@ -141,9 +146,9 @@ impl Client {
     async fn request_repair<T: DeserializeOwned>(
         &self,
         path: String,
-        dry_run: bool,
+        body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        let request = ApiRequest::new(Method::POST, path).with_json(&RepairRequest { dry_run });
+        let request = ApiRequest::new(Method::POST, path).with_json(body);
         self.transport
             .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
             .await

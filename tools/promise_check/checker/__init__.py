@@ -54,7 +54,7 @@ def check_liveness(history: History, report: Report) -> None:
     for event in history.select_events("failure"):
         report.check_condition("liveness", False, event["message"])
     report.statistics.update(f"{event['name']} faults" for event in history.select_events("fault"))
-    report.statistics["recovered groups"] = len(history.select_events("recovery"))
+    report.statistics["operator recoveries"] = len(history.select_events("recovery"))
 
 
 def check_probes(history: History, report: Report) -> None:

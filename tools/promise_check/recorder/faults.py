@@ -6,7 +6,6 @@ the next round starts only after every group has three healthy replicas again.
 
 import json
 import random
-import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -56,10 +55,10 @@ class FaultInjector:
         faults = list(map(self._generate_fault, names))
         with ThreadPoolExecutor(len(faults)) as executor:
             list(executor.map(self._inject_fault, faults))
-        damaged_nodes = [fault.nodes[0].node_id for fault in faults if fault.name in DISK_FAULTS]
+        has_disk_fault = names[-1] in DISK_FAULTS
         time.sleep(STATUS_LAG_S)
         start = time.monotonic()
-        wait_until(lambda: self._check_health(start, damaged_nodes), "the cluster to heal", 0.5)
+        wait_until(lambda: self._check_health(start, has_disk_fault), "the cluster to heal", 0.5)
         self._session.history.append_event("healed", start=start)
 
     def _generate_fault(self, name: str) -> Fault:
@@ -90,7 +89,7 @@ class FaultInjector:
                     node.start_process()
         self._session.history.append_event("fault", start=start, name=fault.name, nodes=node_ids)
 
-    def _check_health(self, start: float, damaged_nodes: list[int]) -> bool:
+    def _check_health(self, start: float, has_disk_fault: bool) -> bool:
         for node in self._nodes:
             node.send_signal(signal.SIGCONT)
             node.start_process()
@@ -99,10 +98,12 @@ class FaultInjector:
             return False
         status = json.loads(output)
         groups = [status["directory"] | {"id": "directory"}, *status["regions"]]
-        if damaged_nodes and time.monotonic() - start > RECOVERY_DELAY_S:
-            for group in groups:
-                if "region recover" in (group["blocked_cause"] or ""):
-                    self._recover_group(group["id"], damaged_nodes)
+        is_blocked = any("region recover" in (group["blocked_cause"] or "") for group in groups)
+        # The runbook's step for a restart during the loss of a replica. It must lose no data.
+        if is_blocked and has_disk_fault and time.monotonic() - start > RECOVERY_DELAY_S:
+            self._session.run_cli("region", "recover", "all")
+            self._session.history.append_event("recovery")
+            time.sleep(STATUS_LAG_S)
         replica_count = min(3, len(self._nodes))
         return all(
             group["leader"] is not None
@@ -113,13 +114,6 @@ class FaultInjector:
             self._session.send_request("/readyz", node=node.node_id).status == 200
             for node in self._nodes
         )
-
-    def _recover_group(self, group: object, damaged_nodes: list[int]) -> None:
-        """Follows the runbook if only the damaged replica is lost, which must lose no data."""
-        report = self._session.run_cli("region", "recover", group, "--dry-run").body
-        if list(map(int, re.findall(r"(\d+) +unreachable", report))) == damaged_nodes:
-            self._session.run_cli("region", "recover", group)
-            self._session.history.append_event("recovery", group=group)
 
 
 def stop_nodes(fault: Fault) -> list[LocalNode]:

@@ -7,6 +7,7 @@ mod init;
 mod membership;
 mod region;
 mod registry;
+mod repair;
 mod run_node;
 mod sources;
 mod status;
@@ -39,7 +40,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Feed(arguments) => feed::print_feed(&arguments).await,
         Command::Node(command) => run_node_command(command).await,
         Command::Region(arguments) => region::run_region_command(arguments).await,
-        Command::Link(arguments) => region::run_link_command(arguments).await,
+        Command::Link(arguments) => repair::run_link_command(arguments).await,
         Command::Quantity(arguments) => registry::run_quantity_command(arguments).await,
         Command::Token(arguments) => registry::run_token_command(arguments).await,
         Command::World { name } => {

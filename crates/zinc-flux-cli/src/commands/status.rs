@@ -111,6 +111,15 @@ fn describe_node_state(node: &NodeStatus) -> &'static str {
 /// Lists what needs an operator first, then what resolves by itself.
 fn list_problems(status: &ClusterStatus) -> Vec<String> {
     let (mut blocking_problems, mut transient_problems) = (Vec::new(), Vec::new());
+    let groups = status.regions.iter().map(|region| &region.group);
+    let blocked_count = groups
+        .filter(|group| group.leader.is_none() && group.healthy_replica_count < 2)
+        .count();
+    if blocked_count > 1 && status.world.as_ref().is_some_and(|world| world.is_running) {
+        blocking_problems.push(format!(
+            "{blocked_count} regions have no quorum; if a node's data cannot return, run `zinc-flux region recover all --dry-run`"
+        ));
+    }
     blocking_problems.extend(
         status
             .directory

@@ -91,6 +91,34 @@ fn old_empty_and_corrupt_disks_catch_up() {
 }
 
 #[test]
+fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_disk() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let players = Players::start(&cluster.connect_api());
+    players.wait_for_progress();
+    cluster.stop_nodes(&[0, 1, 2], Signal::KILL);
+    fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    cluster.restart_nodes(&[0, 1, 2]);
+    let workspace = &cluster.workspace;
+    wait_until(
+        "a dry run succeeds for the directory and each region",
+        || {
+            let output = workspace.try_command("region recover all --dry-run");
+            String::from_utf8_lossy(&output.stdout)
+                .matches("are a quorum")
+                .count()
+                == 10
+        },
+    );
+    assert!(
+        workspace
+            .run_command("status")
+            .contains("region recover all")
+    );
+    workspace.run_command("region recover all");
+    players.stop_and_verify(&mut cluster);
+}
+
+#[test]
 fn paused_leader_is_replaced_and_resumes_harmlessly() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     let api = cluster.connect_api();
@@ -167,6 +195,7 @@ fn recover_and_reconcile_log_what_a_loss_of_all_current_replicas_duplicated() {
             .status
             .success()
     });
+    workspace.assert_failure("region recover all", 3, "not recovered");
     assert!(status_contains("region recover 4"));
     workspace.assert_failure("audit --export incomplete.jsonl", 3, "incomplete");
     assert!(!workspace.get_path("incomplete.jsonl").exists());

@@ -146,8 +146,17 @@ impl Control {
                 self.agent.check_readiness(context),
             ))),
             ControlRequest::CheckRestart(node) => self.begin_restart_check(context, reply_to, node),
-            ControlRequest::RecoverGroup { group, is_dry_run } => {
-                self.begin_recovery(context, reply_to, group, is_dry_run)
+            ControlRequest::RecoverGroup {
+                group,
+                is_dry_run,
+                requires_quorum,
+            } => {
+                let options = recovery::RecoveryOptions {
+                    group,
+                    is_dry_run,
+                    requires_quorum,
+                };
+                self.begin_recovery(context, reply_to, options)
             }
             ControlRequest::Peer(PeerRequest::PushView(update)) => {
                 self.agent
@@ -241,13 +250,9 @@ impl Control {
             SurveyPurpose::ConfirmRecovery(reply_to, report) => {
                 (reply_to, recovery::confirm_recovery(report, &survey))
             }
-            SurveyPurpose::RecoverGroup {
+            SurveyPurpose::RecoverGroup(reply_to, options) => (
                 reply_to,
-                group,
-                is_dry_run,
-            } => (
-                reply_to,
-                self.finish_recovery_survey(context, reply_to, group, is_dry_run, &survey),
+                self.finish_recovery_survey(context, reply_to, options, &survey),
             ),
         };
         send_outcome(context, reply_to, outcome);

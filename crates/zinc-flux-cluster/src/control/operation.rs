@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use super::protocol::{ControlResult, PeerRequest, PeerResponse, ReplicaProbe};
+use super::recovery::RecoveryOptions;
 use super::{ControlRequest, ControlResponse, RecoveryReport, WorldPlan};
 use crate::RequestId;
 use crate::context::Context;
@@ -32,11 +33,7 @@ pub(super) enum SurveyPurpose {
     CreateRegion(ReplyTo, RegionId, Bytes),
     BuildStatus,
     CheckRestart(ReplyTo, NodeId),
-    RecoverGroup {
-        reply_to: ReplyTo,
-        group: GroupId,
-        is_dry_run: bool,
-    },
+    RecoverGroup(ReplyTo, RecoveryOptions),
     ConfirmRecovery(ReplyTo, RecoveryReport),
 }
 

@@ -22,6 +22,14 @@ use crate::request::ReplyTo;
 /// Generous, because a recovery discards the entries of every node that misses it.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The fields of [`RecoverGroup`](super::ControlRequest::RecoverGroup).
+#[derive(Clone, Copy)]
+pub(super) struct RecoveryOptions {
+    pub group: GroupId,
+    pub is_dry_run: bool,
+    pub requires_quorum: bool,
+}
+
 struct RecoveryPlan {
     report: RecoveryReport,
     request: PeerRequest,
@@ -33,8 +41,7 @@ impl Control {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        group: GroupId,
-        is_dry_run: bool,
+        options: RecoveryOptions,
     ) -> Outcome {
         let view = self.agent.get_view();
         if view.world.is_none() {
@@ -43,19 +50,15 @@ impl Control {
                 context.config.node_id
             )));
         }
-        view.get_group_nodes(group)?;
+        view.get_group_nodes(options.group)?;
         let (nodes, purpose) = (
             self.list_surveyed_nodes(context),
-            SurveyPurpose::RecoverGroup {
-                reply_to,
-                group,
-                is_dry_run,
-            },
+            SurveyPurpose::RecoverGroup(reply_to, options),
         );
         self.operations.start_survey(
             context,
             &nodes,
-            &PeerRequest::ProbeReplica(group),
+            &PeerRequest::ProbeReplica(options.group),
             SURVEY_TIMEOUT,
             purpose,
         );
@@ -66,12 +69,11 @@ impl Control {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        group: GroupId,
-        is_dry_run: bool,
+        options: RecoveryOptions,
         survey: &SurveyResult,
     ) -> Outcome {
-        let plan = plan_recovery(self.agent.get_view(), group, survey)?;
-        if is_dry_run {
+        let plan = plan_recovery(self.agent.get_view(), options, survey)?;
+        if options.is_dry_run {
             return Ok(Some(ControlResponse::Recovery(plan.report)));
         }
         let purpose = SurveyPurpose::ConfirmRecovery(reply_to, plan.report);
@@ -143,7 +145,11 @@ pub(super) fn confirm_recovery(report: RecoveryReport, survey: &SurveyResult) ->
 
 fn plan_recovery(
     view: &ClusterView,
-    group: GroupId,
+    RecoveryOptions {
+        group,
+        requires_quorum,
+        ..
+    }: RecoveryOptions,
     survey: &SurveyResult,
 ) -> Result<RecoveryPlan, ControlError> {
     let name = describe_group(group);
@@ -211,6 +217,12 @@ fn plan_recovery(
             },
             recipients: voter_nodes,
         });
+    }
+    if requires_quorum {
+        return Err(ControlError::Conflict(format!(
+            "{name} has no quorum without nodes {}, so its recovery may discard commits",
+            format_nodes(&lost_nodes)
+        )));
     }
     view.get_member(survivor)?;
     let (last_log_id, nodes) = (

@@ -70,6 +70,8 @@ pub enum ControlRequest {
         group: GroupId,
         /// Whether to return the report without changing anything.
         is_dry_run: bool,
+        /// Whether to refuse unless a quorum is reachable, so that no entry is discarded.
+        requires_quorum: bool,
     },
     /// Appends a quantity to the registry. Returns `Quantity`.
     AddQuantity {

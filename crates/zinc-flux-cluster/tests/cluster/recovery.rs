@@ -15,7 +15,14 @@ fn recover_group(
     group: GroupId,
     is_dry_run: bool,
 ) -> RecoveryReport {
-    match cluster.execute_control(node, ControlRequest::RecoverGroup { group, is_dry_run }) {
+    match cluster.execute_control(
+        node,
+        ControlRequest::RecoverGroup {
+            group,
+            is_dry_run,
+            requires_quorum: false,
+        },
+    ) {
         Ok(ControlResponse::Recovery(report)) if report.is_applied != is_dry_run => report,
         other => panic!("expected a recovery report: {other:?}"),
     }
@@ -28,6 +35,7 @@ fn refuses_to_recover_a_group_that_has_a_quorum() {
     let request = ControlRequest::RecoverGroup {
         group: GroupId(0),
         is_dry_run: false,
+        requires_quorum: false,
     };
     assert!(matches!(
         cluster.expect_refusal(1, request),

@@ -5,8 +5,8 @@ use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{
     CheckResult, LinkDiscrepancy, MoveProgress, MoveRequest, NodeProgress, NodeState,
-    NodeStateRequest, ReconciliationReport, RecoveryReport, RepairRequest, ReplicaLog,
-    TickRateRequest,
+    NodeStateRequest, ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest,
+    ReplicaLog, TickRateRequest,
 };
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, RequestError};
@@ -111,35 +111,39 @@ pub async fn resume_region(
 }
 
 /// Restarts a region that has lost its quorum from its most current replica. It may lose data.
-#[utoipa::path(post, path = "/v1/regions/{region}/recover", request_body = RepairRequest,
+#[utoipa::path(post, path = "/v1/regions/{region}/recover", request_body = RecoveryRequest,
     responses((status = OK, body = RecoveryReport)))]
 pub async fn recover_region(
     Extension(session): Extension<Session>,
     Path(region): Path<u32>,
-    JsonBody(body): JsonBody<RepairRequest>,
+    JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
     if GroupId(region) == GroupId::DIRECTORY {
         return Err(RequestError::UnknownRegion(RegionId(region)).into());
     }
-    recover_group(&session, GroupId(region), body.dry_run).await
+    recover_group(&session, GroupId(region), body).await
 }
 
 /// Restarts the directory from its most current replica. It may lose data.
-#[utoipa::path(post, path = "/v1/directory/recover", request_body = RepairRequest,
+#[utoipa::path(post, path = "/v1/directory/recover", request_body = RecoveryRequest,
     responses((status = OK, body = RecoveryReport)))]
 pub async fn recover_directory(
     Extension(session): Extension<Session>,
-    JsonBody(body): JsonBody<RepairRequest>,
+    JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
-    recover_group(&session, GroupId::DIRECTORY, body.dry_run).await
+    recover_group(&session, GroupId::DIRECTORY, body).await
 }
 
 async fn recover_group(
     session: &Session,
     group: GroupId,
-    is_dry_run: bool,
+    body: RecoveryRequest,
 ) -> JsonResult<RecoveryReport> {
-    let request = ControlRequest::RecoverGroup { group, is_dry_run };
+    let request = ControlRequest::RecoverGroup {
+        group,
+        is_dry_run: body.dry_run,
+        requires_quorum: body.requires_quorum,
+    };
     expect_response!(ControlResponse::Recovery(report) = session.call_control(request).await?);
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {
         node: node.0,
