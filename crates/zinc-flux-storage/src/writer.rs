@@ -19,6 +19,12 @@ use crate::{
 /// Size of one zero-filling write, small enough not to delay commits on the same device.
 const ZERO_FILL_BYTES: u64 = 512 << 10;
 
+/// While most bytes arrive in batches of this size, bandwidth matters more than the cost per write,
+/// and new segments are not zero-filled (journal/storage.md).
+const LARGE_BATCH_BYTES: u64 = 512 << 10;
+/// The number of batches over which that share is smoothed.
+const BATCH_SIZE_SMOOTHING: i64 = 128;
+
 pub(crate) struct Segment {
     pub number: u64,
     pub capacity_bytes: u64,
@@ -49,8 +55,8 @@ pub(crate) struct SegmentLayout {
     pub end: LogEnd,
 }
 
-/// The result of a background task: a new segment, or none after a removal.
-type TaskResult = Result<Option<Segment>, IoError>;
+/// The result of a background task: a new segment and its zero-filled bytes, or none after a removal.
+type TaskResult = Result<Option<(Segment, u64)>, IoError>;
 
 /// Writes batches durably. Holds the data directory's lock until it is dropped.
 pub struct WalWriter {
@@ -62,6 +68,9 @@ pub struct WalWriter {
     file_name: String,
     free_segments: VecDeque<Segment>,
     next_segment_number: u64,
+
+    /// Recent bytes in large batches minus those in other batches.
+    large_batch_excess_bytes: i64,
     background_task: Option<Receiver<TaskResult>>,
     is_poisoned: bool,
     _directory_lock: Box<dyn Send>,
@@ -75,11 +84,9 @@ impl WalWriter {
         directory_lock: Box<dyn Send>,
     ) -> Result<Self, IoError> {
         if layout.used_segments.is_empty() {
-            layout.used_segments.push_back(create_segment(
-                &*file_system,
-                0,
-                config.min_segment_bytes,
-            )?);
+            layout
+                .used_segments
+                .push_back(create_segment(&*file_system, 0, config.min_segment_bytes, true)?.0);
         }
         let segments = &layout.used_segments;
         let file_name = format_segment_name(segments[segments.len() - 1].number);
@@ -104,6 +111,7 @@ impl WalWriter {
             file,
             file_name,
             free_segments: VecDeque::new(),
+            large_batch_excess_bytes: 0,
             background_task: None,
             is_poisoned: false,
             _directory_lock: directory_lock,
@@ -142,11 +150,22 @@ impl WalWriter {
         let segment = self.get_current_segment();
         segment.end_position = end.position;
         segment.capacity_bytes = segment.capacity_bytes.max(write_offset);
+        self.record_batch_size(byte_count);
         self.release_segments(batch.header.first_live_position);
         self.resize_free_list(end.position - batch.header.first_live_position)?;
         batch.is_durable = true;
         self.is_poisoned = false;
         Ok(())
+    }
+
+    fn record_batch_size(&mut self, byte_count: u64) {
+        let sign = if byte_count >= LARGE_BATCH_BYTES {
+            1
+        } else {
+            -1
+        };
+        self.large_batch_excess_bytes +=
+            sign * byte_count as i64 - self.large_batch_excess_bytes / BATCH_SIZE_SMOOTHING;
     }
 
     fn get_current_segment(&mut self) -> &mut Segment {
@@ -188,8 +207,9 @@ impl WalWriter {
             let size = (live_bytes / 4)
                 .min(self.config.max_segment_bytes)
                 .max(self.config.min_segment_bytes);
+            let is_zero_filled = self.large_batch_excess_bytes <= 0;
             return self.start_background_task(move |file_system| {
-                create_segment(file_system, number, size).map(Some)
+                create_segment(file_system, number, size, is_zero_filled).map(Some)
             });
         }
         let surplus_bytes: u64 = self
@@ -232,9 +252,10 @@ impl WalWriter {
             Some(Ok(result)) => result,
         };
         self.background_task = None;
-        let segment = result?;
-        let preallocated_bytes = segment.as_ref().map_or(0, |segment| segment.capacity_bytes);
-        self.free_segments.extend(segment);
+        let Some((segment, preallocated_bytes)) = result? else {
+            return Ok(0);
+        };
+        self.free_segments.push_back(segment);
         Ok(preallocated_bytes)
     }
 }
@@ -248,20 +269,23 @@ impl Drop for WalWriter {
     }
 }
 
-/// Creates a zero-filled segment, so that writes to it need no file system journal commit.
+/// Creates a segment, and returns it with the number of bytes written. Writes to a zero-filled one
+/// need no file system journal commit.
 fn create_segment(
     file_system: &dyn FileSystem,
     number: u64,
     size: u64,
-) -> Result<Segment, IoError> {
+    is_zero_filled: bool,
+) -> Result<(Segment, u64), IoError> {
     let capacity_bytes = size.next_multiple_of(SECTOR_BYTES as u64);
+    let filled_bytes = if is_zero_filled { capacity_bytes } else { 0 };
     let name = format_segment_name(number);
     let mut file = file_system
         .open_file(&name)
         .with_operation("create", &name)?;
-    let zeros = AlignedBuffer::from_contents(vec![0; capacity_bytes.min(ZERO_FILL_BYTES) as usize]);
-    for offset in (0..capacity_bytes).step_by(ZERO_FILL_BYTES as usize) {
-        let length = ZERO_FILL_BYTES.min(capacity_bytes - offset) as usize;
+    let zeros = AlignedBuffer::from_contents(vec![0; filled_bytes.min(ZERO_FILL_BYTES) as usize]);
+    for offset in (0..filled_bytes).step_by(ZERO_FILL_BYTES as usize) {
+        let length = ZERO_FILL_BYTES.min(filled_bytes - offset) as usize;
         file.write_at(offset, &zeros.as_slice()[..length])
             .with_operation("preallocate", &name)?;
     }
@@ -269,9 +293,10 @@ fn create_segment(
     file_system
         .sync_directory()
         .with_operation("sync", DATA_DIRECTORY)?;
-    Ok(Segment {
+    let segment = Segment {
         number,
         capacity_bytes,
         end_position: 0,
-    })
+    };
+    Ok((segment, filled_bytes))
 }

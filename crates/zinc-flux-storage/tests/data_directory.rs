@@ -248,3 +248,22 @@ fn entry_that_contains_a_batch_is_not_recovered_as_one() {
     let (_, _, recovered) = open_log();
     assert_eq!((recovered.corruption, recovered.groups.len()), (None, 0));
 }
+
+#[test]
+fn large_batches_extend_segments_that_are_not_zero_filled() {
+    let disk = Arc::new(SimulatedFileSystem::new());
+    let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+    for index in 1..=20 {
+        wal.append_entry(0, 1, index, 0, &vec![1; 1 << 20]);
+        sync_batch(&mut wal, &mut writer);
+    }
+    let statistics = wal.get_statistics();
+    assert_eq!(statistics.preallocated_bytes, 0);
+    drop(writer);
+    assert_eq!(
+        open(disk, create_config()).unwrap().2.groups[&0]
+            .entries
+            .len(),
+        20
+    );
+}

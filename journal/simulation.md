@@ -1,0 +1,55 @@
+# Deterministic simulation
+
+## Design
+
+One simulator has to run 100,000 small worlds and one world of 1,000 nodes. A global event queue is
+simplest, but uses one core. Time therefore advances in windows of the minimum network latency, 250 µs,
+in which nodes are independent; their outputs are merged in node order. Clients and operators are
+`async` tasks in virtual time, which keeps sequences such as init or export linear. Load, faults and the
+checker are the benchmark's own.
+
+A seed costs about 85 ms of CPU with overflow checks, against a goal of 30 ms. The profile is flat, with
+`memmove` highest at 7%, so the schedules were not shortened. The barrier after each window makes the
+parallel mode ineffective on an overloaded host: eight threads got about one core there.
+
+## What it found
+
+The first 4,000 seeds had 80 failures. All but the first bug below affected liveness or diagnostics.
+
+| Bug | Trigger |
+|---|---|
+| Two directory leaders | The directory's first node restarted on a disk from when it was the only voter |
+| An up-to-date follower never counted as healthy | `raft` sends no probe to a follower that has every entry |
+| `region recover` refused or did nothing, in four variants | It counted nodes: a lost voter's learner, its predecessor on an old disk, a lost voter of an uncommitted change, and three of five in a joint configuration |
+| A leader never ticked, or denied that a region exists | A corrupt log kept part of the cached directory view |
+
+Two failures were errors in the scenarios. A drain whose cancellation had timed out left too few
+machines, and wall clock steps added up to more than `max_clock_skew`. The liveness phase now cancels
+drains and corrects clocks, and backward steps were raised from 20 s to 10,000 s.
+
+The first 4,000 seeds also needed 3,865 operator recoveries of single groups: the schedules often restart
+a node within milliseconds of destroying another one's disk, which blocks a group by design. The checker
+found no loss after any of them.
+
+## Sensitivity
+
+Failing seeds per deliberate bug; a run stops after about 60 failures. The first nine rows were measured
+while 0.1% of the seeds still failed without a bug.
+
+| Bug | Failing seeds |
+|---|---|
+| Frame applied twice | 63 of 69 |
+| Command acknowledged before commit | 62 of 73 |
+| Outflow discarded at the bound | 62 of 87 |
+| Send before commit | 63 of 89 |
+| Cells and counters saved separately | 63 of 130 |
+| Keys only in memory | 60 of 141 |
+| Skipped sync | 61 of 754 |
+| Skipped rejoin | 60 of 1,988 |
+| Frame acknowledged before commit | 38 of 2,000 |
+| No log floor | 63 of 1,841 |
+| Read without a quorum | 31 of 2,000 |
+| Follower answers before its sync | 21 of 2,000 |
+
+Two patches also disable a checksum or balance check of the runtime, so that the independent checker has
+to find the bug. One minute of libFuzzer per target, 0.3 to 5.9 million inputs each, found nothing.
