@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{AccountId, FeedPage, QuantityId, RegionState};
 
+use super::leadership::Leadership;
 use super::reads::select_quantities;
 use super::{MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse};
 use crate::context::Context;
@@ -80,8 +81,26 @@ pub(super) struct ChangeTracker {
     next_timeout: Duration,
 }
 
+impl Leadership {
+    pub fn add_change_reader(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        reply_to: ReplyTo,
+        cursor: Option<ChangeCursor>,
+        quantities: Option<Vec<QuantityId>>,
+    ) {
+        let tracker = self
+            .change_tracker
+            .get_or_insert_with(|| Box::new(ChangeTracker::new(context)));
+        if let Err(error) = tracker.add_reader(context, state, reply_to, cursor, quantities) {
+            context.respond(reply_to, Err(error));
+        }
+    }
+}
+
 impl ChangeTracker {
-    pub fn new(context: &mut Context) -> Self {
+    fn new(context: &mut Context) -> Self {
         Self {
             id: context.random.u64(..),
             readers: Vec::new(),
@@ -93,7 +112,11 @@ impl ChangeTracker {
         }
     }
 
-    pub fn add_reader(
+    pub fn has_issued(&self, cursor: ChangeCursor) -> bool {
+        cursor.tracker_id == self.id
+    }
+
+    fn add_reader(
         &mut self,
         context: &Context,
         state: &RegionState,

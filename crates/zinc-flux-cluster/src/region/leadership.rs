@@ -121,7 +121,20 @@ impl Leadership {
                     DeferredResponse::Read(request),
                 );
             }
+            // Any other cursor needs a quorum: it may be from a later leader, and a deposed one
+            // would rewind it, so that the reader gets commands twice.
+            RegionRequest::ReadChanges {
+                cursor: Some(cursor),
+                quantities,
+            } if self
+                .change_tracker
+                .as_ref()
+                .is_some_and(|tracker| tracker.has_issued(cursor)) =>
+            {
+                return self.add_change_reader(context, state, reply_to, Some(cursor), quantities);
+            }
             RegionRequest::ReadAccount(_)
+            | RegionRequest::ReadChanges { .. }
             | RegionRequest::ReadCells { .. }
             | RegionRequest::ReadState(_)
             | RegionRequest::ReadFeed { .. }
@@ -129,10 +142,6 @@ impl Leadership {
                 _,
                 ReconcileStep::Inspect | ReconcileStep::PlanOutbound(_),
             ) => self.begin_read(context, reply_to, request),
-            RegionRequest::ReadChanges { cursor, quantities } => self
-                .change_tracker
-                .get_or_insert_with(|| Box::new(ChangeTracker::new(context)))
-                .add_reader(context, state, reply_to, cursor, quantities),
             RegionRequest::ExecuteCommands(_)
             | RegionRequest::SetTickRate(_)
             | RegionRequest::ResumeTicks

@@ -59,7 +59,12 @@ impl Leadership {
 
     pub fn finish_reads(&mut self, context: &mut Context, state: &RegionState, token: u64) {
         while let Some(read) = self.pending_reads.pop_front_if(|read| read.token <= token) {
-            self.send_response(context, state, read.reply_to, read.response);
+            match read.response {
+                DeferredResponse::Read(RegionRequest::ReadChanges { cursor, quantities }) => {
+                    self.add_change_reader(context, state, read.reply_to, cursor, quantities)
+                }
+                response => self.send_response(context, state, read.reply_to, response),
+            }
         }
     }
 

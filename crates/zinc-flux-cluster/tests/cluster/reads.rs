@@ -158,3 +158,20 @@ fn change_stream_coalesces_cells_and_resumes_commands_after_failover() {
         [3]
     );
 }
+
+#[test]
+fn isolated_leader_does_not_rewind_the_cursor_of_a_later_leader() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    let cursor = read_changes(&mut cluster, None).cursor;
+    cluster.nodes[0].partition_index = 1;
+    let request = RegionRequest::ReadChanges {
+        cursor: Some(ChangeCursor {
+            tracker_id: !cursor.tracker_id,
+            log_index: cursor.log_index + 5,
+            feed_sequence: cursor.feed_sequence + 1,
+        }),
+        quantities: None,
+    };
+    let result = cluster.execute_request(0, Request::Region(REGION_0, request));
+    assert_eq!(result.unwrap_err(), RequestError::Timeout);
+}
