@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, Command, CommandError, CommandReply, FeedPage, QuantityDefinition,
-    QuantityId, RegionId, StateEntry, TickRate,
+    AccountId, AccountLookup, Command, CommandError, CommandReply, FeedPage, Operation,
+    QuantityDefinition, QuantityId, RegionId, StateEntry, TickRate,
 };
 
 use super::{
@@ -97,7 +97,23 @@ pub enum RegionRequest {
     },
 }
 
+fn estimate_size(command: &Command) -> usize {
+    let value_sizes = command.operations.iter().map(|operation| match operation {
+        Operation::Put { value, .. } => value.len(),
+        _ => 0,
+    });
+    size_of::<Command>() + size_of_val(command.operations.as_slice()) + value_sizes.sum::<usize>()
+}
+
 impl RegionRequest {
+    /// Returns roughly the memory that the request's commands occupy; 0 if it has none.
+    pub(crate) fn estimate_command_bytes(&self) -> usize {
+        match self {
+            Self::ExecuteCommands(commands) => commands.iter().map(estimate_size).sum(),
+            _ => 0,
+        }
+    }
+
     /// Returns how long the origin waits for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {

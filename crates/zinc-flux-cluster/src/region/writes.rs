@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zinc_flux_ledger::{Command, CutMarker, Operation, RegionLeader, RegionState};
+use zinc_flux_ledger::{CutMarker, RegionLeader, RegionState};
 use zinc_flux_replication::Replication;
 
 use super::leadership::{DeferredResponse, Leadership};
@@ -49,7 +49,7 @@ impl WriteQueue {
         if self.byte_count >= MAX_QUEUED_BYTES && !commands.is_empty() {
             return Err(RequestError::Overloaded);
         }
-        let byte_count = commands.iter().map(estimate_command_bytes).sum();
+        let byte_count = request.estimate_command_bytes();
         self.byte_count += byte_count;
         self.requests.push_back((reply_to, request, byte_count));
         Ok(())
@@ -64,14 +64,6 @@ impl WriteQueue {
     pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
         self.requests.into_iter().map(|(reply_to, ..)| reply_to)
     }
-}
-
-fn estimate_command_bytes(command: &Command) -> usize {
-    let value_sizes = command.operations.iter().map(|operation| match operation {
-        Operation::Put { value, .. } => value.len(),
-        _ => 0,
-    });
-    size_of::<Command>() + size_of_val(command.operations.as_slice()) + value_sizes.sum::<usize>()
 }
 
 impl Leadership {

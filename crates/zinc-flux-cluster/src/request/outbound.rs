@@ -17,6 +17,13 @@ use crate::context::Context;
 /// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
 pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
 
+/// Commands also fail with `Overloaded` while the pending ones occupy this much.
+const MAX_PENDING_COMMAND_BYTES: usize = 32 << 20;
+/// A group with a command that has been pending for this long has a smaller limit of its own.
+/// Clients' retries would otherwise accumulate during a partition, and all arrive at its end.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_STALLED_COMMAND_BYTES: usize = 8 << 10;
+
 const MIN_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(800);
 /// The retransmit timeout grows with the message size, as if the network carried 10 MB/s.
@@ -38,6 +45,8 @@ struct PendingRequest {
     requester: Requester,
     destination: Destination,
     request: Request,
+    command_bytes: usize,
+    start_time: Duration,
     deadline: Duration,
     timer: Duration,
     attempt_count: u32,
@@ -58,6 +67,7 @@ impl PendingRequest {
 /// The requests that await a response, and the responses that await their requester.
 pub(crate) struct OutboundRequests {
     next_id: u64,
+    command_bytes: usize,
     pending: FxHashMap<RequestId, PendingRequest>,
     timers: BTreeSet<(Duration, RequestId)>,
     by_group: BTreeSet<(GroupId, RequestId)>,
@@ -69,6 +79,7 @@ impl OutboundRequests {
     pub(crate) fn new(random: &mut fastrand::Rng) -> Self {
         Self {
             next_id: random.u64(..1 << 62),
+            command_bytes: 0,
             pending: FxHashMap::default(),
             timers: BTreeSet::new(),
             by_group: BTreeSet::new(),
@@ -95,6 +106,33 @@ impl OutboundRequests {
         id
     }
 
+    fn has_command_capacity(&self, now: Duration, destination: Destination) -> bool {
+        let Destination::Leader(group) = destination else {
+            return true;
+        };
+        let mut batches = (self.list_pending_ids(group).map(|id| &self.pending[&id]))
+            .filter(|pending| pending.command_bytes > 0)
+            .peekable();
+        if batches
+            .peek()
+            .is_some_and(|oldest| now >= oldest.start_time + STALL_TIMEOUT)
+        {
+            let mut remaining_bytes = MAX_STALLED_COMMAND_BYTES;
+            return batches.all(|pending| {
+                remaining_bytes = remaining_bytes.saturating_sub(pending.command_bytes);
+                remaining_bytes > 0
+            });
+        }
+        self.command_bytes < MAX_PENDING_COMMAND_BYTES
+    }
+
+    /// Iterates over the requests for the leader of `group`, oldest first.
+    fn list_pending_ids(&self, group: GroupId) -> impl Iterator<Item = RequestId> {
+        self.by_group
+            .range((group, RequestId(0))..=(group, RequestId(u64::MAX)))
+            .map(|&(_, id)| id)
+    }
+
     fn allocate_id(&mut self) -> RequestId {
         self.next_id += 1;
         RequestId(self.next_id)
@@ -116,6 +154,7 @@ impl OutboundRequests {
         if let Some(group) = pending.get_group() {
             self.by_group.remove(&(group, id));
         }
+        self.command_bytes -= pending.command_bytes;
         self.completed.push_back((pending.requester, id, result));
     }
 }
@@ -140,15 +179,25 @@ impl Context {
         timeout: Duration,
     ) -> RequestId {
         let requests = &mut self.outbound_requests;
-        if requester != Requester::Control && requests.pending.len() >= MAX_PENDING_REQUEST_COUNT {
+        let start_time = self.now.monotonic;
+        let command_bytes = match &request {
+            Request::Region(_, request) => request.estimate_command_bytes(),
+            _ => 0,
+        };
+        let has_capacity = requests.pending.len() < MAX_PENDING_REQUEST_COUNT
+            && (command_bytes == 0 || requests.has_command_capacity(start_time, destination));
+        if requester != Requester::Control && !has_capacity {
             return requests.refuse_request(requester, RequestError::Overloaded);
         }
         let id = requests.allocate_id();
-        let deadline = self.now.monotonic.saturating_add(timeout);
+        requests.command_bytes += command_bytes;
+        let deadline = start_time.saturating_add(timeout);
         let pending = PendingRequest {
             requester,
             destination,
             request,
+            command_bytes,
+            start_time,
             deadline,
             timer: deadline,
             attempt_count: 0,
@@ -189,9 +238,7 @@ impl Context {
         let target = self.routes.get_target(group);
         let requests = &self.outbound_requests;
         let misdirected_ids: Vec<RequestId> = requests
-            .by_group
-            .range((group, RequestId(0))..=(group, RequestId(u64::MAX)))
-            .map(|&(_, id)| id)
+            .list_pending_ids(group)
             .filter(|id| requests.pending[id].target != target)
             .collect();
         for id in misdirected_ids {

@@ -177,3 +177,26 @@ fn rate_change_reaches_the_host_and_survives_failover() {
     assert_eq!(status.tick_rate, tick_rate);
     assert!(status.tick >= 50, "{status:?}");
 }
+
+#[test]
+fn retries_for_an_unreachable_region_do_not_accumulate() {
+    let mut cluster = TestCluster::with_world(6, 6, 1.0);
+    cluster.nodes[..3]
+        .iter_mut()
+        .for_each(|node| node.partition_index = 1);
+    let commands = (0..100).map(|bits| cluster.build_command(bits, mine_ore(1)));
+    let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands.collect()));
+    let first_id = cluster.submit_request(5, request.clone());
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(
+        cluster.execute_request(5, request.clone()).unwrap_err(),
+        RequestError::Overloaded
+    );
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.partition_index = 0);
+    cluster.wait_for_response(first_id).unwrap();
+    cluster.execute_request(5, request).unwrap();
+    assert_eq!(cluster.read_player_balance(REGION_0), 100);
+}
