@@ -129,13 +129,6 @@ impl<'a> PackedVector<'a> {
         totals
     }
 
-    /// Returns the index of the first non-zero value, if the first block has one.
-    #[inline(always)]
-    pub fn find_first_index(self) -> Option<usize> {
-        let bitmap = BlockLayout::read(self.bytes, 0, BLOCK_LENGTH.min(self.length)).bitmap;
-        Some(bitmap.trailing_zeros() as usize).filter(|&index| bitmap != 0 && index < self.length)
-    }
-
     /// Replaces the contents of `values`.
     pub fn copy_to(self, values: &mut Vec<u64>) {
         values.clear();

@@ -8,11 +8,9 @@ use multiversion::multiversion;
 use super::RegionLeader;
 use crate::codec::{Encoding, encode_and_visit, encode_vector};
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
-use crate::prefetch::prefetch_slice;
 use crate::record::{
     Event, write_acknowledge_header, write_advance, write_event, write_lanes_header,
 };
-use crate::state::Link;
 use crate::{Direction, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
 /// A slower region logs the release of its parcels at once, and not with its next tick.
@@ -107,9 +105,6 @@ impl RegionLeader {
         let step = received.counters.sequence - applied_sequence;
         write_advance(link, Direction::Inbound, step, &mut self.record);
         self.logged.advance_sequence(link, Direction::Inbound, step);
-        if self.logged.has_many_quantities() {
-            prefetch_changed_lanes(&self.logged.links[link], received);
-        }
         for quantity in 0..received.counters.sums.len() {
             self.credit_lanes(link, quantity, received)?;
         }
@@ -167,16 +162,6 @@ impl RegionLeader {
             amount,
             balance,
         })
-    }
-}
-
-fn prefetch_changed_lanes(link: &Link, received: &ReceivedTransfers) {
-    let (sent, applied) = (&received.counters, &link.inbound.counters);
-    for (quantity, (sums, &total)) in sent.sums.iter().zip(&applied.lane_totals).enumerate() {
-        if sums.total != total as u64 {
-            prefetch_slice(&applied.lanes[link.get_lane_range(quantity)]);
-            prefetch_slice(&sent.lanes[link.get_lane_range(quantity)]);
-        }
     }
 }
 

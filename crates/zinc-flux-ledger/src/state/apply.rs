@@ -107,22 +107,6 @@ fn apply_entries(
     Ok(())
 }
 
-/// Prefetches the first counter of each lane write. With many quantities, these are scattered.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn prefetch_lane_writes(state: &RegionState, mut reader: Reader) {
-    while !reader.is_empty() {
-        match Entry::read(&mut reader, state) {
-            Ok(Entry::Lanes(write)) => state.links[write.link].prefetch_lane(
-                write.direction,
-                write.quantity,
-                write.amounts.find_first_index(),
-            ),
-            Ok(Entry::Advance { .. } | Entry::Acknowledge { .. } | Entry::Tick) => {}
-            _ => return,
-        }
-    }
-}
-
 impl RegionState {
     /// Applies the committed record at log index `index` and checks that it balances. A send
     /// that overdraws its cell is detected later, at the next field checkpoint or marker.
@@ -133,9 +117,7 @@ impl RegionState {
         index: u64,
         record: &[u8],
     ) -> Result<AppliedRecord, RecordError> {
-        if self.has_many_quantities() {
-            prefetch_lane_writes(self, Reader::open_versioned(record)?);
-        } else if record.len() > self.links.len() * MIN_BUSY_LINK_BYTES {
+        if record.len() > self.links.len() * MIN_BUSY_LINK_BYTES {
             prefetch_slice(&self.links);
             self.links.iter().for_each(Link::prefetch_counters);
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::execution::measure_state;
 use crate::codec::mix_bits;
 use crate::limits::{MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
-use crate::prefetch::{prefetch_item, prefetch_slice};
+use crate::prefetch::prefetch_slice;
 use crate::record::Sign;
 use crate::{Account, AccountId, LinkDefinition, RegionId};
 
@@ -246,20 +246,6 @@ impl Link {
         for end in [&self.inbound, &self.outbound] {
             prefetch_slice(&end.counters.lane_totals);
             prefetch_slice(&end.counters.lanes);
-        }
-    }
-
-    /// Prefetches what a write to one lane touches.
-    #[inline(always)]
-    pub fn prefetch_lane(&self, direction: Direction, quantity: usize, pair: Option<usize>) {
-        let counters = &self.get_end(direction).counters;
-        prefetch_slice(&counters.lane_totals[quantity..=quantity]);
-        if direction == Direction::Outbound {
-            prefetch_item(&self.bounds[quantity]);
-            prefetch_item(&self.bounds_at_send[quantity]);
-        }
-        if let Some(pair) = pair {
-            prefetch_item(&counters.lanes[self.get_lane_range(quantity)][pair]);
         }
     }
 
