@@ -98,6 +98,7 @@ pub(crate) struct RegionHost {
     frame_router: FrameRouter,
     cut_retention: CutRetention,
     takeover_budget: takeover::TakeoverBudget,
+    timeout_extension: takeover::TimeoutExtension,
     /// Stored histories whose replica has not been loaded yet.
     recovered_failures: BTreeMap<RegionId, FailureHistory>,
 }
@@ -163,6 +164,8 @@ impl RegionHost {
     }
 
     fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
+        let extension = self.timeout_extension.include_region(&state);
+        context.replication.extend_timeouts(extension);
         if let Some(replica) = self.replicas.mark_dirty(region) {
             replica.discard_history(context);
             replica.state = state;

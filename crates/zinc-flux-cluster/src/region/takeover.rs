@@ -1,4 +1,4 @@
-//! Paces the start of leaderships.
+//! Keeps the work on large regions from being mistaken for a failure.
 //!
 //! A new leader copies its region's cells under the node's lock. If one call copied every region of
 //! a failed node, peers would suspect this node too and take its regions over in turn. See
@@ -12,6 +12,27 @@ use zinc_flux_ledger::RegionState;
 const MAX_VALUE_COUNT: usize = 1 << 20;
 /// The delay after which a deferred leadership is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
+/// The time allowed for copying or encoding `MAX_VALUE_COUNT` values on a loaded host.
+const COPY_DURATION: Duration = Duration::from_millis(200);
+
+fn count_values(state: &RegionState) -> usize {
+    state.get_cell_count() as usize * state.get_quantities().len()
+}
+
+/// The extra silence that a node tolerates, because its largest region exceeds the budget and its
+/// peers process that region in one step.
+#[derive(Default)]
+pub(super) struct TimeoutExtension(Duration);
+
+impl TimeoutExtension {
+    /// Returns by how much `state` increases the extension.
+    pub fn include_region(&mut self, state: &RegionState) -> Duration {
+        let excess_count = count_values(state).saturating_sub(1) / MAX_VALUE_COUNT;
+        let increase = (COPY_DURATION * excess_count as u32).saturating_sub(self.0);
+        self.0 += increase;
+        increase
+    }
+}
 
 #[derive(Default)]
 pub(super) struct TakeoverBudget {
@@ -28,7 +49,7 @@ impl TakeoverBudget {
         if self.value_count >= MAX_VALUE_COUNT {
             return Err(self.reset_time);
         }
-        self.value_count += state.get_cell_count() as usize * state.get_quantities().len();
+        self.value_count += count_values(state);
         Ok(())
     }
 }
@@ -39,17 +60,29 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn region_beyond_the_budget_starts_after_the_retry_delay() {
+    fn create_region(cell_count: usize) -> RegionState {
         let definition = RegionDefinition {
             id: RegionId(0),
-            cell_count: MAX_VALUE_COUNT as u32 / 2,
+            cell_count: cell_count as u32,
             tick_rate: TickRate::from_hz(1.0).unwrap(),
             quantities: vec![QuantityDefinition::new("ore")],
             links: Vec::new(),
             host_parameters: Default::default(),
         };
-        let state = RegionState::new(&definition, Default::default()).unwrap();
+        RegionState::new(&definition, Default::default()).unwrap()
+    }
+
+    #[test]
+    fn only_the_largest_region_extends_timeouts() {
+        let mut extension = TimeoutExtension::default();
+        let increases = [1, 3, 2, 4]
+            .map(|factor| extension.include_region(&create_region(factor * MAX_VALUE_COUNT)));
+        assert_eq!(increases, [0, 2, 0, 1].map(|factor| COPY_DURATION * factor));
+    }
+
+    #[test]
+    fn region_beyond_the_budget_starts_after_the_retry_delay() {
+        let state = create_region(MAX_VALUE_COUNT / 2);
         let mut budget = TakeoverBudget::default();
         let times = [Duration::ZERO, Duration::ZERO, Duration::ZERO, RETRY_DELAY];
         assert_eq!(

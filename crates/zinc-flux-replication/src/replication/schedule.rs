@@ -48,6 +48,12 @@ impl Replication {
         context.lazy_scheduler.expedite_large_flushes(deadline)
     }
 
+    /// Lengthens `peer_timeout` and `sync_timeout` by `extension`.
+    pub fn extend_timeouts(&mut self, extension: Duration) {
+        self.context.config.peer_timeout += extension;
+        self.context.config.sync_timeout += extension;
+    }
+
     /// Whether a call since the last `process` has left work for the next one.
     pub fn has_pending_work(&self) -> bool {
         !self.is_superseded
