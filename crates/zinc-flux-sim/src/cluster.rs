@@ -22,6 +22,9 @@ use crate::{Coverage, FaultPath};
 /// With fewer active nodes in a window, waking other threads costs more than it saves.
 const MIN_PARALLEL_NODE_COUNT: usize = 16;
 
+/// Busy nodes have adjacent IDs, so larger tasks would leave most threads idle.
+const MAX_NODES_PER_TASK: usize = 2;
+
 pub(crate) struct Cluster {
     pub environment: Environment,
     /// The true time since the start of the simulation.
@@ -88,6 +91,7 @@ impl Cluster {
     pub fn update_node(&mut self, index: usize, update: impl FnOnce(&mut Node, &Environment)) {
         self.nodes[index].context.time = self.time;
         update(&mut self.nodes[index], &self.environment);
+        self.next_event_times[index] = self.nodes[index].get_next_event_time(&self.environment);
         self.merge_outputs(index);
     }
 
@@ -130,18 +134,21 @@ impl Cluster {
         }
         self.time = start + MIN_NETWORK_LATENCY;
         let (environment, end) = (&self.environment, self.time);
-        let indexed_nodes = self.nodes.iter_mut().enumerate();
-        let (indexes, nodes): (Vec<_>, Vec<_>) = indexed_nodes
-            .filter(|&(index, _)| self.next_event_times[index] < end)
-            .unzip();
-        if nodes.len() < MIN_PARALLEL_NODE_COUNT {
-            nodes
-                .into_iter()
-                .for_each(|node| node.run_until(environment, end));
+        let (indexes, active_nodes): (Vec<_>, Vec<_>) =
+            (self.nodes.iter_mut().zip(&mut self.next_event_times))
+                .enumerate()
+                .filter(|(_, (_, time))| **time < end)
+                .unzip();
+        let run_node = |(node, next_event_time): (&mut Node, &mut Duration)| {
+            *next_event_time = node.run_until(environment, end)
+        };
+        if active_nodes.len() < MIN_PARALLEL_NODE_COUNT {
+            active_nodes.into_iter().for_each(run_node);
         } else {
-            nodes
+            active_nodes
                 .into_par_iter()
-                .for_each(|node| node.run_until(environment, end));
+                .with_max_len(MAX_NODES_PER_TASK)
+                .for_each(run_node);
         }
         indexes
             .into_iter()
@@ -149,7 +156,6 @@ impl Cluster {
     }
 
     fn merge_outputs(&mut self, index: usize) {
-        self.next_event_times[index] = self.nodes[index].get_next_event_time(&self.environment);
         let mut outputs = std::mem::take(&mut self.nodes[index].context.outputs);
         for (arrival, destination, input) in outputs.messages.drain(..) {
             self.deliver_input(arrival, destination, input);

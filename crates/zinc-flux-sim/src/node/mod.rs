@@ -29,6 +29,8 @@ pub(crate) struct Node {
     /// Keyed by arrival time and insertion order.
     inputs: BTreeMap<(Duration, u64), Input>,
     input_count: u64,
+    /// Inputs that are sorted into `inputs` in the parallel part of the next window.
+    new_inputs: Vec<(Duration, Input)>,
 }
 
 impl Node {
@@ -42,6 +44,7 @@ impl Node {
             is_powered: true,
             inputs: BTreeMap::new(),
             input_count: 0,
+            new_inputs: Vec::new(),
         }
     }
 
@@ -50,16 +53,18 @@ impl Node {
     }
 
     pub fn push_input(&mut self, arrival: Duration, input: Input) {
-        self.inputs.insert((arrival, self.input_count), input);
-        self.input_count += 1;
+        self.new_inputs.push((arrival, input));
     }
 
     /// Returns the time of the node's next event, or `Duration::MAX`.
     pub fn get_next_event_time(&self, environment: &Environment) -> Duration {
+        let first_arrival = self.inputs.first_key_value().map(|(&(time, _), _)| time);
         let arrival = self
-            .inputs
-            .first_key_value()
-            .map_or(Duration::MAX, |(&(time, _), _)| time);
+            .new_inputs
+            .iter()
+            .map(|&(time, _)| time)
+            .chain(first_arrival)
+            .fold(Duration::MAX, Duration::min);
         match &self.process {
             Some(_) if self.is_paused => Duration::MAX,
             Some(process) => process.get_next_timeout(environment).min(arrival),
@@ -67,12 +72,16 @@ impl Node {
         }
     }
 
-    /// Handles all events before `end`.
-    pub fn run_until(&mut self, environment: &Environment, end: Duration) {
+    /// Handles all events before `end`, and returns the time of the next one.
+    pub fn run_until(&mut self, environment: &Environment, end: Duration) -> Duration {
+        for (arrival, input) in self.new_inputs.drain(..) {
+            self.inputs.insert((arrival, self.input_count), input);
+            self.input_count += 1;
+        }
         loop {
             let time = self.get_next_event_time(environment).max(self.context.time);
             if time >= end {
-                return;
+                return time;
             }
             self.context.time = time;
             let _span = tracing::error_span!("node", id = self.context.id.0, ?time).entered();

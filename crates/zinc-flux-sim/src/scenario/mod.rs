@@ -34,7 +34,7 @@ const MAX_NODE_COUNT_WITH_DEFAULT_LOG: u32 = 200;
 pub fn simulate_workload(
     plan: Arc<Plan>,
     tuning: Tuning,
-    record_observation: impl FnMut(Observation),
+    record_observation: impl FnMut(Observation) + Send,
 ) {
     let mut options = SimulationOptions {
         tunings: vec![tuning],
@@ -47,7 +47,7 @@ pub fn simulate_workload(
         ) = (4 << 20, 2);
     }
     let cluster = start_cluster(plan, options, 0);
-    Simulation::run_to_completion(cluster, record_observation, async |simulation| {
+    let main_task = async |simulation: Simulation| {
         if start_load(&simulation, tasks::create_world(&simulation).await) {
             let deadline = FaultSchedule::calculate_drain_deadline(&simulation.plan);
             futures::join!(
@@ -58,7 +58,9 @@ pub fn simulate_workload(
             tasks::take_final_cut(&simulation, deadline).await;
         }
         stop_cluster(&mut simulation.get_cluster());
-    });
+    };
+    // On a thread of the pool, the executor takes part in each window instead of sleeping through it.
+    rayon::scope(|_| Simulation::run_to_completion(cluster, record_observation, main_task));
 }
 
 /// A workload, with the actions and hardware settings that a workload file cannot express.
