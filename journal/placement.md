@@ -1,0 +1,44 @@
+# Placement and the control plane at 1,000 nodes
+
+## Problem
+
+A node's cost must not grow with the cluster. An I/O prototype had shown 9.3 cores for 200 nodes with
+spread replicas and 4.2 with disjoint replica sets, small records and a lazy follower: connections,
+heartbeats and syncs are paid per partner.
+
+## Decisions
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Replica sets | Disjoint triples, drawn from the failure domains with the most unassigned nodes: 334 sets for 1,000 nodes | Random sets: each node would have up to 36 partners. |
+| Failure detection | Partners exchange heartbeats; every node sends the directory one report per second | Gossip: more traffic per node, and placement needs one decision maker anyway. The cost is one node with a connection to every other. |
+| Routing data | Every node stores the whole view, in versioned pages | Lookup on demand fails when the directory is down. |
+| Balancing | Tick load and region count as two measures with separate thresholds | One weighted sum lets 20 idle regions offset a saturated core, or moves regions for differences that cost less than the added wake-ups. |
+
+The thresholds leave `zirconia.toml` alone on purpose: its fast regions use a few percent of a core.
+
+## What failed
+
+1. **1,000 processes did not start in 200 s** on a loaded host. The first guess was a flood of
+   registration entries. A profile of the seeds showed 88% of their time in P-384 arithmetic, the
+   default of both `rcgen` (keys) and `rustls` with `ring` (key exchange). P-256 keys alone left P-384
+   at over 60%. The slow seeds also missed pings, so their peers dialed again, and each retransmitted
+   report was answered with the whole view. Handshakes now use X25519, and whole views go through a
+   paced queue and are never retransmitted. Those two changes were measured only together: the start
+   takes 8.3, 9.4 and 12.9 s on an otherwise idle 32-vCPU host.
+2. **A healed partition fragmented the placement.** In virtual time, cutting off 200 of 1,000 nodes
+   for 40 s left 523 replica sets instead of 334. The probable cause: a returning leader reports before
+   its partners, which still count as dead. A replica is now replaced only if its own leader cannot
+   reach it either. That run was not repeated; a nine-node test covers the case.
+3. **Rebalancing moved regions twice.** After a rack returned, nodes with 12 regions were in their
+   cooldown, so nodes with 6 gave theirs away: 349 nodes dropped to 5. A move must now cross the mean.
+4. **Moves cost the directory 17 MB/s**, because 35 moves per second each sent a 32-region page to
+   1,000 nodes. A page now holds 4 regions.
+5. **A second directory.** The directory was created with one voter and grown later. The simulator
+   rolled that disk back to the one-voter time, and the node led alone beside the real group. The
+   first entry now names three seeds, which a rejoin must ask.
+6. **"Region 0 does not exist".** Pages are written atomically, so a stored view seemed safe. A
+   corrupt log loses an arbitrary subset, however, and the rest still carried the newest version, so
+   no update repaired it. A manifest now detects that, and the node fetches a whole view.
+
+Per-node measurements follow.
