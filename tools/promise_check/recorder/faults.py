@@ -8,17 +8,20 @@ import json
 import random
 import signal
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from .local_cluster import LocalCluster, LocalNode
 from .session import Session, wait_until
 
-PROCESS_FAULTS = ("kill", "kill", "kill_all", "pause", "pause", "terminate", "set_rate")
-DISK_FAULTS = ("old_disk", "empty_disk", "corrupt_disk")
+PROCESS_FAULTS = ("kill", "kill", "kill_all", "pause", "pause_in_turn", "terminate", "set_rate")
+DISK_FAULTS = ("old_disk", "stale_majority", "empty_disk", "corrupt_disk")
 # `status` lags by up to 2 s, so an earlier result may describe the time before a fault.
 STATUS_LAG_S = 3
 RECOVERY_DELAY_S = 15
+FAILOVER_DURATION_S = 3
 
 
 @dataclass
@@ -79,9 +82,15 @@ class FaultInjector:
                 tick_hz = fault.rng.choice((0.1, 1, 60))
                 self._session.run_cli("region", "set-rate", region, tick_hz, "--timeout=5s")
             case "pause":
+                with pause_nodes(fault.nodes[:1]):
+                    time.sleep(fault.duration_s + 0.5)
+            case "pause_in_turn":
+                # A deposed leader resumes while its successor cannot answer.
                 fault.nodes[0].send_signal(signal.SIGSTOP)
-                time.sleep(fault.duration_s + 0.5)
-                fault.nodes[0].send_signal(signal.SIGCONT)
+                time.sleep(FAILOVER_DURATION_S)
+                with pause_nodes(fault.nodes[1:]):
+                    fault.nodes[0].send_signal(signal.SIGCONT)
+                    time.sleep(fault.duration_s + 0.5)
             case _:
                 stopped_nodes = stop_nodes(fault)
                 time.sleep(fault.duration_s)
@@ -121,11 +130,7 @@ def stop_nodes(fault: Fault) -> list[LocalNode]:
     node = fault.nodes[0]
     match fault.name:
         case "kill_all":
-            # Pausing them first makes the crashes nearly simultaneous.
-            for node in fault.nodes:
-                node.send_signal(signal.SIGSTOP)
-            for node in fault.nodes:
-                node.stop_process()
+            kill_nodes(fault.nodes)
             return fault.nodes
         case "kill":
             node.stop_process()
@@ -140,4 +145,34 @@ def stop_nodes(fault: Fault) -> list[LocalNode]:
             node.start_process()
             time.sleep(fault.rng.uniform(1, 5))
             node.modify_disk(node.restore_disk)
+        case "stale_majority":
+            # An old disk and a lagging node run alone, and must not elect a leader.
+            node.modify_disk(node.save_disk)
+            node.start_process()
+            time.sleep(FAILOVER_DURATION_S)
+            fault.nodes[1].stop_process()
+            time.sleep(FAILOVER_DURATION_S)
+            kill_nodes(fault.nodes)
+            node.modify_disk(node.restore_disk)
+            node.start_process()
+            fault.nodes[1].start_process()
+            time.sleep(FAILOVER_DURATION_S)
+            return fault.nodes
     return [node]
+
+
+def kill_nodes(nodes: list[LocalNode]) -> None:
+    """Kills `nodes`. Pausing them first makes the crashes nearly simultaneous."""
+    with pause_nodes(nodes):
+        for node in nodes:
+            node.stop_process()
+
+
+@contextmanager
+def pause_nodes(nodes: list[LocalNode]) -> Iterator[None]:
+    """Pauses `nodes` for the duration of the block."""
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
+    yield
+    for node in nodes:
+        node.send_signal(signal.SIGCONT)
