@@ -1,0 +1,101 @@
+# Wide inputs
+
+The runtime had been tuned on six quantities and 4,096-cell regions. `crates/zinc-flux-bench/wide-inputs/run` varies one
+workload (36 regions, 3 nodes, 500 players, one SIGKILL) to find what fails elsewhere. Unless a figure says idle, it comes
+from a shared 32-vCPU host with a load average of 30 to 240, so times are pessimistic and noisy.
+
+## Results after the changes below
+
+One run each, at load average 160 to 240. Every correctness field was 0. The pause of `one_node` includes its 1 s downtime.
+
+| Variant | Transfers/s | Cores | On-time ticks | Border p50, ms | Audit p50, ms | Fault pause, ms | Node RSS, MB |
+|---|---|---|---|---|---|---|---|
+| `base` | 80,304 | 0.26 | 100.0% | 3.7 | 23 | 44 | 38 |
+| `quantities_1` | 13,410 | 0.21 | 100.0% | 2.6 | 21 | 44 | 28 |
+| `quantities_64` | 855,925 | 0.50 | 100.0% | 11.0 | 44 | 74 | 124 |
+| `quantities_256` | 3,035,723 | 1.28 | 88.6% | 17.6 | 88 | 406 | 395 |
+| `quantities_256_sparse` | 27,169 | 0.58 | 99.4% | 6.6 | 57 | 290 | 374 |
+| `quantities_256_dense` | 11,476,992 | 1.66 | 83.8% | 34.9 | 130 | 307 | 464 |
+| `sparse` | 611 | 0.25 | 100.0% | 3.7 | 24 | 34 | 32 |
+| `dense` | 320,976 | 0.25 | 100.0% | 2.8 | 23 | 37 | 44 |
+| `amount_1` | 34,593 | 0.30 | 100.0% | 7.5 | 51 | 63 | 34 |
+| `amount_2_50` | 80,304 | 0.27 | 100.0% | 4.2 | 28 | 101 | 45 |
+| `tiny_regions` | 3,987 | 0.24 | 100.0% | 3.5 | 24 | 60 | 27 |
+| `huge_regions` | 234,882 | 1.05 | 98.5% | 48.2 | 186 | 529 | 1,366 |
+| `huge_regions_disk_wipe` | 234,919 | 1.07 | 98.5% | 46.0 | 180 | 682 | 1,364 |
+| `largest_regions` | 1,841 | 1.74 | 97.4% | 325.1 | 381 | 4,416 | 3,958 |
+| `odd_rates` | 211,709 | 0.52 | 99.8% | 6.3 | 29 | 82 | 45 |
+| `rate_1000` | 1,135,434 | 1.28 | 89.8% | 5.5 | 27 | 52 | 46 |
+| `moving_cluster` | 105,941 | 0.60 | 100.0% | 3.3 | 20 | 36 | 37 |
+| `round_trip_5_ms` | 80,304 | 0.36 | 100.0% | 8.7 | 39 | 50 | 36 |
+| `one_node` | 79,801 | 0.12 | 99.4% | 3.0 | 21 | 1,094 | 38 |
+
+A run with 1,024 quantities and 1% active lanes also passed, with 64% of its ticks on time.
+
+`time-operations` on the built-in planets with five nodes, in seconds:
+
+| Planet | Load average | Create | Audit | Export | Backup | Stop | Restart | Restore |
+|---|---|---|---|---|---|---|---|---|
+| `default` | 97 | 1.51 | 0.05 | 0.11 | 0.10 | 0.10 | 0.48 | 0.66 |
+| `zirconia` (65 MB export, 20 MB backup) | 29 | 2.06 | 0.19 | 0.40 | 0.42 | 0.18 | 1.23 | 1.19 |
+| `zirconia`, worse of two runs | 108 | 3.90 | 0.23 | 1.69 | 1.51 | 0.34 | 2.78 | 1.96 |
+
+## Huge regions caused repeated elections
+
+This was the worst gap, and was not among the expected ones. With 3 million cell values per region, one kill caused 15 to
+70 leader changes where 5 suffice, and pauses of 3.0, 6.8 and 6.8 s. The logs showed live nodes marking each other
+unreachable. A new leader copies its region twice under the node's lock, and one call did so for every region of the failed
+node. That outlasted the 350 ms peer timeout, so the other survivor took over and stalled in turn.
+
+| Change | Variant | Pause before | Pause after |
+|---|---|---|---|
+| One call starts leaderships for about 2^20 cell values; the rest follow 1 ms later | `huge_regions` | 3.0 to 6.8 s | 0.38, 0.44, 0.59 s |
+| Peer and sync timeouts grow by 200 ms per 2^20 values by which the largest region exceeds 2^20 | `largest_regions` | 4.7 and 5.6 s, 91 and 62 leader changes | 2.2, 3.6, 3.9 s, 3 leader changes |
+
+Pacing alone did not help at the limit of 2^24 values, where a single region outlasts the timeout. Neither run passed; in
+the one that was examined, the final export timed out. The longer timeout delays the detection of a power loss by up to
+3 s, but only on nodes with such a region. It is computed when a replica loads, so added quantities count after a restart.
+
+Not tried: copying outside the lock, which would also shorten the remaining pause.
+
+## Exports lost their cut
+
+There were three causes.
+
+| Cause | Change | Cost |
+|---|---|---|
+| A replica kept one snapshot, so a second export evicted the first | It keeps four, each with its own 10-minute expiry | Up to four snapshots of memory per led region |
+| Four ordinary audits evicted the cut with its snapshot | Audits evict only cuts without a snapshot | None |
+| A new replica has no cuts. A lone backup failed seconds after the creation of a world, most likely from a balancing move | Balancing pauses for 30 s after such a cut | Balancing is late by up to 30 s |
+
+The command's retry with a new cut still covers repairs and moves that were already under way.
+
+## A full key table blocked the node
+
+The B-tree of 262,144 command results became sorted chunks of up to 128 rows, stored in their snapshot encoding and shared
+between clones. `cargo bench -p zinc-flux-ledger -- commands`, three alternating runs on an idle 32-vCPU host:
+
+| Operation | B-tree | Chunks |
+|---|---|---|
+| `encode_snapshot` (9.7 MB) | 6.3, 10.3, 8.0 ms | 2.9, 2.7, 2.5 ms |
+| `decode_snapshot` | 7.8, 10.2, 9.5 ms | 5.3, 4.7, 4.9 ms |
+| `RegionLeader::new` | 9.1, 9.7, 10.2 ms | 1.4, 1.3, 1.2 ms |
+| 100 commands on a leader and three replicas | 263, 297, 266 us | 306, 263, 308 us |
+
+On the loaded host the snapshot fell from 22-29 ms to 8-10 ms. Commands may have become slower by up to 0.4 us each; the
+ranges overlap.
+
+## 256 sparsely active quantities: not solved
+
+A tick with 75 transfers costs 375 us over all replicas on the idle host, and 490 to 790 us on the loaded one
+(`cargo bench -p zinc-flux-ledger -- 256_sparse`). The profile is flat. The tick also holds 1,536 `send` calls, interior
+fluxes in 256 columns, 1/60 of an 8 MB field checkpoint, and acknowledgements of 256 totals per link.
+
+| Attempt | Result on the idle host | Kept |
+|---|---|---|
+| Return early from an all-zero `send`, with 32 or more quantities | Send phase 82 us, then 66 to 72 us | Yes |
+| Prefetch each written lane before a record is applied or credited | Sparse apply phase 117-120 us, then 99-115 us; dense 690-737 us, then 812-828 us | No |
+
+The prefetches looked like an 18% gain on the loaded host. On the idle one the sparse total stayed within noise: 369-380 us
+before both attempts, 344-400 us after. A real gain needs lists of changed quantities in acknowledgements and of changed
+blocks in checkpoints.
