@@ -1,0 +1,40 @@
+# Peer connections
+
+## Problem
+
+A node needs one mutual-TLS connection per peer, opened on demand by either side. A closed connection starts elections,
+so no routine event may look like one. After a long partition, TCP's retransmission backoff keeps a connection silent
+for many seconds, while links must catch up within one.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Simultaneous connects | Only the lower ID dials; close the second connection; retire it | Retire it. A joining node must be able to dial, and a close would lose packets and start elections. The lower ID numbers the connections, both use the highest, and the other is read for 5 s more |
+| Detecting silence | Periodic pings; `TCP_USER_TIMEOUT`; a ping in the next packet's write | The last: it needs no timer, and the old connection stays open until a new one works, so a paused peer does not lose a half-sent snapshot |
+| Two processes with one ID | Newest wins; oldest wins; ping the older | Ping it. With the first they alternate forever; the second blocks a restart after a power loss |
+
+The rejected options were reasoned about, not built.
+
+## Recovery after a real partition
+
+Both tests ran in network namespaces on a host with other load.
+
+Three nodes, interface down for 1, 4, 8, 30 and 30 s: every node served linearizable reads of every region 130, 200,
+267, 215 and 364 ms after it came back.
+
+24 nodes of `exchange_only.toml` in two halves, with a router that dropped everything three times for 12 s:
+
+| After a 400 ms connect timeout | `catch_up_ms` |
+|---|---|
+| Discard the queue, back off up to 250 ms, dial with the next packet | 435, 425, 469 |
+| Keep the packets queued during the attempt, dial after 10-20 ms (chosen) | 359, 381, 412 |
+
+The first variant took 2,258 ms on 200 separate machines. This test did not reproduce that, so the backoff is at most
+a part of its cause.
+
+## Mistakes
+
+- `rcgen`'s default key is P-384, not P-256. Handshakes took 90% of the seeds' CPU when 1,000 nodes started.
+- Probing for free ports and binding them later failed when two clusters were laid out at once. The probe now leaves each
+  port in TIME_WAIT, which other probes cannot bind and nodes can.
