@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
 use crate::{CommandOutcome, FeedEntry, FeedPage, Operation};
 
+/// Part of the format, because every replica must evict the same entries.
+const ENTRY_OVERHEAD_BYTES: usize = 48;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct EncodedEntry {
     sequence: u64,
@@ -20,7 +23,7 @@ struct EncodedEntry {
 
 impl EncodedEntry {
     fn measure_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes.len()
+        ENTRY_OVERHEAD_BYTES + self.bytes.len()
     }
 }
 

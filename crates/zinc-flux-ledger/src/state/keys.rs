@@ -11,14 +11,18 @@ use super::key_rows::{KeyRows, StoredResult};
 use crate::limits::{KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_OUTCOME_BYTES, MIN_KEY_COUNT};
 use crate::{CommandError, CommandKey, CommandOutcome, CommandReply, OperationOutput};
 
+// Part of the format. `size_of` varies with the compiler, and would make replicas evict differently.
+const OUTCOME_OVERHEAD_BYTES: usize = 56;
+const OUTPUT_OVERHEAD_BYTES: usize = 48;
+
 fn measure_outcome(outcome: &CommandOutcome) -> usize {
     let measure_output = |output: &OperationOutput| match output {
         OperationOutput::Read {
             entry: Some(entry), ..
-        } => size_of_val(output) + entry.value.len(),
-        _ => size_of_val(output),
+        } => OUTPUT_OVERHEAD_BYTES + entry.value.len(),
+        _ => OUTPUT_OVERHEAD_BYTES,
     };
-    size_of_val(outcome)
+    OUTCOME_OVERHEAD_BYTES
         + match outcome {
             CommandOutcome::Refused { .. } => 0,
             CommandOutcome::Applied { outputs } => outputs.iter().map(measure_output).sum(),
