@@ -245,11 +245,6 @@ impl Wal {
         self.get_open_batch_bytes() > 0 || !self.pending_checkpoints.is_empty()
     }
 
-    /// Returns whether a batch was taken and is not yet synced.
-    pub fn is_batch_in_flight(&self) -> bool {
-        self.spare_buffer.is_none()
-    }
-
     /// Returns the counters.
     pub fn get_statistics(&self) -> WalStatistics {
         self.statistics

@@ -113,11 +113,6 @@ impl Players {
         self.next_arrival.into_iter().chain(next_retry).min()
     }
 
-    /// Returns the number of commands without a final reply.
-    pub fn get_pending_count(&self) -> usize {
-        self.pending_commands.len()
-    }
-
     /// Returns the next request that is due at run time `now`. Call it until it returns `None`.
     pub fn poll_request(&mut self, now: Duration) -> Option<PlayerRequest> {
         if let Some(duplicate) = self.duplicate.take() {

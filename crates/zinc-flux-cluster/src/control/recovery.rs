@@ -10,7 +10,7 @@ use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 use super::creation::build_unreachable_error;
 use super::operation::{SurveyPurpose, SurveyResult};
 use super::placement::Topology;
-use super::protocol::{PeerRequest, PeerResponse, describe_group, format_nodes};
+use super::protocol::{PeerRequest, PeerResponse, ReplicaSummary, describe_group, format_nodes};
 use super::replica::{holds_voter, summarize_replica};
 use super::{
     ClusterView, Control, ControlError, ControlResponse, MemberState, Outcome, RecoveryReport,
@@ -165,12 +165,6 @@ fn plan_recovery(
             "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
         )));
     };
-    let is_quorum = |nodes: &[NodeId]| {
-        newest
-            .voter_sets
-            .iter()
-            .all(|set| 2 * set.iter().filter(|node| nodes.contains(node)).count() > set.len())
-    };
     let voters = replicas
         .iter()
         .filter(|(node, _, replica)| holds_voter(&newest.voter_replicas, *node, replica.id));
@@ -178,21 +172,14 @@ fn plan_recovery(
         .clone()
         .filter_map(|&(node, _, replica)| replica.can_vote.then_some(node))
         .collect();
-    if is_quorum(&active_nodes) {
+    if is_quorum(newest, &active_nodes) {
         return Err(ControlError::Conflict(format!(
             "{name} has a quorum and needs no recovery"
         )));
     }
     let (voter_nodes, boot_ids): (Vec<_>, Vec<_>) =
         voters.map(|&(node, boot_id, _)| (node, boot_id)).unzip();
-    let mut lost_nodes: Vec<_> = newest
-        .voter_replicas
-        .iter()
-        .map(|&(node, _)| node)
-        .collect();
-    lost_nodes.sort_unstable();
-    lost_nodes.dedup();
-    lost_nodes.retain(|node| !voter_nodes.contains(node));
+    let lost_nodes = list_lost_nodes(newest, &voter_nodes);
     let mut report = RecoveryReport {
         survivor,
         replicas: replicas
@@ -203,7 +190,7 @@ fn plan_recovery(
         risks: Vec::new(),
         is_applied: false,
     };
-    if is_quorum(&voter_nodes) {
+    if is_quorum(newest, &voter_nodes) {
         report.risks.push(format!(
             "Nodes {} are a quorum, so no committed entry is lost, unless one of their disks is old or corrupt.",
             format_nodes(&voter_nodes)
@@ -240,6 +227,25 @@ fn plan_recovery(
         },
         recipients: vec![survivor],
     })
+}
+
+/// Returns whether `nodes` hold a majority of each voter set that `replica` knows.
+fn is_quorum(replica: &ReplicaSummary, nodes: &[NodeId]) -> bool {
+    let mut voter_sets = replica.voter_sets.iter();
+    voter_sets.all(|set| 2 * set.iter().filter(|node| nodes.contains(node)).count() > set.len())
+}
+
+/// Returns the nodes of `replica`'s voters that are not in `reachable_nodes`, in order of ID.
+fn list_lost_nodes(replica: &ReplicaSummary, reachable_nodes: &[NodeId]) -> Vec<NodeId> {
+    let mut nodes: Vec<_> = replica
+        .voter_replicas
+        .iter()
+        .map(|&(node, _)| node)
+        .collect();
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes.retain(|node| !reachable_nodes.contains(node));
+    nodes
 }
 
 /// Returns `survivor` and reachable partners, preferably those of the intended placement.

@@ -11,8 +11,8 @@ use super::OpenTick;
 use crate::halo::HaloColumn;
 use crate::state::Link;
 use crate::{
-    Account, AccountId, ApplicationState, Direction, LinkId, QuantityDefinition, QuantityId,
-    RegionId, TickRate,
+    Account, AccountId, ApplicationState, LinkId, QuantityDefinition, QuantityId, RegionId,
+    TickRate,
 };
 
 impl OpenTick {
@@ -146,27 +146,10 @@ impl OpenTick {
             .map_or(0, |link| link.inbound.counters.sequence)
     }
 
-    /// Returns the cumulative, wrapping `sent` counter of each cell pair.
-    pub fn get_sent_counters(&self, link: LinkId, quantity: QuantityId) -> &[u64] {
-        self.get_counters(link, Direction::Outbound, quantity)
-    }
-
     /// Returns the cumulative, wrapping `applied` counter of each cell pair.
     pub fn get_applied_counters(&self, link: LinkId, quantity: QuantityId) -> &[u64] {
-        self.get_counters(link, Direction::Inbound, quantity)
-    }
-
-    /// Returns the cumulative units sent on the lanes, parcels excluded.
-    pub fn get_sent_total(&self, link: LinkId, quantity: QuantityId) -> u128 {
         self.read_lanes(link, quantity, |link, quantity| {
-            link.outbound.counters.lane_totals[quantity]
-        })
-    }
-
-    /// Returns the cumulative units applied from the lanes, parcels excluded.
-    pub fn get_applied_total(&self, link: LinkId, quantity: QuantityId) -> u128 {
-        self.read_lanes(link, quantity, |link, quantity| {
-            link.inbound.counters.lane_totals[quantity]
+            &link.inbound.counters.lanes[link.get_lane_range(quantity)]
         })
     }
 
@@ -180,12 +163,6 @@ impl OpenTick {
 
     fn get_link(&self, link: LinkId) -> Option<&Link> {
         self.leader.logged.links.get(usize::from(link.0))
-    }
-
-    fn get_counters(&self, link: LinkId, direction: Direction, quantity: QuantityId) -> &[u64] {
-        self.read_lanes(link, quantity, |link, quantity| {
-            &link.get_end(direction).counters.lanes[link.get_lane_range(quantity)]
-        })
     }
 
     fn read_lanes<'a, T: Default>(

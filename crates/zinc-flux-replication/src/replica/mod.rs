@@ -244,7 +244,7 @@ impl Replica {
             readiness: self.get_readiness(context),
             has_leader,
         };
-        // The status follows earlier replies, whose readiness it replaces, unless they are stuck.
+        // The status follows earlier replies, whose readiness it replaces, unless the disk stalls.
         let batch = if context.is_disk_stalled {
             0
         } else {

@@ -227,11 +227,6 @@ impl Replication {
         self.context.is_disk_stalled
     }
 
-    /// Whether `peer`, which shares a group with this node, currently responds.
-    pub fn is_peer_reachable(&self, peer: NodeId) -> bool {
-        self.context.peers.is_reachable(peer)
-    }
-
     /// Returns the write-ahead log, for its statistics.
     pub fn get_wal(&self) -> &Wal {
         &self.context.disk.wal

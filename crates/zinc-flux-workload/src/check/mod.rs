@@ -83,11 +83,6 @@ impl Correctness {
         ]
     }
 
-    /// Returns whether every field of [`Self::list_fields`] is zero.
-    pub fn is_correct(&self) -> bool {
-        self.list_fields().iter().all(|&(_, value)| value == 0)
-    }
-
     fn add_finding(&mut self, description: std::fmt::Arguments<'_>) {
         if self.findings.len() < MAX_FINDING_COUNT {
             self.findings.push(description.to_string());
