@@ -28,7 +28,7 @@ mod state;
 mod tick;
 pub mod world;
 
-pub use codec::{DecodeError, FORMAT_VERSION};
+pub use codec::{DecodeError, FORMAT_VERSION, mix_bits};
 pub use command::*;
 pub use config::LedgerConfig;
 pub use definition::*;

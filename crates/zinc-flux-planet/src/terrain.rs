@@ -5,8 +5,8 @@
 
 use std::f64::consts::TAU;
 
-use zinc_flux::RegionId;
 use zinc_flux::world::{CellLayout, GridLayout, Topology};
+use zinc_flux::{RegionId, mix_bits};
 
 const RELIEF_M: f64 = 40.0;
 const SEA_LEVEL_M: f64 = 18.0;
@@ -155,12 +155,4 @@ fn sample_value_noise(seed: u64, periods: [u32; 2], position: Position) -> f64 {
         }
     }
     value
-}
-
-/// SplitMix64. A library's generator may change between releases; a stored world's terrain must not.
-fn mix_bits(value: u64) -> u64 {
-    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }

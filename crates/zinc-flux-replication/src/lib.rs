@@ -25,7 +25,7 @@ mod status;
 pub use config::ReplicationConfig;
 pub use event::{GroupEvent, SnapshotRequest};
 pub use ids::{GroupId, LogId, NodeId, ReplicaId};
-pub use message::MessageError;
+pub use message::{MessageError, encode_value};
 pub use outbox::{MAX_PACKET_BYTES, MAX_PAYLOAD_BYTES, Outbox, REPLICATION_CHANNEL, split_packet};
 pub use replication::{GroupError, RecoveryError, Replication};
 pub use status::{GroupStatus, RejoinStatus, ReplicationCounters, Route};

@@ -39,7 +39,8 @@ pub enum MessageError {
     },
 }
 
-pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+/// Returns the `postcard` encoding of `value`, whose collections must know their length.
+pub fn encode_value(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value)
         .expect("encoding to memory cannot fail")
         .into()

@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use zinc_flux_cluster::control::{
-    ControlError, ControlRequest, ControlResponse, CreationProgress, WorldPlan,
-};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, CreationProgress, WorldPlan};
 use zinc_flux_cluster::{Request, RequestError, Response};
 use zinc_flux_ledger::{RegionContents, RegionDefinition, RegionId, RegionState};
 
@@ -123,10 +121,9 @@ impl NodeHandle {
 }
 
 fn require_retryable(error: RequestError) -> Result<RequestError, CreateWorldError> {
-    match error {
-        RequestError::Timeout
-        | RequestError::Overloaded
-        | RequestError::Control(ControlError::Unavailable(_)) => Ok(error),
-        _ => Err(error.into()),
+    if error.is_transient() {
+        Ok(error)
+    } else {
+        Err(error.into())
     }
 }

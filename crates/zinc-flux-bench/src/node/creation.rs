@@ -6,10 +6,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use zinc_flux::cluster::control::{ControlError, ControlRequest, ControlResponse};
-use zinc_flux::{
-    NodeHandle, NodeId, RegionId, RegionState, Request, RequestError, Response, WorldPlan,
-};
+use zinc_flux::cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux::{NodeHandle, NodeId, RegionId, RegionState, Request, Response, WorldPlan};
 use zinc_flux_workload::Plan;
 
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(3);
@@ -70,11 +68,7 @@ fn execute_with_retries(
         match node.execute_request(Request::Control(request.clone())) {
             Ok(Response::Control(response)) => return Ok(response),
             Ok(response) => anyhow::bail!("unexpected response to a control request: {response:?}"),
-            Err(
-                RequestError::Timeout
-                | RequestError::Overloaded
-                | RequestError::Control(ControlError::Unavailable(_)),
-            ) => {}
+            Err(error) if error.is_transient() => {}
             Err(error) => return Err(error.into()),
         }
         anyhow::ensure!(

@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{RegionId, RegionState};
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
 use super::directory::DirectoryState;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
 use super::placement::REPLICA_COUNT;
 use super::protocol::{PeerRequest, format_nodes};
 use super::replica::summarize_replica;
-use super::view::encode_value;
 use super::view_cache::get_seed_nodes;
 use super::{
     ClusterView, Control, ControlError, ControlRequest, ControlResponse, DIRECTORY_LEADER, Outcome,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::world::GridLayout;
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::ControlError;
 
@@ -317,13 +317,6 @@ impl ClusterView {
         self.version = self.version.max(page.version);
         Ok(())
     }
-}
-
-/// Encodes a value of the control plane.
-pub(super) fn encode_value(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value)
-        .expect("control values contain only sized collections")
-        .into()
 }
 
 #[cfg(test)]

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
 use super::ClusterView;
-use super::view::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate, encode_value};
+use super::view::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
 use crate::context::Context;
 
 pub(super) struct ViewCache {

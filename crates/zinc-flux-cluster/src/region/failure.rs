@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_replication::encode_value;
 
 use super::leadership::Leadership;
 use super::{RegionHost, get_group_id};
@@ -151,8 +152,9 @@ impl FailureHistory {
     }
 
     fn store_history(&self, context: &mut Context, region: RegionId) {
-        let value = postcard::to_stdvec(self).expect("the history has only fixed-size fields");
-        context.replication.set_node_value(region.0, value.into());
+        context
+            .replication
+            .set_node_value(region.0, encode_value(self));
     }
 }
 

@@ -88,6 +88,16 @@ pub enum RequestError {
 }
 
 impl RequestError {
+    /// Returns whether the same request to the same node may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Timeout | Self::Overloaded | Self::Control(ControlError::Unavailable(_))
+        )
+    }
+}
+
+impl RequestError {
     pub(crate) fn from_invalid(cause: impl std::error::Error) -> Self {
         Self::Invalid(cause.to_string())
     }

@@ -184,9 +184,9 @@ pub(crate) fn write_value(value: &impl Serialize, output: &mut Vec<u8>) {
     postcard::to_io(value, output).expect("ledger types always serialize into a Vec");
 }
 
-/// Returns a well-distributed hash of `value` (the SplitMix64 finalizer).
+/// Returns a well-distributed hash of `value` (SplitMix64). Stored worlds depend on its results.
 #[inline]
-pub(crate) const fn mix_bits(value: u64) -> u64 {
+pub const fn mix_bits(value: u64) -> u64 {
     let mut bits = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
 use super::scheduler::Scheduler;
@@ -14,7 +14,7 @@ use crate::RequestError;
 use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::control::protocol::{NodeReport, PeerRequest, PeerResponse};
-use crate::control::view::{ViewUpdate, encode_value};
+use crate::control::view::ViewUpdate;
 use crate::control::{ClusterView, ControlRequest, NodeDescriptor, Outcome, send_outcome};
 use crate::request::ReplyTo;
 

@@ -12,9 +12,8 @@ mod state;
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupEvent, GroupId};
+use zinc_flux_replication::{GroupEvent, GroupId, encode_value};
 
-use super::view::encode_value;
 use super::{ControlRequest, send_outcome};
 use crate::context::Context;
 use crate::request::ReplyTo;
