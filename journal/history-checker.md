@@ -52,6 +52,7 @@ proved unnecessary. Shares of all CPU samples in `exchange_only.toml`, on a load
 - Treating values of 2^63 and above as wrapped debits failed a correct run with amounts up to 2^62. The limit is now the
   largest possible world total.
 - With rate matching, a link into a 0.1 Hz region delivers up to 10 s after a heal without being behind. Catch-up on such
-  a link counts only receiver ticks that lacked the backlog.
+  a link counts only receiver ticks that lacked the backlog, and only until the next fault: a partition 7 s after a
+  `disk_rollback` had given that rollback a catch-up of 29 s.
 - Peak memory grows with run time until logs and key tables reach their limits. Comparing a 30 s with a 300 s partition
   needs runs of equal length: 57 against 100 MiB became 77 against 95 MiB.

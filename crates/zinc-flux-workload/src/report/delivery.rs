@@ -116,8 +116,8 @@ impl<'a> LinkDelivery<'a> {
     /// Returns how long after `time_us` the transfers sent before it were still missing.
     ///
     /// A sender may delay transfers until just before a slower receiver's tick, so on such a link
-    /// they are missing only until the last tick that began without them.
-    pub fn measure_catch_up_us(&self, time_us: u64) -> u64 {
+    /// they are missing only until the last tick before `next_fault_us` that began without them.
+    pub fn measure_catch_up_us(&self, time_us: u64, next_fault_us: u64) -> u64 {
         let backlog_count = self
             .sends
             .partition_point(|send| send.scheduled_us < time_us);
@@ -129,6 +129,7 @@ impl<'a> LinkDelivery<'a> {
             let ticks = self.get_receiver_ticks();
             let lacking_count = ticks.partition_point(|tick| {
                 self.link.get_receiving_end(tick).applied_sequence < send.sequence
+                    && tick.observation.begin_us < next_fault_us
             });
             end_us = end_us.min(
                 ticks[..lacking_count]

@@ -96,7 +96,7 @@ impl<'a> FaultMeter<'a> {
     pub fn add_link(&mut self, delivery: &LinkDelivery<'_>) {
         self.catch_up_us = self
             .catch_up_us
-            .max(delivery.measure_catch_up_us(self.fault.end_us));
+            .max(delivery.measure_catch_up_us(self.fault.end_us, self.next_fault_us));
         let link = delivery.link;
         if !self.affected_regions.contains(&link.sender)
             && !self.affected_regions.contains(&link.receiver)
