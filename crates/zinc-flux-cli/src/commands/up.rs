@@ -6,12 +6,13 @@
 use std::convert::Infallible;
 use std::fs::{self, File, TryLockError};
 use std::io::{IsTerminal, stdout};
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use zinc_flux::{ClusterLayout, NodeConfig, NodeId, WorldId, load_node_configs};
 use zinc_flux_api::{ClusterFile, ClusterStatus};
@@ -30,6 +31,8 @@ const DEFAULT_NODE_COUNT: u32 = 5;
 const MANIFEST_FILE_NAME: &str = "up.json";
 /// The name of the cluster file until every region ticks, so that a blocked world can be repaired.
 const STARTING_FILE_NAME: &str = "starting.json";
+/// Leaves most of the usual limit of 1,024 file descriptors to processes and connections.
+const MAX_RESERVED_PORT_COUNT: usize = 256;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 const DELAY_NOTICE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -48,6 +51,7 @@ struct LocalCluster {
     manifest: Manifest,
     configs: Vec<NodeConfig>,
     _lock: File,
+    _reserved_ports: Vec<TcpSocket>,
 }
 
 pub async fn run_cluster(arguments: &UpArguments) -> Result<()> {
@@ -118,12 +122,13 @@ impl LocalCluster {
             configs = ClusterLayout::for_loopback(manifest.node_count as usize)?
                 .write(&directory, |_| {})?;
         }
-        configs.iter().try_for_each(check_ports)?;
+        let reserved_ports = reserve_ports(&configs)?;
         Ok(Self {
             directory,
             manifest,
             configs,
             _lock: lock,
+            _reserved_ports: reserved_ports,
         })
     }
 
@@ -260,13 +265,33 @@ fn is_directory_empty(path: &Path) -> bool {
 }
 
 /// Fails before any node starts, so that a port conflict leaves `cluster.json` unchanged.
-fn check_ports(config: &NodeConfig) -> Result<()> {
-    let peer_address = config.peer.iter().map(|peer| peer.listen_address);
-    for address in peer_address.chain(config.http.iter().map(|http| http.listen_address)) {
-        TcpListener::bind(address)
-            .with_context(|| format!("node {} cannot listen on {address}", config.node_id))?;
+///
+/// Returns bound sockets that do not listen. Linux lets a node bind the same port, because both
+/// set `SO_REUSEADDR`, while no other cluster selects it, however long that node is stopped.
+fn reserve_ports(configs: &[NodeConfig]) -> Result<Vec<TcpSocket>> {
+    let mut sockets = Vec::new();
+    for config in configs {
+        let peer_address = config.peer.iter().map(|peer| peer.listen_address);
+        for address in peer_address.chain(config.http.iter().map(|http| http.listen_address)) {
+            let socket = bind_socket(address)
+                .with_context(|| format!("node {} cannot listen on {address}", config.node_id))?;
+            if cfg!(target_os = "linux") && sockets.len() < MAX_RESERVED_PORT_COUNT {
+                sockets.push(socket);
+            }
+        }
     }
-    Ok(())
+    Ok(sockets)
+}
+
+fn bind_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()?
+    } else {
+        TcpSocket::new_v6()?
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
 }
 
 fn print_summary(
@@ -301,4 +326,18 @@ fn print_summary(
     print_line(
         "Run `zinc-flux audit` or `zinc-flux status` in another terminal. Ctrl-C stops the nodes.",
     )
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_port_admits_a_listener_but_is_not_free() {
+        let reservation = bind_socket("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = reservation.local_addr().unwrap();
+        assert!(TcpSocket::new_v4().unwrap().bind(address).is_err());
+        let _listener = std::net::TcpListener::bind(address).unwrap();
+        assert!(bind_socket(address).is_err());
+    }
 }
