@@ -41,4 +41,26 @@ The thresholds leave `zirconia.toml` alone on purpose: its fast regions use a fe
    corrupt log loses an arbitrary subset, however, and the rest still carried the newest version, so
    no update repaired it. A manifest now detects that, and the node fetches a whole view.
 
-Per-node measurements follow.
+## Cost per node
+
+`equal_load.toml` on an otherwise idle 32-vCPU host, medians of three runs. The busiest node has a
+connection to every other, which identifies it as the directory's leader.
+
+| Nodes | Median CPU | Median RSS | Median connections | Busiest CPU | Busiest RSS | Busiest connections |
+|---|---|---|---|---|---|---|
+| 50 | 0.0098 cores | 33.8 MB | 15 | 0.021 cores | 42 MB | 51 |
+| 200 | 0.0096 cores | 35.6 MB | 16 | 0.044 cores | 55 MB | 200 |
+| 1,000 | 0.0103 cores | 39.2 MB | 16 | 0.150 cores | 107 MB | 1,054 |
+
+Median memory first grew by 22% (33.0 to 40.2 MB, one run each), because every node held a route for
+every region and copied the view on each update. With routes created on first use and updates in
+place it grows by 16%; other commits lie between the two measurements. The view itself, and the
+benchmark's own copy of the world, still grow with the number of regions.
+
+## Without the directory
+
+In `directory_outage.toml` the directory's three nodes stop for 60 s. The other 45 regions kept
+ticking, with at most 121 ms between two commits of a 60 Hz region on a loaded host, 26,700 commands
+were answered, and a killed leader's regions were acquired within 37 ms. The 15 regions whose replica
+set is the directory's stop with it. Giving the directory one node from each of three sets would avoid
+that in clusters of nine or more nodes; it was not built.

@@ -105,7 +105,7 @@ impl Agent {
             self.has_started_regions = true;
             regions.set_world_running(true);
         }
-        if self.executor.poll_completion(context, regions) {
+        if self.executor.poll_completion(context) {
             self.schedule_report(context);
         }
         if self.pending_report.is_none() && context.now.monotonic >= self.next_report_time {

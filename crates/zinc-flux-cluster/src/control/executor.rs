@@ -72,7 +72,7 @@ impl DirectiveExecutor {
     }
 
     /// Starts queued changes. Returns true when the queue has emptied after a successful change.
-    pub fn poll_completion(&mut self, context: &mut Context, regions: &mut RegionHost) -> bool {
+    pub fn poll_completion(&mut self, context: &mut Context) -> bool {
         let now = context.now.monotonic;
         if self.next_poll_time.is_none_or(|time| now < time) {
             return false;
@@ -87,9 +87,6 @@ impl DirectiveExecutor {
         while self.active_changes.len() < MAX_ACTIVE_CHANGE_COUNT
             && let Some((group, nodes)) = self.queued_changes.pop_front()
         {
-            if !nodes.contains(&context.config.node_id) {
-                regions.expect_departure(context, RegionId(group.0));
-            }
             log_refusal(context.replication.set_target_nodes(group, &nodes));
             self.active_changes.push(ActiveChange {
                 group,

@@ -104,6 +104,7 @@ pub(super) struct GroupReport {
 /// The next step towards a group's intended placement, for its leader to execute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Directive {
+    /// The nodes always include the leader, which leaves a group only after a transfer.
     SetNodes(GroupId, ReplicaNodes),
     TransferLeadership(GroupId, NodeId),
 }

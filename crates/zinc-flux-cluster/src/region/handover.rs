@@ -17,9 +17,6 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
 /// A handover is abandoned if the leader's last records have not committed after this time.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a leader expects its removal after a membership change was requested.
-const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// The stage of a handover. A `successor` of `None` stands for any ready replica.
 #[derive(Clone, Copy)]
 pub(super) enum Handover {
@@ -58,9 +55,6 @@ impl Leadership {
 
     pub fn advance_handover(&mut self, context: &mut Context) {
         let now = context.now.monotonic;
-        if now < self.departure_deadline {
-            self.log_deferred_flow(context);
-        }
         if let Some(Handover::Requested { successor }) = self.handover
             && self.leader.is_some()
         {
@@ -103,15 +97,6 @@ impl RegionHost {
         });
         if has_successor {
             self.request_handover(region, successor);
-        }
-    }
-
-    /// Makes the leader of `region` log its flow after every tick, because a membership change
-    /// that removes it moves the leadership without notice.
-    pub(crate) fn expect_departure(&mut self, context: &Context, region: RegionId) {
-        let replica = self.replicas.mark_dirty(region);
-        if let Some(leadership) = replica.and_then(|replica| replica.leadership.as_mut()) {
-            leadership.departure_deadline = context.now.monotonic + DEPARTURE_TIMEOUT;
         }
     }
 

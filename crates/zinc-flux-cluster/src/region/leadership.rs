@@ -52,8 +52,6 @@ pub(super) struct Leadership {
     pub tick_cost: Duration,
     pub pause_deadline: Option<Duration>,
     pub handover: Option<Handover>,
-    /// Until when a membership change may remove this replica.
-    pub departure_deadline: Duration,
     pub write_queue: WriteQueue,
     /// The responses that wait for the open record.
     pub open_responses: Vec<(ReplyTo, DeferredResponse)>,
@@ -86,7 +84,6 @@ impl Leadership {
             tick_cost: Duration::ZERO,
             pause_deadline: None,
             handover: None,
-            departure_deadline: Duration::ZERO,
             write_queue: WriteQueue::default(),
             open_responses: Vec::new(),
             fold_deadline: None,
