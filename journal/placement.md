@@ -59,8 +59,14 @@ benchmark's own copy of the world, still grow with the number of regions.
 
 ## Without the directory
 
-In `directory_outage.toml` the directory's three nodes stop for 60 s. The other 45 regions kept
-ticking, with at most 121 ms between two commits of a 60 Hz region on a loaded host, 26,700 commands
-were answered, and a killed leader's regions were acquired within 37 ms. The 15 regions whose replica
-set is the directory's stop with it. Giving the directory one node from each of three sets would avoid
-that in clusters of nine or more nodes; it was not built.
+In `directory_outage.toml` the directory's three nodes stop for 60 s (12 processes, a loaded host, one
+run each).
+
+| Directory on | Longest pause of a region | Failover of a killed leader meanwhile |
+|---|---|---|
+| One replica set | 60 s, for the 15 of 60 regions in that set | 37 ms |
+| One node from each of three sets (chosen) | 130 ms | 21 ms |
+
+The second placement gives three nodes two more partners each. It needs nine nodes; in a smaller
+cluster, some regions stop together with the directory. The replacement of a dead directory replica
+does not preserve the separation.

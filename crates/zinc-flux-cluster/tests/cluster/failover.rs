@@ -172,16 +172,16 @@ fn ticks_get_backpressure_while_no_quorum_syncs() {
 
 #[test]
 fn neighbors_fail_over_together_without_the_directory() {
-    let mut cluster = TestCluster::with_world(9, 9, 60.0);
-    let (west, east) = (RegionId(5), RegionId(6));
+    let mut cluster = TestCluster::with_world(15, 15, 60.0);
+    let (west, east) = (RegionId(11), RegionId(12));
     let directory_nodes = cluster
         .get_core(0)
         .get_replication()
         .get_route(GroupId::DIRECTORY)
         .unwrap()
         .voters;
-    assert_eq!(directory_nodes, [0, 1, 2].map(NodeId));
-    for node in [0, 1, 2, 5, 6] {
+    assert_eq!(directory_nodes, [0, 3, 6].map(NodeId));
+    for node in [0, 3, 6, 11, 12] {
         cluster.kill_process(node);
     }
     assert!(wait_for_transfer(&mut cluster, west, east) <= Duration::from_secs(1));

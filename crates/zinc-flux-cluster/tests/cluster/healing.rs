@@ -80,11 +80,11 @@ fn a_replaced_node_that_returns_with_its_disk_becomes_useful_again() {
 
 #[test]
 fn a_healed_partition_of_a_whole_replica_set_moves_nothing() {
-    let mut cluster = start_world(9, 9);
+    let mut cluster = start_world(12, 12);
     let version = cluster.get_core(0).get_cluster_view().version;
-    (6..9).for_each(|node| cluster.nodes[node].partition_index = 1);
+    (9..12).for_each(|node| cluster.nodes[node].partition_index = 1);
     cluster.run_for(Duration::from_secs(30));
-    (6..9).for_each(|node| cluster.nodes[node].partition_index = 0);
+    (9..12).for_each(|node| cluster.nodes[node].partition_index = 0);
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
 }
@@ -120,14 +120,16 @@ fn spreads_expensive_regions_and_then_stops_moving() {
 
 #[test]
 fn regions_fail_over_and_restart_while_the_directory_is_stopped() {
-    let mut cluster = start_world(9, 9);
-    (0..3).for_each(|node| cluster.kill_node(node));
+    let mut cluster = start_world(12, 12);
+    [0, 3, 6]
+        .into_iter()
+        .for_each(|node| cluster.kill_node(node));
     cluster.run_for(Duration::from_secs(20));
-    cluster.kill_node(5);
+    cluster.kill_node(11);
     cluster.run_for(Duration::from_secs(20));
-    cluster.start_node(5);
+    cluster.start_node(11);
     cluster.run_for(Duration::from_secs(2));
-    cluster.kill_node(4);
+    cluster.kill_node(10);
     cluster.run_for(Duration::from_secs(18));
 
     let status = cluster.get_status(8);
@@ -139,11 +141,11 @@ fn regions_fail_over_and_restart_while_the_directory_is_stopped() {
             .unwrap()
             .contains("region recover directory")
     );
-    for region in &status.regions[3..] {
+    for region in &status.regions {
         assert_eq!(region.group.blocked_cause, None);
         assert!(region.status.as_ref().unwrap().tick > 570, "{region:?}");
     }
-    [0, 1, 2, 4]
+    [0, 3, 6, 10]
         .into_iter()
         .for_each(|node| cluster.start_node(node));
     cluster.assert_balanced(8);

@@ -8,7 +8,9 @@ use zinc_flux_replication::{GroupId, NodeId};
 use super::leader::{DirectoryLeader, propose_command};
 use super::state::{DirectoryCommand, DirectoryState};
 use crate::context::Context;
-use crate::control::placement::{REPLICA_COUNT, Topology, form_replica_sets};
+use crate::control::placement::{
+    REPLICA_COUNT, Topology, choose_directory_nodes, form_replica_sets,
+};
 use crate::control::protocol::{PeerRequest, format_nodes};
 use crate::control::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
@@ -238,7 +240,10 @@ impl DirectoryLeader {
         });
         let placements = placements.collect::<Result<_, _>>()?;
         if view.directory_nodes.is_empty() {
-            let changes = vec![(GroupId::DIRECTORY, sets[&context.config.node_id].clone())];
+            let changes = vec![(
+                GroupId::DIRECTORY,
+                choose_directory_nodes(&topology, &sets, context.config.node_id),
+            )];
             propose_command(
                 context,
                 &DirectoryCommand::SetPlacements {

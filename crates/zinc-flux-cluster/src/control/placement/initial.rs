@@ -57,3 +57,30 @@ pub(in crate::control) fn form_replica_sets(
     }
     sets
 }
+
+/// Returns the directory's nodes, beginning with `leader`.
+///
+/// Where possible no two share a replica set, so that losing all of them costs no region its quorum.
+pub(in crate::control) fn choose_directory_nodes(
+    topology: &Topology,
+    sets: &BTreeMap<NodeId, ReplicaNodes>,
+    leader: NodeId,
+) -> ReplicaNodes {
+    let mut nodes = ReplicaNodes::from_slice(&[leader]);
+    for &candidate in sets.keys() {
+        let mut partners = sets
+            .values()
+            .filter(|set| set.contains(&candidate))
+            .flatten();
+        if !topology.shares_machine(candidate, &nodes)
+            && !topology.shares_rack(candidate, &nodes)
+            && !partners.any(|partner| nodes.contains(partner))
+        {
+            nodes.push(candidate);
+            if nodes.len() == REPLICA_COUNT {
+                return nodes;
+            }
+        }
+    }
+    sets[&leader].clone()
+}

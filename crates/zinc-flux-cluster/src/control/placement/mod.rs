@@ -11,7 +11,7 @@ mod planner;
 mod tests;
 mod topology;
 
-pub(super) use initial::form_replica_sets;
+pub(super) use initial::{choose_directory_nodes, form_replica_sets};
 pub(super) use planner::{Availability, Planner, RegionLoad};
 pub(super) use topology::Topology;
 
