@@ -170,5 +170,5 @@ pub struct RouteTable {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CheckResult {
     /// The reasons why the check fails; none if it passes.
-    pub obstacles: Vec<String>,
+    pub blockers: Vec<String>,
 }

@@ -76,7 +76,7 @@ impl Client {
             .transport
             .fetch_json::<CheckResult>(request)
             .await?
-            .obstacles)
+            .blockers)
     }
 
     /// Pins `region` to `nodes`, leader first. Repeat the call until the move is complete.

@@ -195,7 +195,7 @@ fn recovers_every_synced_batch_and_no_partial_batch() {
 
 #[test]
 fn corruption_leaves_each_group_absent_or_in_an_earlier_state() {
-    let (mut corruption_count, mut salvaged_group_count) = (0, 0);
+    let (mut corruption_count, mut recovered_group_count) = (0, 0);
     for seed in 0..600 {
         let rng = &mut Rng::with_seed(seed);
         let disk = SimulatedFileSystem::new();
@@ -213,12 +213,12 @@ fn corruption_leaves_each_group_absent_or_in_an_earlier_state() {
         }
         if recovered.corruption.take().is_some() {
             corruption_count += 1;
-            salvaged_group_count += recovered.groups.len();
+            recovered_group_count += recovered.groups.len();
         }
         assert_eq!(open_small_log(&disk).2, recovered, "seed {seed}");
     }
     assert!(
-        corruption_count > 100 && salvaged_group_count > 20,
-        "{corruption_count}, {salvaged_group_count}"
+        corruption_count > 100 && recovered_group_count > 20,
+        "{corruption_count}, {recovered_group_count}"
     );
 }

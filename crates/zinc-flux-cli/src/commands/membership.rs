@@ -39,13 +39,13 @@ pub async fn set_node_state(
 }
 
 pub async fn check_restart(NodeArguments { node, connection }: &NodeArguments) -> Result<()> {
-    let obstacles = connection.create_client()?.check_restart(*node).await?;
-    if obstacles.is_empty() {
+    let blockers = connection.create_client()?.check_restart(*node).await?;
+    if blockers.is_empty() {
         return print_line(format!("Node {node} is safe to restart."));
     }
     Err(Failure::CheckFailed(format!(
         "node {node} is not safe to restart:\n  {}",
-        obstacles.join("\n  ")
+        blockers.join("\n  ")
     ))
     .into())
 }

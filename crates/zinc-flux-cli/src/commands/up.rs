@@ -181,7 +181,7 @@ impl LocalCluster {
         let mut notice_time = Instant::now();
         loop {
             let status = client.get_status().await?;
-            let Some(obstacle) = self.find_obstacle(&status) else {
+            let Some(blocker) = self.find_blocker(&status) else {
                 return Ok(status);
             };
             if notice_time.elapsed() >= DELAY_NOTICE_INTERVAL {
@@ -189,7 +189,7 @@ impl LocalCluster {
                 let path = self.directory.join(STARTING_FILE_NAME);
                 spinner.suspend(|| {
                     eprintln!(
-                        "Waiting for {obstacle}; see `zinc-flux status --cluster {}`.",
+                        "Waiting for {blocker}; see `zinc-flux status --cluster {}`.",
                         path.display()
                     )
                 });
@@ -198,7 +198,7 @@ impl LocalCluster {
         }
     }
 
-    fn find_obstacle(&self, status: &ClusterStatus) -> Option<String> {
+    fn find_blocker(&self, status: &ClusterStatus) -> Option<String> {
         if !status.world.as_ref().is_some_and(|world| world.is_running) {
             return self.manifest.input_checksum.map(|_| "the world".to_owned());
         }

@@ -91,8 +91,8 @@ impl Control {
     }
 
     pub(super) fn finish_restart_check(&self, node: NodeId, survey: SurveyResult) -> Outcome {
-        let obstacles = collect_observations(survey).check_restart(self.agent.get_view(), node);
-        Ok(Some(ControlResponse::Obstacles(obstacles)))
+        let blockers = collect_observations(survey).check_restart(self.agent.get_view(), node);
+        Ok(Some(ControlResponse::Blockers(blockers)))
     }
 
     pub(super) fn list_surveyed_nodes(&self, context: &Context) -> Vec<NodeId> {

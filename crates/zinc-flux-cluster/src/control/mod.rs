@@ -142,7 +142,7 @@ impl Control {
                 self.agent.get_view(),
             )))),
             ControlRequest::GetStatus => self.begin_status(context, reply_to),
-            ControlRequest::CheckReadiness => Ok(Some(ControlResponse::Obstacles(
+            ControlRequest::CheckReadiness => Ok(Some(ControlResponse::Blockers(
                 self.agent.check_readiness(context),
             ))),
             ControlRequest::CheckRestart(node) => self.begin_restart_check(context, reply_to, node),

@@ -155,7 +155,7 @@ impl Observations {
     ///
     /// A restarted replica rejoins through both of its peers, so both must be healthy.
     pub fn check_restart(&self, view: &ClusterView, node: NodeId) -> Vec<String> {
-        let obstacles = view.iter_groups().filter_map(|(group, target_nodes)| {
+        let blockers = view.iter_groups().filter_map(|(group, target_nodes)| {
             let voter_nodes = self.get_voter_nodes(group, target_nodes);
             if !voter_nodes.contains(&node) && !target_nodes.contains(&node) {
                 return None;
@@ -180,7 +180,7 @@ impl Observations {
                 None
             }
         });
-        obstacles.collect()
+        blockers.collect()
     }
 
     pub fn build_status(&self, view: &ClusterView) -> ClusterStatus {

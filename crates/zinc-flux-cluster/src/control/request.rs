@@ -44,9 +44,9 @@ pub enum ControlRequest {
         /// The number of latest records to return at most.
         max_count: u32,
     },
-    /// Returns `Obstacles`: why the receiving node is not ready.
+    /// Returns `Blockers`: why the receiving node is not ready.
     CheckReadiness,
-    /// Returns `Obstacles`: why restarting the node would stop a group.
+    /// Returns `Blockers`: why restarting the node would stop a group.
     CheckRestart(NodeId),
     /// Drains, removes or reactivates a node. Returns `Member`.
     ///
@@ -136,7 +136,7 @@ pub enum ControlResponse {
     /// Earlier audits. Each lists at most 16 violations and 16 missing regions.
     Audits(Vec<AuditRecord>),
     /// The reasons why a check fails; none if it passes.
-    Obstacles(Vec<String>),
+    Blockers(Vec<String>),
     /// The state of a drain or removal.
     Member {
         /// The node's current state.

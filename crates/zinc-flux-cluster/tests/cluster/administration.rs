@@ -91,15 +91,15 @@ fn removes_the_directory_leader_but_never_the_third_machine() {
 fn a_restart_is_unsafe_while_a_partner_is_down() {
     let mut cluster = start_world(6, 6);
     let build_check = |node| ControlRequest::CheckRestart(NodeId(node));
-    assert!(cluster.list_obstacles(0, build_check(4)).is_empty());
+    assert!(cluster.list_blockers(0, build_check(4)).is_empty());
     cluster.kill_node(5);
-    let obstacles = cluster.list_obstacles(0, build_check(4));
+    let blockers = cluster.list_blockers(0, build_check(4));
     assert!(
-        obstacles.len() == 3 && obstacles[0].contains("nodes [5]"),
-        "{obstacles:?}"
+        blockers.len() == 3 && blockers[0].contains("nodes [5]"),
+        "{blockers:?}"
     );
-    assert!(cluster.list_obstacles(0, build_check(1)).is_empty());
-    assert!(cluster.list_obstacles(0, build_check(5)).is_empty());
+    assert!(cluster.list_blockers(0, build_check(1)).is_empty());
+    assert!(cluster.list_blockers(0, build_check(5)).is_empty());
 }
 
 #[test]

@@ -43,12 +43,12 @@ fn a_restarted_node_regains_its_regions_without_a_placement_change() {
     cluster.start_node(2);
     assert!(
         !cluster
-            .list_obstacles(2, ControlRequest::CheckReadiness)
+            .list_blockers(2, ControlRequest::CheckReadiness)
             .is_empty()
     );
     cluster.wait_until(5, |cluster| {
         cluster
-            .list_obstacles(2, ControlRequest::CheckReadiness)
+            .list_blockers(2, ControlRequest::CheckReadiness)
             .is_empty()
     });
     cluster.wait_until(15, |cluster| count_leaders(cluster, 2) == 2);
@@ -64,7 +64,7 @@ fn a_replaced_node_that_returns_with_its_disk_becomes_useful_again() {
     cluster.start_node(1);
     cluster.wait_until(10, |cluster| {
         cluster
-            .list_obstacles(1, ControlRequest::CheckReadiness)
+            .list_blockers(1, ControlRequest::CheckReadiness)
             .is_empty()
     });
     cluster.wait_until(60, |cluster| count_leaders(cluster, 1) >= 2);

@@ -117,10 +117,10 @@ impl TestCluster {
         }
     }
 
-    pub fn list_obstacles(&mut self, node: u32, request: ControlRequest) -> Vec<String> {
+    pub fn list_blockers(&mut self, node: u32, request: ControlRequest) -> Vec<String> {
         match self.execute_control(node, request) {
-            Ok(ControlResponse::Obstacles(obstacles)) => obstacles,
-            other => panic!("expected obstacles: {other:?}"),
+            Ok(ControlResponse::Blockers(blockers)) => blockers,
+            other => panic!("expected blockers: {other:?}"),
         }
     }
 

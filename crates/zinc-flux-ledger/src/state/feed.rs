@@ -93,9 +93,9 @@ impl Feed {
             .chain(self.recent.iterate_after(after_sequence))
             .take(max_entry_count)
             .take_while(|entry| {
-                let has_room = byte_count < MAX_FEED_PAGE_BYTES;
+                let is_below_limit = byte_count < MAX_FEED_PAGE_BYTES;
                 byte_count += entry.bytes.len();
-                has_room
+                is_below_limit
             })
             .filter_map(|entry| postcard::from_bytes(&entry.bytes).ok());
         FeedPage {

@@ -26,7 +26,7 @@ impl Replica {
         self.has_received_message = true;
         match message {
             ReplicaMessage::Raft { .. } if self.rejoin.is_probing() => {
-                self.rejoin.add_informant(sender.node);
+                self.rejoin.add_query_target(sender.node);
                 self.send_follower_status(context, sender);
             }
             ReplicaMessage::Raft { readiness, message } => {

@@ -29,7 +29,7 @@ struct Probe {
     /// The nodes that had fenced this node when `round` started.
     fenced_nodes: BTreeSet<NodeId>,
     /// Nodes that contacted this replica, and may know a configuration newer than its own.
-    informants: BTreeSet<NodeId>,
+    query_targets: BTreeSet<NodeId>,
     /// Each node's latest reports, and the round that they answer.
     replies: BTreeMap<NodeId, (u64, Vec<ReplicaReport>)>,
     retry_at: Duration,
@@ -76,9 +76,9 @@ impl Rejoin {
         }
     }
 
-    pub fn add_informant(&mut self, node: NodeId) {
+    pub fn add_query_target(&mut self, node: NodeId) {
         if let Some(probe) = &mut self.probe {
-            probe.informants.insert(node);
+            probe.query_targets.insert(node);
         }
     }
 
@@ -261,7 +261,7 @@ impl Replica {
         let fenced_nodes: BTreeSet<_> = nodes
             .filter(|&node| context.peers.get_session(node).is_some())
             .collect();
-        let has_new_nodes = !required.nodes.is_subset(&probe.informants);
+        let has_new_nodes = !required.nodes.is_subset(&probe.query_targets);
         if !fenced_nodes.is_subset(&probe.fenced_nodes) {
             // Until its fence, a peer could commit with an older incarnation's acknowledgement,
             // so the state that the others reported before then is out of date.
@@ -269,8 +269,8 @@ impl Replica {
         } else if context.now < probe.retry_at && !has_new_nodes {
             return;
         }
-        probe.informants.extend(&required.nodes);
-        for &node in &probe.informants {
+        probe.query_targets.extend(&required.nodes);
+        for &node in &probe.query_targets {
             context.send(node, self.group, GroupMessage::Probe { round: probe.round });
         }
         let delay = context.draw_backoff(probe.attempt_count / 4);

@@ -84,7 +84,7 @@ fn world_survives_crash_shutdown_wipe_and_full_restart() {
 fn is_ready(node: &Node) -> bool {
     use zinc_flux::cluster::control::{ControlRequest, ControlResponse};
     let result = node.execute_request(Request::Control(ControlRequest::CheckReadiness));
-    matches!(result, Ok(Response::Control(ControlResponse::Obstacles(obstacles))) if obstacles.is_empty())
+    matches!(result, Ok(Response::Control(ControlResponse::Blockers(blockers))) if blockers.is_empty())
 }
 
 /// Duplicates and reorders packets, and isolates node 0 while `is_partitioned` is set.

@@ -64,8 +64,8 @@ impl Planner<'_> {
 
     /// Returns a region of the busiest node that has a useful move, and the region's new leader.
     fn find_move(&self, metric: Metric) -> Option<(usize, NodeId)> {
-        let (idlest_node, min_load) = self.find_idlest_node(metric)?;
-        let (_, min_tick_load) = self.find_idlest_node(Metric::TickLoad)?;
+        let (least_loaded_node, min_load) = self.find_least_loaded_node(metric)?;
+        let (_, min_tick_load) = self.find_least_loaded_node(Metric::TickLoad)?;
         let total_load: f64 = self
             .iter_eligible_nodes()
             .map(|(_, load)| metric.measure_node(load))
@@ -100,7 +100,7 @@ impl Planner<'_> {
             for node in neighbor_leaders
                 .clone()
                 .chain(nodes[1..].iter().copied())
-                .chain([idlest_node])
+                .chain([least_loaded_node])
             {
                 let target = &self.nodes[&node];
                 let half_gap = (source.tick_load - target.tick_load) / 2.0;
@@ -133,7 +133,7 @@ impl Planner<'_> {
         best_move.map(|(_, region_move)| region_move)
     }
 
-    fn find_idlest_node(&self, metric: Metric) -> Option<(NodeId, f64)> {
+    fn find_least_loaded_node(&self, metric: Metric) -> Option<(NodeId, f64)> {
         let loads = self
             .iter_eligible_nodes()
             .map(|(node, load)| (node, metric.measure_node(load)));

@@ -58,8 +58,8 @@ pub async fn check_restart(
     let response = session
         .call_control(ControlRequest::CheckRestart(NodeId(node)))
         .await?;
-    expect_response!(ControlResponse::Obstacles(obstacles) = response);
-    Ok(Json(CheckResult { obstacles }))
+    expect_response!(ControlResponse::Blockers(blockers) = response);
+    Ok(Json(CheckResult { blockers }))
 }
 
 /// Moves a region and pins it there. Repeat the request to follow its progress.

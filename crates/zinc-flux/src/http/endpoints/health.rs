@@ -25,9 +25,9 @@ pub async fn check_readiness(State(server): State<Arc<ServerState>>) -> ApiResul
         .node
         .send_request(Request::Control(ControlRequest::CheckReadiness))
         .await?;
-    expect_response!(Response::Control(ControlResponse::Obstacles(obstacles)) = response);
-    if !obstacles.is_empty() {
-        return Err(ApiError::from_unavailable(obstacles.join("; ")));
+    expect_response!(Response::Control(ControlResponse::Blockers(blockers)) = response);
+    if !blockers.is_empty() {
+        return Err(ApiError::from_unavailable(blockers.join("; ")));
     }
     Ok("ok\n")
 }
