@@ -79,9 +79,9 @@ pub struct TickRateRequest {
 pub struct RecoveryRequest {
     /// Whether to return the report without changing anything.
     pub dry_run: bool,
-    /// Whether to refuse unless a quorum is reachable, so that no commit is discarded.
+    /// Whether to recover from less than a quorum of replicas, which may discard commits.
     #[serde(default)]
-    pub requires_quorum: bool,
+    pub accept_data_loss: bool,
 }
 
 /// The options of a reconciliation.

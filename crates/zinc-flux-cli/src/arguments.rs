@@ -323,7 +323,7 @@ pub enum RegionCommand {
         /// The region's ID
         region: u32,
     },
-    /// Restart a blocked group from its most current reachable replica. This may lose commits
+    /// Release a blocked group without its unreachable replicas
     Recover {
         /// A region's ID, `directory`, or `all` for every blocked group that discards no commit
         #[arg(value_name = "REGION", value_parser = parse_group)]
@@ -331,6 +331,9 @@ pub enum RegionCommand {
         /// List what is at risk, and change nothing
         #[arg(long)]
         dry_run: bool,
+        /// Continue from a single replica, and discard the commits that only the others hold
+        #[arg(long)]
+        accept_data_loss: bool,
     },
 }
 

@@ -34,7 +34,11 @@ pub async fn run_region_command(
             client.resume_region(region).await?;
             print_line(format!("Region {region} may tick."))
         }
-        RegionCommand::Recover { group, dry_run } => recover_group(&client, group, dry_run).await,
+        RegionCommand::Recover {
+            group,
+            dry_run,
+            accept_data_loss,
+        } => recover_group(&client, group, dry_run, accept_data_loss).await,
     }
 }
 

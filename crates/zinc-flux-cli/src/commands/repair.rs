@@ -1,6 +1,6 @@
 //! `region recover` and `link reconcile`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use zinc_flux_api::{RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError};
@@ -12,10 +12,20 @@ use crate::output::{print_line, print_table};
 
 const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
-pub async fn recover_group(client: &Client, group: Group, is_dry_run: bool) -> Result<()> {
+pub async fn recover_group(
+    client: &Client,
+    group: Group,
+    is_dry_run: bool,
+    accepts_data_loss: bool,
+) -> Result<()> {
+    let is_single_group = !matches!(group, Group::All);
+    ensure!(
+        is_single_group || !accepts_data_loss,
+        "--accept-data-loss needs a region's ID or `directory`, not `all`"
+    );
     let request = RecoveryRequest {
         dry_run: is_dry_run,
-        requires_quorum: matches!(group, Group::All),
+        accept_data_loss: accepts_data_loss || (is_dry_run && is_single_group),
     };
     match group {
         Group::All => recover_leaderless_groups(client, request).await?,

@@ -199,7 +199,9 @@ fn recover_and_reconcile_log_what_a_loss_of_all_current_replicas_duplicated() {
     assert!(status_contains("region recover 4"));
     workspace.assert_failure("audit --export incomplete.jsonl", 3, "incomplete");
     assert!(!workspace.get_path("incomplete.jsonl").exists());
-    workspace.run_command("region recover 4");
+    workspace.assert_failure("region recover 4", 2, "--accept-data-loss");
+    workspace.assert_failure("region recover all --accept-data-loss", 2, "not `all`");
+    workspace.run_command("region recover 4 --accept-data-loss");
     wait_until("status names the halted link", || {
         status_contains("link reconcile")
     });

@@ -207,7 +207,7 @@ fn plan_recovery(
     }
     if requires_quorum {
         return Err(ControlError::Conflict(format!(
-            "{name} has no quorum without nodes {}, so its recovery may discard commits",
+            "{name} has no quorum without nodes {}, so its recovery may discard commits and needs --accept-data-loss",
             format_nodes(&lost_nodes)
         )));
     }

@@ -142,7 +142,7 @@ async fn recover_group(
     let request = ControlRequest::RecoverGroup {
         group,
         is_dry_run: body.dry_run,
-        requires_quorum: body.requires_quorum,
+        requires_quorum: !body.accept_data_loss,
     };
     expect_response!(ControlResponse::Recovery(report) = session.call_control(request).await?);
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {
