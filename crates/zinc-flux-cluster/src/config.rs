@@ -100,7 +100,7 @@ impl Default for Tuning {
             lazy_follower_delay_ms: 100,
             fold_commands: true,
             rate_matching: true,
-            frame_poll_interval_ms: 5,
+            frame_poll_interval_ms: 8,
         }
     }
 }
