@@ -1,0 +1,84 @@
+# The commit path of a busy node
+
+## Problem
+
+With every `Tuning` optimization on, `exchange_only.toml` took 1.6-1.9 cores at a border p99 of 15-17 ms.
+The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. Neither is reached.
+
+Timed figures come from otherwise idle 32-vCPU hosts without AVX-512: three alternating runs of 4 or 6 s,
+with `ticks.slow_hz=1` to shorten the drain. Each comparison had its own host, so rows do not chain.
+Profile shares and the frame trace come from a loaded host.
+
+## Roofline
+
+The workload makes about 7,700 ticks/s of 417 transfers, on three nodes with 60 frames/s each.
+
+| Per tick, over three replicas | Floor, calculated | Measured |
+|---|---|---|
+| CPU time | 68 µs: 37 for 4,600 cache lines (see `encodings.md`), 31 for an I/O skeleton without Raft, TLS or ledger | 146-161 µs |
+| Log bytes | 7.8 KB: one 2.6 KB record, three times | 8.7 KB; twice that while new segments are zero-filled |
+| Network bytes | 5.2 KB: the record, twice | 5.6 KB |
+| Syncs | 0.047: two per node and frame | 0.064-0.074 |
+| Packets, each at least one write and one read call | 0.094: an append, its reply and two of link frames per node and frame | 0.13-0.16 |
+| Wake-ups | 0.19: eight per node and frame | Not counted; context switches are about 10% of samples |
+
+The hosts have no cycle counters. The floor is about 0.5 cores, and it is set by memory: a dependent load
+costs 160-270 ns, and a node's state does not stay in the cache between frames.
+
+The profile is flat. No function exceeds 7%.
+
+| Share | Work |
+|---|---|
+| 35% | The host thread: credits 9, interior fluxes 6, sends 5, sealing 4, the flush 4, the rest mostly the generator |
+| 14% | Applying records: followers 8, the leader 6 |
+| 11% | Raft |
+| 10% | Encoding and handling frames |
+| 10% | Sockets and TLS |
+| 9% | Disk writes |
+
+Latency is serial work on the busiest node. Its host thread ticks for 4-5 ms, the sync takes at least 1.4,
+and applying the records and sending their frames takes 2-3. Halving the p99 needs several tick threads,
+with credits and frames moved out of the node's lock. That was not built.
+
+## Changes
+
+| Change | Cores before | Cores after | p99 ms before | p99 ms after |
+|---|---|---|---|---|
+| Hold a batch's ticks until it ends | 1.59, 1.73, 1.89 | 1.56, 1.67, 1.75 | 15.1-16.5 | 14.9-17.1 |
+| The same, with mimalloc on both sides | 1.65, 1.73, 2.32 | 1.50, 1.55, 1.55 | 16.3-18.8 | 15.1-15.9 |
+| mimalloc instead of glibc | 1.56, 1.67, 1.75 | 1.50, 1.55, 1.55 | 14.9-17.1 | 15.1-15.9 |
+| Followers apply records in bulk, while idle | 1.36, 1.44, 1.72 | 1.28, 1.35, 1.39 | 17.5-19.0 | 12.8-13.5 |
+| Lazy flushes and reports run between frames | 1.32, 1.33, 1.39 | 1.12, 1.16, 1.24 | 13.4-13.7 | 11.2-12.0 |
+
+Before the first change, any packet that arrived during a frame replicated the ticks finished so far, and
+nodes with aligned frames triggered each other. Syncs fell from 1,200-2,300/s to 690-760/s.
+
+The first three rows understate latency by about 2 ms. Events carried the time at which a burst of input
+began, so a frame between two regions of one node arrived in no time. The driver now dates them at its end.
+
+## What did not work
+
+| Attempt | Cores | p99 ms | Without it |
+|---|---|---|---|
+| Transparent huge pages, at 40 MB more per node | 1.52-1.55 | 14.4-15.7 | 1.50-1.55; 15.1-15.9 |
+| Batches of 1 ms instead of 3 ms; the p50 fell by 1.5 ms | 1.43-1.62 | 12.6-14.2 | 1.28-1.39; 12.8-13.5 |
+| Zero-filling at a quarter of its speed | 1.04-1.31 | 10.3-11.9 | 1.12-1.24; 11.2-12.0 |
+| Fat LTO with one codegen unit, at four times the build time | 1.13-1.35 | 11.0-12.2 | 1.12-1.24; 11.2-12.0 |
+| `capacity.toml` on 36 nodes instead of 24 (another host and commit) | 13.1-14.5 | 19.8-26.9 | 12.4-14.2; 21.1-29.7 |
+
+## A 30 s against a 300 s partition
+
+One run each on a loaded host: the world of `three_failures.toml`, with five of twelve nodes isolated until
+second 310. Each cell gives the short partition first.
+
+| | Without players | With 2,000 players |
+|---|---|---|
+| Catch-up, ms | 206, 208 | 207, 184 |
+| Peak memory of any node, MB | 41.1, 41.4 | 80.7, 96.3 |
+| Network in the first second after the heal, MB | 7.3, 7.0 | 7.7, 16.6 |
+| Network in the first ten seconds, MB | 73.8, 70.7 | 76.6, 82.1 |
+
+Links cost the same for both lengths. I first attributed the burst to clients' retries, and bounded the
+commands that wait for an unreachable region. The bound was missing, but the burst stayed. Tracing large
+messages in the simulator showed 8.5 MB of snapshots: placement moves a few regions onto the nodes that the
+heal makes available, and a snapshot of a region with players reaches 2 MB.
