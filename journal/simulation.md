@@ -53,3 +53,21 @@ while 0.1% of the seeds still failed without a bug.
 
 Two patches also disable a checksum or balance check of the runtime, so that the independent checker has
 to find the bug. One minute of libFuzzer per target, 0.3 to 5.9 million inputs each, found nothing.
+
+## 1,000 nodes
+
+```sh
+zinc-flux-bench simulate workloads/thousand_nodes.toml --set deployment.machines_per_rack=5 \
+  --set 'expected.fault_free_window_s=[0, 2]' \
+  --set 'faults=[{at_s=2, kind="power_loss", rack_index=6, restart_after_s=5},
+    {at_s=8, kind="partition", isolated_node_range=[200, 399], duration_s=30},
+    {at_s=40, kind="machine_loss", machine_of_region=[20, 15]}]'
+```
+
+One run passed, with 31.8 million transfers/s, 37 million link states and 400,000 accounts checked. In
+virtual time, the reported pause was 374 ms for each fault and links caught up 387 ms after the heal. It
+took 20 minutes, 57 CPU-minutes and 48 GiB, on eight threads of a 32-vCPU host at a load average of 16 to 190.
+
+mimalloc and concurrent optimizations of the node together cut a 5 s run of `zirconia.toml` from 51 to 25 CPU-seconds.
+Moving input sorting into the parallel part of a window showed no gain on the loaded host (19.7 s against
+18.9 s, one run each), and was not timed on an idle one.
