@@ -238,7 +238,8 @@ pub struct Cluster {
     supervisor: Option<Child>,
     /// The nodes that the test started itself.
     restarted_nodes: BTreeMap<usize, Child>,
-    exports: Vec<String>,
+    /// The file names of earlier cuts, oldest first.
+    pub exports: Vec<String>,
 }
 
 impl Cluster {

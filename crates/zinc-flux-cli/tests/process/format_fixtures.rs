@@ -1,0 +1,264 @@
+//! Data directories and backups of each format version, which every later version must open.
+//!
+//! Invariant: a committed archive is never rewritten. Each holds the data directories of a killed
+//! cluster, a backup and an audit export. It holds no secret: the tests issue new certificates.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use uuid::Uuid;
+use zinc_flux::{ClusterLayout, WorldId};
+
+use crate::harness::{
+    Api, Cluster, FAST_REGION, SLOW_REGION, WORLD, Workspace, build_carry, build_source,
+    list_elements, parse_amount, wait_until,
+};
+
+/// The version that this build writes.
+const FORMAT_VERSION: u32 = 1;
+const NODE_COUNTS: [usize; 2] = [1, 3];
+const WORLD_ID: WorldId = WorldId(0x5a46_0001);
+/// A data directory stores its peers' addresses. These are above Linux's ephemeral ports.
+const FIRST_PEER_PORT: u16 = 61_700;
+const EXPORT_FILE_NAME: &str = "fixture-export.jsonl";
+const BACKUP_FILE_NAME: &str = "fixture.backup";
+const RESIDENT_ACCOUNT: u64 = 7;
+const CARRIED_ACCOUNT: u64 = 42;
+
+/// Returns the operations that [`FAST_REGION`] executed, each with its HTTP status.
+fn list_commands() -> [(Value, u16); 5] {
+    let resident = json!({ "account": RESIDENT_ACCOUNT.to_string() });
+    let build_sink = |amount: &str| json!({ "type": "sink", "from": resident, "quantity": "gold", "amount": amount, "reason": "tax" });
+    let mining = json!([
+        { "type": "move", "from": { "cell": 0 }, "to": resident, "quantity": "gold", "amount": "30" },
+        build_sink("4"),
+    ]);
+    let state_write = json!([{ "type": "put", "key": "buildings", "value": "AAEC" }]);
+    let carry = json!([
+        build_source(CARRIED_ACCOUNT, "gold", 5, "quest"),
+        { "type": "put", "account": CARRIED_ACCOUNT.to_string(), "key": "name", "value": "Wm/Dqw==" },
+        build_carry(CARRIED_ACCOUNT, SLOW_REGION),
+    ]);
+    let large_source = json!([build_source(
+        RESIDENT_ACCOUNT,
+        "gems",
+        (1 << 53) + 1,
+        "quest"
+    )]);
+    [
+        (mining, 200),
+        (state_write, 200),
+        (carry, 200),
+        (large_source, 200),
+        (json!([build_sink("27")]), 409),
+    ]
+}
+
+/// Posts [`list_commands`] with constant keys, so only the first call on a world executes them.
+fn post_commands(api: &Api) {
+    for (index, (operations, expected_status)) in (0..).zip(list_commands()) {
+        let key = Uuid::from_u128(0x0190_0000_0000_7000_8000_0000_0000_0000 + index);
+        let (status, body) = api.post_command(FAST_REGION, key, &operations);
+        assert_eq!(status, expected_status, "{operations}: {body}");
+    }
+}
+
+/// Checks that each of [`list_commands`] took effect exactly once.
+fn check_command_effects(api: &Api) {
+    let read_resource = |region: u64, path: &str| {
+        let (status, body) = api.get_resource(&format!("/v1/regions/{region}/{path}"));
+        assert_eq!(status, 200, "region {region}, {path}: {body}");
+        body
+    };
+    let resident = read_resource(FAST_REGION, &format!("accounts/{RESIDENT_ACCOUNT}"));
+    assert_eq!(
+        resident["balances"],
+        json!({ "gold": "26", "gems": "9007199254740993" })
+    );
+    let carried = read_resource(SLOW_REGION, &format!("accounts/{CARRIED_ACCOUNT}"));
+    assert_eq!(carried["balances"], json!({ "gold": "5" }));
+    assert_eq!(carried["state"]["name"]["value"], "Wm/Dqw==");
+    assert_eq!(api.get_balance(FAST_REGION, CARRIED_ACCOUNT, "gold"), None);
+    assert_eq!(
+        read_resource(FAST_REGION, "state?key=buildings")["value"],
+        "AAEC"
+    );
+    let cell_range = read_resource(FAST_REGION, "cells?quantities=gold&cell_count=2");
+    assert_eq!(cell_range["cells"]["gold"], json!(["970", "1000"]));
+    let feed = read_resource(FAST_REGION, "feed");
+    assert_eq!(list_elements(&feed["entries"]).len(), list_commands().len());
+}
+
+fn check_world(cluster: &mut Cluster) {
+    let api = cluster.connect_api();
+    check_command_effects(&api);
+    post_commands(&api);
+    check_command_effects(&api);
+
+    api.apply_command(
+        SLOW_REGION,
+        json!([build_carry(CARRIED_ACCOUNT, FAST_REGION)]),
+    );
+    wait_until("the account arrives", || {
+        api.get_balance(FAST_REGION, CARRIED_ACCOUNT, "gold") == Some(5)
+    });
+    api.wait_for_tick(FAST_REGION);
+    cluster.exports.push(EXPORT_FILE_NAME.to_owned());
+    let totals = cluster.check_export();
+    assert_eq!(totals["sources"]["gold"], "5");
+    assert_eq!(totals["sinks"]["gold"], "4");
+}
+
+/// Excludes other test runs on this host from the peer ports, until the file is dropped.
+fn lock_peer_ports() -> File {
+    let file = File::create(std::env::temp_dir().join("zinc-flux-fixture-ports.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+/// Starts the nodes of [`WORLD_ID`] on the data directories in `workspace`. Creates no world.
+fn start_nodes(workspace: Workspace, node_count: usize) -> Cluster {
+    let mut layout = ClusterLayout::for_loopback(node_count).unwrap();
+    layout.world_id = WORLD_ID;
+    for (node, port) in layout.nodes.iter_mut().zip(FIRST_PEER_PORT..) {
+        node.peer_port = port;
+    }
+    let directory = workspace.get_path("zinc-flux-data");
+    layout.write(&directory, |_| {}).unwrap();
+    let manifest = json!({ "node_count": node_count, "is_creation_pending": false });
+    fs::write(directory.join("up.json"), manifest.to_string()).unwrap();
+    Cluster::start_in(workspace, "--no-init")
+}
+
+fn get_archive_path(version: u32, node_count: usize) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!(
+        "tests/fixtures/format-{version}/{node_count}-node.tar.xz"
+    ))
+}
+
+fn run_tar(workspace: &Workspace, mode: &str, archive_path: &Path, members: &[String]) {
+    let output = Command::new("tar")
+        .arg(mode)
+        .arg(archive_path)
+        .args(members)
+        .current_dir(workspace.get_path("."))
+        .output()
+        .expect("tar is on PATH");
+    assert!(output.status.success(), "tar {mode}: {output:?}");
+}
+
+/// Yields the node count and the extracted files of every archive.
+fn extract_fixtures() -> impl Iterator<Item = (usize, Workspace)> {
+    (1..=FORMAT_VERSION).flat_map(|version| {
+        NODE_COUNTS.map(|node_count| {
+            let workspace = Workspace::new();
+            run_tar(
+                &workspace,
+                "-xJf",
+                &get_archive_path(version, node_count),
+                &[],
+            );
+            (node_count, workspace)
+        })
+    })
+}
+
+/// A restored world numbers its cuts from 1, so the saved cut is its epoch 0.
+fn reset_export_epoch(workspace: &Workspace) {
+    let path = workspace.get_path(EXPORT_FILE_NAME);
+    let reset_epoch = |line| {
+        let mut region: Value = serde_json::from_str(line).unwrap();
+        region["epoch"] = json!(0);
+        format!("{region}\n")
+    };
+    let export = fs::read_to_string(&path).unwrap();
+    fs::write(path, export.lines().map(reset_epoch).collect::<String>()).unwrap();
+}
+
+fn write_fixture(node_count: usize) {
+    let archive_path = get_archive_path(FORMAT_VERSION, node_count);
+    assert!(!archive_path.exists(), "{archive_path:?} already exists");
+    let workspace = Workspace::new();
+    // Regions of 4 by 4 cells keep the archive small.
+    fs::write(
+        workspace.get_path("world.toml"),
+        WORLD.replace(" = 8", " = 4"),
+    )
+    .unwrap();
+    let mut cluster = start_nodes(workspace, node_count);
+    for arguments in [
+        "init world.toml",
+        "quantity add gems",
+        "token create reader --scope read",
+    ] {
+        cluster.workspace.run_command(arguments);
+    }
+    let api = cluster.connect_api();
+    post_commands(&api);
+    wait_until("the account arrives", || {
+        api.get_balance(SLOW_REGION, CARRIED_ACCOUNT, "gold")
+            .is_some()
+    });
+    check_command_effects(&api);
+    wait_until("a link holds escrow", || {
+        let totals = cluster.check_export();
+        let mut amounts = totals["escrow"].as_object().unwrap().values();
+        amounts.any(|amount| parse_amount(amount) > 0)
+    });
+    cluster
+        .workspace
+        .run_command(&format!("audit --export {EXPORT_FILE_NAME}"));
+    cluster
+        .workspace
+        .run_command(&format!("backup {BACKUP_FILE_NAME}"));
+    let nodes: Vec<_> = (0..node_count).collect();
+    cluster.stop_nodes(&nodes, Signal::KILL);
+
+    let mut members = vec![EXPORT_FILE_NAME.to_owned(), BACKUP_FILE_NAME.to_owned()];
+    members.extend(
+        nodes
+            .iter()
+            .map(|node| format!("zinc-flux-data/node-{node}")),
+    );
+    fs::create_dir_all(archive_path.parent().unwrap()).unwrap();
+    run_tar(&cluster.workspace, "-cJf", &archive_path, &members);
+}
+
+#[test]
+fn data_directories_of_every_version_open() {
+    let _lock = lock_peer_ports();
+    for (node_count, workspace) in extract_fixtures() {
+        let mut cluster = start_nodes(workspace, node_count);
+        let api = cluster.connect_api();
+        (0..node_count).for_each(|node| api.wait_until_ready(node));
+        check_world(&mut cluster);
+        assert!(
+            cluster
+                .workspace
+                .run_command("token list")
+                .contains("reader")
+        );
+    }
+}
+
+#[test]
+fn backups_of_every_version_restore() {
+    for (node_count, workspace) in extract_fixtures() {
+        let arguments = format!("--restore {BACKUP_FILE_NAME} --nodes {node_count}");
+        fs::remove_dir_all(workspace.get_path("zinc-flux-data")).unwrap();
+        reset_export_epoch(&workspace);
+        check_world(&mut Cluster::start_in(workspace, &arguments));
+    }
+}
+
+#[test]
+#[ignore = "writes the archives of a new format version into the source tree"]
+fn write_fixtures() {
+    let _lock = lock_peer_ports();
+    for node_count in NODE_COUNTS {
+        write_fixture(node_count);
+    }
+}
