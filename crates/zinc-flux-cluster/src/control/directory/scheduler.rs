@@ -24,6 +24,9 @@ const LOAD_SMOOTHING_FACTOR: f64 = 0.2;
 const FAILBACK_DELAY: Duration = Duration::from_secs(5);
 /// The time for which balancing moves no region after the cut of an export or a backup.
 const DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
+/// The time for which balancing waits after a node returns, so that snapshots do not compete with
+/// the catch-up of its links and replicas.
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
 const MIN_TRANSFER_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(60);
 
@@ -38,6 +41,8 @@ pub(super) struct Scheduler {
     observation_start_time: Duration,
     previous_round_time: Duration,
     balancing_resume_time: Duration,
+    live_node_count: usize,
+    catch_up_end_time: Duration,
     tick_loads: Vec<f64>,
     change_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
@@ -49,6 +54,8 @@ impl Scheduler {
             observation_start_time: now,
             previous_round_time: now,
             balancing_resume_time: now,
+            live_node_count: usize::MAX,
+            catch_up_end_time: now,
             tick_loads: Vec::new(),
             change_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
@@ -92,6 +99,14 @@ impl Scheduler {
         if !view.is_running() || view.directory_nodes.len() < REPLICA_COUNT {
             return Vec::new();
         }
+        let live_node_count = view
+            .members
+            .keys()
+            .filter_map(|&node| observations.get_live_report(node))
+            .count();
+        if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
+            self.catch_up_end_time = now + CATCH_UP_PAUSE;
+        }
         let region_loads = self.update_region_loads(view, observations);
         let mut planner = Planner::new(view, &region_loads, |node| {
             self.get_availability(view, observations, node)
@@ -102,7 +117,7 @@ impl Scheduler {
             GroupId::DIRECTORY,
         ));
         if now >= self.observation_start_time + LIVENESS_TIMEOUT
-            && now >= self.balancing_resume_time
+            && now >= self.balancing_resume_time.max(self.catch_up_end_time)
         {
             let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
                 self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
