@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use zinc_flux::storage::SimulatedFileSystem;
 use zinc_flux::*;
@@ -85,4 +86,21 @@ fn regions_tick_concurrently_on_several_threads() {
     check_conservation(&node);
     node.shut_down().unwrap();
     wait_until(|| scheduler.is_finished());
+}
+
+#[test]
+fn shutdown_does_not_wait_for_a_hung_tick() {
+    static STARTED: OnceLock<()> = OnceLock::new();
+    static RELEASE: OnceLock<()> = OnceLock::new();
+    let node = start_embedded_world(Arc::new(SimulatedFileSystem::new()), Duration::from_secs(1));
+    let kernel = ExchangeKernel::new(|_| {
+        if STARTED.set(()).is_ok() {
+            RELEASE.wait();
+        }
+    });
+    let scheduler = kernel.spawn_scheduler(&node, 1);
+    wait_until(|| STARTED.get().is_some());
+    node.shut_down().unwrap();
+    wait_until(|| scheduler.is_finished());
+    RELEASE.set(()).unwrap();
 }
