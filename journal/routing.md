@@ -32,6 +32,10 @@ takes one retransmission timeout more.
   record that holds the original, or for ReadIndex if no record is in flight.
 - A search for an account can find it on any replica, but may deny it only after a linearizable read
   of every region. With a region unreachable it times out instead of answering 404.
+- Two of 100,000 simulation seeds never finished. A route alternated between two replicas that
+  disagreed about the leader. Each change retransmitted every pending request and frame, and each of those
+  drew another route update, so messages multiplied. A group's traffic is now redirected at most four
+  times per 100 ms. An earlier run had one batch of seeds that timed out, which I took for a slow machine.
 
 ## The change stream
 

@@ -22,6 +22,11 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// Further nodes are not notified of a new leader; they find it with their next query.
 const MAX_SUBSCRIBER_COUNT: usize = 64;
 
+/// A change of target retransmits the group's requests and frames, and each of those can cause
+/// another change while two replicas disagree. Changes beyond this rate wait for the next interval.
+const MAX_REDIRECT_COUNT: u32 = 4;
+const REDIRECT_INTERVAL: Duration = Duration::from_millis(100);
+
 type NodeList = SmallVec<[NodeId; 4]>;
 
 /// A message on [`Channel::Route`].
@@ -53,9 +58,22 @@ struct Route {
     /// Queries since a replica last named a leader.
     query_count: u32,
     next_query_time: Duration,
+    /// The redirects in the interval that ends at `redirect_reset_time`.
+    redirect_count: u32,
+    redirect_reset_time: Duration,
 }
 
 impl Route {
+    /// Counts a redirect, unless the limit is reached.
+    fn admit_redirect(&mut self, now: Duration) -> bool {
+        if now >= self.redirect_reset_time {
+            (self.redirect_count, self.redirect_reset_time) = (0, now + REDIRECT_INTERVAL);
+        }
+        let is_admitted = self.redirect_count < MAX_REDIRECT_COUNT;
+        self.redirect_count += u32::from(is_admitted);
+        is_admitted
+    }
+
     fn get_candidates(&self) -> NodeList {
         let mut candidates = self.reported_nodes.clone();
         let placed_nodes = self.placed_nodes.iter().copied();
@@ -137,9 +155,13 @@ impl RouteTable {
         })
     }
 
-    /// Returns the groups whose target changed since the last call.
-    pub(crate) fn take_changed_groups(&mut self) -> BTreeSet<GroupId> {
-        std::mem::take(&mut self.changed_groups)
+    /// Returns the groups whose target changed and whose traffic may be redirected at `now`.
+    pub(crate) fn take_changed_groups(&mut self, now: Duration) -> BTreeSet<GroupId> {
+        let groups = std::mem::take(&mut self.changed_groups).into_iter();
+        let (due_groups, deferred_groups) =
+            groups.partition(|&group| self.get_route_mut(group).admit_redirect(now));
+        self.changed_groups = deferred_groups;
+        due_groups
     }
 
     /// Records that `leader` led `group` in `term`.
@@ -256,5 +278,26 @@ impl Context {
                 replica_nodes: NodeList::new(),
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn defers_redirects_of_an_alternating_route() {
+        let mut routes = RouteTable::default();
+        let mut redirect_count = 0;
+        for index in 0..100 {
+            routes.observe_leader(GroupId(7), 1, NodeId(index % 2));
+            redirect_count += routes.take_changed_groups(Duration::ZERO).len();
+        }
+        assert_eq!(redirect_count, MAX_REDIRECT_COUNT as usize);
+        assert_eq!(
+            routes.take_changed_groups(REDIRECT_INTERVAL),
+            [GroupId(7)].into()
+        );
+        assert!(routes.take_changed_groups(REDIRECT_INTERVAL).is_empty());
     }
 }

@@ -61,7 +61,10 @@ impl NodeCore {
     }
 
     fn dispatch_route_changes(&mut self) -> bool {
-        let groups = self.context.routes.take_changed_groups();
+        let groups = self
+            .context
+            .routes
+            .take_changed_groups(self.context.now.monotonic);
         if groups.is_empty() {
             return false;
         }
