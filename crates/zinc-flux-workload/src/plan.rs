@@ -104,6 +104,13 @@ impl Plan {
         self.to_run_time(self.workload.run.duration_s)
     }
 
+    /// Returns the run time of the first frame without load on `node`. It is later than
+    /// [`get_load_end`](Self::get_load_end) if the node's `clock_drift` is negative.
+    pub fn get_node_load_end(&self, node: u32) -> Duration {
+        let drain_frame = self.schedule.to_frame(self.get_load_end());
+        self.get_node_timing(node).get_frame_time(drain_frame)
+    }
+
     /// Returns the index of the first leader of `region`.
     pub fn get_initial_leader(&self, region: RegionId) -> u32 {
         let node_count = self.workload.deployment.node_count;
