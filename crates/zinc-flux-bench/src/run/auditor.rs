@@ -107,7 +107,14 @@ impl Auditor<'_> {
     }
 
     async fn wait_for_drain(&self) {
-        while !self.clock.has_reached(self.state.plan.get_load_end())
+        let plan = &self.state.plan;
+        let nodes = 0..plan.workload.deployment.node_count;
+        let load_end = nodes
+            .map(|node| plan.get_node_load_end(node))
+            .fold(plan.get_load_end(), Ord::max);
+        while !self
+            .clock
+            .has_reached(load_end.min(self.state.drain_deadline))
             || !self.state.are_all_players_done.load(Ordering::SeqCst)
         {
             sleep(POLL_INTERVAL).await;
