@@ -19,3 +19,30 @@ so both record sizes are published.
 The first pipelined client carried only 0.2 million transfers/s. Its `WAITAOF` took up to 1 s, apparently
 because a replica reports its synced offset only when asked again, or once per second. Producers now
 rotate through four connections, so ticks run ahead of syncs as they do in Zinc Flux.
+
+## Final comparison
+
+`exchange_only.toml` at `18d5599`, alternating with the runs in `baseline.md`, which describes the
+contention in rounds 2 and 3. The reference ran for 15 s, the others for 8 s.
+
+| Configuration | Million transfers/s | Cores | p99, ms |
+|---|---|---|---|
+| 8 KB, 4 shards, 30 producers each | 3.17, 3.14, 3.11 | 3.94, 3.52, 3.94 | 28.0, 74.1, 86.9 |
+| 8 KB, 2 shards, merged | 3.17, 3.17, 1.68 | 2.97, 2.66, 1.72 | 41.6, 31.1, 129.3 |
+| Small, 3 shards, merged | 3.17, 3.17, 3.13 | 1.32, 1.39, 1.74 | 11.0, 11.5, 56.8 |
+
+## Highest rate
+
+`capacity.toml` for 5 s with 8 shards, merged links, and smaller radii for its three large clusters.
+
+| Records | Radius | Producers per shard | Million/s offered | Delivered | Cores | p99, ms | Contention |
+|---|---|---|---|---|---|---|---|
+| 8 KB | 4 | 30 | 5.80 | 5.39 | 5.31 | 169 | Yes |
+| 8 KB | 5 | 30 | 8.02 | 7.03 | 3.10 | 529 | Yes |
+| 8 KB | 5 | 1 | 8.02 | 4.91, 4.87 | 7.96, 5.13 | 120, 119 | Second run |
+| Small | 6 | 1 | 10.69 | 10.69 | 4.68 | 26 | No |
+| Small | 7 | 1 | 13.81 | 13.27, 11.47 | 6.41, 5.69 | 66, 89 | Second run |
+
+Seventeen other runs, including all with 10 shards, hit my timeouts of 14 or 25 s and gave no result. The
+timeouts probably left too little time for the shards, which start one after another, so they say nothing
+about Valkey. Its highest sustained rate was therefore not located, and an uncontended host may deliver more.
