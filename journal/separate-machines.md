@@ -9,6 +9,7 @@ by up to a factor of two. Each figure is one run, and every correctness field wa
 | `zirconia.toml` | 200 x 1 core | `efd4cbc` | 47 and 43 ms | The same: 428, 982 and 949 ms; catch-up 2.26 s |
 | `zirconia.toml`, `frame_poll_interval_ms = 0` | 200 x 1 core | `419c67e` | 40 ms | None |
 | `thousand_nodes.toml` | 125 x 6 cores | `3ed6c84` | 15.7 ms | Injected machine loss: 664 ms |
+| The same, `frame_poll_interval_ms = 8`: 61.2 cores instead of 63.9 | 125 x 6 cores | `65bf3c9` | 19.6 ms | 406 ms. One carry took 11 s, which is unexplained |
 
 ## A spike every two seconds
 

@@ -49,6 +49,17 @@ together with the allocator change and the followers' delayed apply, under a pro
 
 At a load average above 130, some runs still complete only about half of their commands during the load.
 
+## Folding commands into ticks
+
+`zirconia.toml` for 8 s, alternately, without contention:
+
+| `fold_commands` | Cores | Syncs/s | Border p99, ms | Command p99, ms |
+|---|---|---|---|---|
+| false | 12.82, 12.23, 12.05 | 24,000-24,400 | 11.1, 11.7, 11.1 | 15.6, 15.8, 14.4 |
+| true (chosen) | 7.17, 6.93, 6.99 | 8,800 | 9.4, 9.2, 9.4 | 25.9, 25.7, 25.6 |
+
+Committing at once answers 10 ms sooner, but takes 5 more cores and runs the disk near its limit of syncs.
+
 ## What failed
 
 Transparent huge pages for the heap, against TLB misses: 5.74 and 5.44 cores without, 6.10 and 5.72 with, on a host with
