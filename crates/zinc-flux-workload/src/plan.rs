@@ -104,11 +104,13 @@ impl Plan {
         self.to_run_time(self.workload.run.duration_s)
     }
 
-    /// Returns the run time of the first frame without load on `node`. It is later than
-    /// [`get_load_end`](Self::get_load_end) if the node's `clock_drift` is negative.
-    pub fn get_node_load_end(&self, node: u32) -> Duration {
+    /// Returns the run time by which the load has ended on all `nodes`. A negative `clock_drift`
+    /// delays it past [`get_load_end`](Self::get_load_end), and zero escrow is final only after it.
+    pub fn get_latest_load_end(&self, nodes: impl Iterator<Item = u32>) -> Duration {
         let drain_frame = self.schedule.to_frame(self.get_load_end());
-        self.get_node_timing(node).get_frame_time(drain_frame)
+        nodes
+            .map(|node| self.get_node_timing(node).get_frame_time(drain_frame))
+            .fold(self.get_load_end(), Ord::max)
     }
 
     /// Returns the index of the first leader of `region`.

@@ -108,10 +108,7 @@ impl Auditor<'_> {
 
     async fn wait_for_drain(&self) {
         let plan = &self.state.plan;
-        let nodes = 0..plan.workload.deployment.node_count;
-        let load_end = nodes
-            .map(|node| plan.get_node_load_end(node))
-            .fold(plan.get_load_end(), Ord::max);
+        let load_end = plan.get_latest_load_end(0..plan.workload.deployment.node_count);
         while !self
             .clock
             .has_reached(load_end.min(self.state.drain_deadline))

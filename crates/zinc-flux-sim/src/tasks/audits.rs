@@ -37,10 +37,9 @@ pub(crate) async fn run_periodic_audits(simulation: Simulation) {
 
 /// Waits until escrow is zero or the run time reaches `deadline`, then exports a cut.
 pub(crate) async fn take_final_cut(simulation: &Simulation, deadline: Duration) {
-    // Zero escrow is final only after the node with the slowest clock has stopped sending.
-    let load_end = (simulation.get_cluster().get_nodes().iter())
-        .map(|node| simulation.plan.get_node_load_end(node.context.id.0))
-        .fold(Duration::ZERO, Duration::max);
+    let load_end = simulation.plan.get_latest_load_end(
+        (simulation.get_cluster().get_nodes().iter()).map(|node| node.context.id.0),
+    );
     tracing::debug!(?load_end, "waiting for the end of the load on every node");
     simulation.sleep_until(load_end.min(deadline)).await;
     let is_drained = |result: AuditResult| {
