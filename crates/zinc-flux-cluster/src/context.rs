@@ -22,6 +22,7 @@ pub(crate) enum Channel {
     Request,
     Route,
     PhysicsFailure,
+    Access,
 }
 
 impl TryFrom<u8> for Channel {
@@ -34,6 +35,7 @@ impl TryFrom<u8> for Channel {
             Self::Request,
             Self::Route,
             Self::PhysicsFailure,
+            Self::Access,
         ]
         .into_iter()
         .find(|&candidate| candidate as u8 == channel)

@@ -33,4 +33,4 @@ pub use region::{
 pub use request::{
     MAX_PENDING_REQUEST_COUNT, Request, RequestError, RequestId, RequestResult, Response,
 };
-pub use zinc_flux_replication::{GroupId, MAX_PACKET_BYTES, NodeId, RecoveryError};
+pub use zinc_flux_replication::{GroupId, LogId, MAX_PACKET_BYTES, NodeId, RecoveryError};

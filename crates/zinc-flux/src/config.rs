@@ -103,7 +103,8 @@ pub struct HttpConfig {
     pub listen_address: SocketAddr,
     /// The URL at which clients reach this node.
     pub url: String,
-    /// A token with every scope, which works without the directory.
+    /// A token with every scope, which works without the directory, or its
+    /// [hash](crate::hash_bootstrap_token).
     pub bootstrap_token: Option<String>,
     /// The bounds on what clients can consume.
     #[serde(default, skip_serializing_if = "crate::HttpLimits::is_default")]
@@ -343,15 +344,21 @@ impl HttpConfig {
             &self.url,
             "https://, or http:// on a loopback address",
         )?;
-        let length = self
-            .bootstrap_token
-            .as_ref()
-            .map_or(MIN_TOKEN_LENGTH, String::len);
+        let Some(token) = &self.bootstrap_token else {
+            return Ok(());
+        };
         check_value(
-            length >= MIN_TOKEN_LENGTH,
+            token.len() >= MIN_TOKEN_LENGTH,
             "the length of http.bootstrap_token",
-            length,
+            token.len(),
             "at least 16",
+        )?;
+        let is_valid = crate::token_hash::parse_token_setting(token).is_some();
+        check_value(
+            is_valid,
+            "http.bootstrap_token",
+            token,
+            "64 hexadecimal digits after sha256:",
         )
     }
 }

@@ -363,6 +363,9 @@ impl DriverState {
                 transport.send_packet(now.monotonic, peer_id, packet);
             }
             transport.flush(now.monotonic, |peer_id| core.get_peer_address(peer_id));
+            transport.set_removed_nodes(now.monotonic, core.get_removed_nodes(), || {
+                core.get_cluster_view().get_access_version()
+            });
             if !transport.has_events() {
                 return;
             }
@@ -384,6 +387,7 @@ fn deliver_transport_event(core: &mut NodeCore, now: Now, event: TransportEvent)
             }
         }
         TransportEvent::Activity(peer_id) => core.handle_peer_activity(now, peer_id),
+        TransportEvent::Removal(version) => core.handle_removal_notice(version),
         TransportEvent::Disconnected(peer_id) => core.handle_peer_disconnected(now, peer_id),
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! DIR/config/ca.pem, ca-key.pem    The certificate authority; no node needs its key
+//! DIR/config/last-node-id          The highest ID with a certificate; IDs are never reused
 //! DIR/config/node-N/               node.toml, ca.pem, certificate.pem, private-key.pem
 //! DIR/node-N/                      The data directory, which the node creates
 //! ```
@@ -30,6 +31,7 @@ const CONFIG_DIRECTORY: &str = "config";
 const CONFIG_FILE: &str = "node.toml";
 const CA_FILE: &str = "ca.pem";
 const CA_KEY_FILE: &str = "ca-key.pem";
+const LAST_NODE_ID_FILE: &str = "last-node-id";
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const PRIVATE_KEY_FILE: &str = "private-key.pem";
 const SEED_COUNT: usize = 3;
@@ -145,6 +147,10 @@ impl ClusterLayout {
                 &[
                     (CA_FILE, &authority.certificate_pem),
                     (CA_KEY_FILE, &authority.private_key_pem),
+                    (
+                        LAST_NODE_ID_FILE,
+                        &self.nodes.len().saturating_sub(1).to_string(),
+                    ),
                 ],
             )?;
             for (node_id, node) in self.iter_nodes() {
@@ -281,7 +287,7 @@ pub fn load_node_configs(directory: &Path) -> Result<Vec<NodeConfig>, ConfigErro
     Ok(configs)
 }
 
-/// Adds `node` to the cluster in `directory`, with the next free ID and the first node's settings.
+/// Adds `node` to the cluster in `directory`, with an unused ID and the first node's settings.
 pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig, LayoutError> {
     let configs = load_node_configs(directory)?;
     let [first_config, .., last_config] = &configs[..] else {
@@ -299,7 +305,7 @@ pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig
         certificate_pem: certificate_pem?,
         private_key_pem: private_key_pem?,
     };
-    let node_id = NodeId(last_config.node_id.0.saturating_add(1));
+    let node_id = allocate_node_id(&config_directory, last_config.node_id)?;
     let mut config = node.build_config(node_id, first_config);
     let local_directory = annotate_error(directory, directory.canonicalize())?;
     if first_config.data_dir.parent() != Some(&local_directory) {
@@ -311,6 +317,25 @@ pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig
         write_node_files(path, &config, &node.host, &authority)
     })?;
     Ok(NodeConfig::load(get_node_config_path(directory, node_id))?)
+}
+
+/// Returns an ID above `last_configured_id` and above that of every node whose files were deleted,
+/// because peers refuse the ID of a removed node.
+fn allocate_node_id(
+    config_directory: &Path,
+    last_configured_id: NodeId,
+) -> Result<NodeId, LayoutError> {
+    let path = config_directory.join(LAST_NODE_ID_FILE);
+    let last_issued_id = fs::read_to_string(&path)
+        .ok()
+        .and_then(|text| text.trim().parse().ok());
+    let id = last_configured_id
+        .0
+        .max(last_issued_id.unwrap_or(0))
+        .saturating_add(1);
+    annotate_error(&path, fs::write(&path, id.to_string()))?;
+    sync_path(&path)?;
+    Ok(NodeId(id))
 }
 
 /// Creates `parent/name` with the contents of `write_files`, which returns the paths to sync.

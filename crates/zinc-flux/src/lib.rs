@@ -23,6 +23,7 @@ mod poller;
 mod quantizer;
 mod scheduler;
 mod tick;
+mod token_hash;
 mod transport;
 
 pub use certificates::{
@@ -42,6 +43,7 @@ pub use node::{Node, StartError};
 pub use quantizer::{QuantizeError, Quantizer};
 pub use scheduler::{Kernel, KernelError, SchedulerOptions, TickContext, run_scheduler};
 pub use tick::{Batch, Tick};
+pub use token_hash::hash_bootstrap_token;
 pub use zinc_flux_cluster::control::WorldPlan;
 pub use zinc_flux_cluster::{
     self as cluster, CommitId, CommitOutcome, HostEvent, HostEventKind, Now, RegionRequest,

@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use zinc_flux::{
-    ClusterLayout, NodeConfig, NodeLayout, add_node_config, get_node_config_path, load_node_configs,
+    ClusterLayout, NodeConfig, NodeLayout, add_node_config, get_node_config_path,
+    hash_bootstrap_token, load_node_configs,
 };
 use zinc_flux_api::{ClusterFile, ClusterNode};
 
@@ -38,10 +39,18 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
         arguments.data_dir.display()
     );
     let directory = std::path::absolute(&arguments.output_dir)?;
-    let configs = ClusterLayout::new(nodes)?.write(&directory, |config| {
+    let layout = ClusterLayout::new(nodes)?;
+    let configs = layout.write(&directory, |config| {
         config.data_dir = arguments.data_dir.join(format!("node-{}", config.node_id));
+        // The files of a removed or stolen machine must not hold a working token.
+        if let Some(http) = &mut config.http {
+            http.bootstrap_token = Some(hash_bootstrap_token(&layout.token));
+        }
     })?;
-    let cluster_file = build_cluster_file(&directory, &configs)?;
+    let cluster_file = ClusterFile {
+        token: layout.token,
+        ..build_cluster_file(&directory, &configs)?
+    };
     cluster_file.save(directory.join(CLUSTER_FILE_NAME))?;
     print_next_steps(&directory, &configs)
 }

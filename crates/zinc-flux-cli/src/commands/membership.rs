@@ -33,7 +33,7 @@ pub async fn set_node_state(
         NodeState::Active => format!("Node {node} may hold replicas."),
         NodeState::Draining => format!("Node {node} holds no replica."),
         NodeState::Removed => format!(
-            "Node {node} is removed. Stop its process, and delete its data and configuration."
+            "Node {node} is removed, and its peers refuse it. Stop its process and delete its data."
         ),
     })
 }

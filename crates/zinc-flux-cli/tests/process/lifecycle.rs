@@ -186,7 +186,15 @@ fn configure_writes_one_failure_domain_per_host() {
         (config.machine.as_deref(), config.rack.as_deref()),
         (Some("a.invalid"), Some("r1"))
     );
-    assert_eq!(config.http.unwrap().url, "https://a.invalid:7405");
+    let http = config.http.unwrap();
+    assert_eq!(http.url, "https://a.invalid:7405");
+    let cluster_file =
+        zinc_flux_api::ClusterFile::load(workspace.get_path("zinc-flux-data/cluster.json"))
+            .unwrap();
+    assert_eq!(
+        http.bootstrap_token,
+        Some(zinc_flux::hash_bootstrap_token(&cluster_file.token))
+    );
     assert_eq!(config.data_dir.to_str(), Some("/var/lib/zinc-flux/node-4"));
     workspace.assert_failure(
         "configure a.invalid,b.invalid,c.invalid",

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
+use super::access::AccessMonitor;
 use super::executor::DirectiveExecutor;
 use super::protocol::{
     ControlResult, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe, describe_group,
@@ -37,6 +38,7 @@ pub(super) struct Agent {
     pub boot_id: u64,
     /// Whether the directory has answered this process, so that the view is not from an old disk.
     pub has_reached_directory: bool,
+    pub access: AccessMonitor,
     cache: ViewCache,
     executor: DirectiveExecutor,
     next_report_time: Duration,
@@ -52,6 +54,7 @@ impl Agent {
         Self {
             boot_id: context.random.u64(..),
             has_reached_directory: false,
+            access: AccessMonitor::default(),
             cache: ViewCache::new(context, node_values),
             executor: DirectiveExecutor::default(),
             next_report_time: context.now.monotonic,
@@ -64,6 +67,14 @@ impl Agent {
 
     pub fn get_view(&self) -> &Arc<ClusterView> {
         &self.cache.view
+    }
+
+    pub fn get_access_and_view(&mut self) -> (&mut AccessMonitor, &ClusterView) {
+        (&mut self.access, &self.cache.view)
+    }
+
+    pub fn get_removed_nodes(&self) -> &[NodeId] {
+        &self.cache.removed_nodes
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -169,6 +180,7 @@ impl Agent {
         match result {
             Ok(ControlResponse::Peer(PeerResponse::Directives(update, directives))) => {
                 self.has_reached_directory = true;
+                self.access.handle_directory_response(context.now.monotonic);
                 self.apply_update(context, &update);
                 self.executor
                     .replace_directives(context, regions, directives);
@@ -178,6 +190,7 @@ impl Agent {
                 tracing::warn!(%error, "the directory refuses this node");
             }
             Err(_) if is_report => {
+                self.access.handle_report_timeout(context, &self.cache.view);
                 // The directory may have moved, so any peer's view can be newer than this one.
                 let groups = self.cache.assigned_groups.iter().take(4);
                 let local_route = context

@@ -3,6 +3,7 @@
 //! Invariant: it is off the data path. Ticks, links, commands and failover continue without the
 //! directory, which receives one summary per node and second and no per-tick traffic.
 
+mod access;
 mod agent;
 mod creation;
 mod directory;
@@ -30,6 +31,7 @@ use crate::context::Context;
 use crate::region::RegionHost;
 use crate::request::{Destination, ReplyTo};
 use crate::{NodeCore, RequestError, RequestId, RequestResult, Response};
+pub use access::AccessStatus;
 use agent::Agent;
 use directory::Directory;
 use operation::{Continuation, Operations, SurveyPurpose, SurveyResult};
@@ -120,6 +122,23 @@ impl Control {
     /// Reports to the directory that this node has gained or lost the leadership of a region.
     pub(crate) fn handle_leadership_change(&mut self, context: &Context) {
         self.agent.schedule_report(context);
+    }
+
+    /// Compares tokens and membership with `peer`, if the directory is unreachable.
+    pub(crate) fn probe_access(&mut self, context: &mut Context, peer: NodeId) {
+        let (access, view) = self.agent.get_access_and_view();
+        access.probe_peer(context, view, peer);
+    }
+
+    /// Processes one message of [`Channel::Access`](crate::context::Channel).
+    pub(crate) fn handle_access_message(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        payload: &[u8],
+    ) -> postcard::Result<()> {
+        let (access, view) = self.agent.get_access_and_view();
+        access.handle_message(context, view, peer, payload)
     }
 
     pub(crate) fn handle_directory_event(&mut self, context: &mut Context, event: GroupEvent) {

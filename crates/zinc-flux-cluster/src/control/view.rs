@@ -99,7 +99,7 @@ pub enum MemberState {
     Active,
     /// The node's replicas move elsewhere.
     Draining,
-    /// The node holds no replica and is not expected to run.
+    /// The node holds no replica, and its peers refuse it.
     Removed,
 }
 
@@ -187,6 +187,14 @@ impl ClusterView {
     pub fn iter_members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.members.iter().map(|(&node, member)| (node, member));
         members.filter(|(_, member)| member.state != MemberState::Removed)
+    }
+
+    /// Returns the version of the latest change to the tokens or the members.
+    pub fn get_access_version(&self) -> LogId {
+        let pages = self
+            .page_versions
+            .range(PageKey::Tokens..PageKey::Regions(0));
+        pages.map(|(_, &version)| version).max().unwrap_or_default()
     }
 
     /// Returns the intended replicas of every group, the directory's first.

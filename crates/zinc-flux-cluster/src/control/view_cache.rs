@@ -10,14 +10,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
-use super::ClusterView;
 use super::view::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
+use super::{ClusterView, MemberState};
 use crate::context::Context;
 
 pub(super) struct ViewCache {
     pub view: Arc<ClusterView>,
     /// The groups that the view places on this node.
     pub assigned_groups: Vec<GroupId>,
+    /// In ascending order.
+    pub removed_nodes: Vec<NodeId>,
 }
 
 impl ViewCache {
@@ -35,6 +37,7 @@ impl ViewCache {
         let mut cache = Self {
             view: Arc::new(view),
             assigned_groups: Vec::new(),
+            removed_nodes: Vec::new(),
         };
         context.routes.set_seed_nodes(&get_seed_nodes(context));
         cache.publish_view(context);
@@ -78,6 +81,9 @@ impl ViewCache {
             .iter_groups()
             .filter(|(_, nodes)| nodes.contains(&context.config.node_id));
         self.assigned_groups = groups.map(|(group, _)| group).collect();
+        let members = self.view.members.iter();
+        let removed_members = members.filter(|(_, member)| member.state == MemberState::Removed);
+        self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         context.routes.set_view(Arc::clone(&self.view));
     }
 }

@@ -81,6 +81,9 @@ impl NodeCore {
         from: NodeId,
         packet: Bytes,
     ) -> Result<(), PacketError> {
+        if self.is_removed(from) {
+            return Ok(());
+        }
         self.handle_peer_activity(now, from);
         let context = &mut self.context;
         for message in split_packet(packet) {
@@ -97,7 +100,14 @@ impl NodeCore {
                 Channel::PhysicsFailure => {
                     self.regions.handle_failure_message(context, &payload)?
                 }
+                Channel::Access => {
+                    // A probe starts no further probe, so two idle nodes fall silent.
+                    self.control
+                        .handle_access_message(context, from, &payload)?;
+                    continue;
+                }
             }
+            self.control.probe_access(context, from);
         }
         Ok(())
     }

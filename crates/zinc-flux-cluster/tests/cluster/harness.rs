@@ -32,6 +32,8 @@ pub struct TestNode {
     pub disk: SimulatedFileSystem,
     /// Nodes exchange packets only if they have the same value.
     pub partition_index: u32,
+    /// Packets between this node and these are dropped.
+    pub blocked_peers: Vec<u32>,
     pub is_disk_stalled: bool,
     /// Every host event of this node.
     pub events: Vec<HostEvent>,
@@ -220,6 +222,8 @@ impl TestCluster {
                 (&self.nodes[sender as usize], &self.nodes[receiver as usize]);
             if destination.process.is_some()
                 && source.partition_index == destination.partition_index
+                && !source.blocked_peers.contains(&receiver)
+                && !destination.blocked_peers.contains(&sender)
             {
                 let draw = self.random.f64();
                 let copy_count = usize::from(draw >= self.loss_fraction)

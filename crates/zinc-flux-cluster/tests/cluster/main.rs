@@ -1,5 +1,6 @@
 //! Scenarios on whole nodes, in virtual time with simulated disks.
 
+mod access;
 mod administration;
 mod audit;
 mod commands;

@@ -23,6 +23,9 @@ use super::session::{ServerState, Session};
 /// of large responses cannot block commands.
 const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
 
+/// An isolated node still serves these, because they are how an operator finds the cause.
+const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/status"];
+
 /// These let the dashboard fail over to another node. Any origin is safe to allow, because a
 /// browser never attaches a bearer token by itself.
 const CROSS_ORIGIN_HEADERS: [(&str, &str); 3] = [
@@ -52,6 +55,9 @@ pub(super) async fn admit_request(
         connection.exempt_from_eviction();
     }
     session.require_scope(policy.scope)?;
+    if !DIAGNOSTIC_PATHS.contains(&parts.uri.path()) {
+        session.require_confirmed_token()?;
+    }
     session.check_rate()?;
     session.charge_requests(1);
     parts.extensions.insert(session);

@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
-use ring::digest::{SHA256, digest};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use zinc_flux_api::Scope;
-use zinc_flux_cluster::control::{ClusterView, ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::RegionId;
 
@@ -17,6 +16,7 @@ use super::endpoints::metrics::HttpMetrics;
 use super::limits::{HttpLimits, Quota, RateLimiter};
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
+use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 
 /// The caller that the command feed shows for the token in the node's configuration.
@@ -53,18 +53,14 @@ impl ServerState {
             streams: Quota::new("max_stream_count", limits.max_stream_count),
             metrics: HttpMetrics::default(),
             audited_epoch: AtomicU64::new(0),
-            bootstrap_token_hash: config.bootstrap_token.as_deref().map(hash_secret),
+            bootstrap_token_hash: config
+                .bootstrap_token
+                .as_deref()
+                .and_then(parse_token_setting),
             rate_limiter: RateLimiter::new(limits.max_requests_per_s),
             bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
         }
     }
-}
-
-pub(super) fn hash_secret(secret: &str) -> [u8; 32] {
-    digest(&SHA256, secret.as_bytes())
-        .as_ref()
-        .try_into()
-        .expect("SHA-256 has 32 bytes")
 }
 
 /// An endpoint's only access to the node. It exists only for a valid token.
@@ -75,6 +71,8 @@ pub(super) struct Session {
     pub caller: String,
     scopes: Vec<Scope>,
     token_hash: [u8; 32],
+    /// Whether this node may have missed the revocation of the token.
+    is_token_unconfirmed: bool,
 }
 
 impl Session {
@@ -95,8 +93,15 @@ impl Session {
 
     /// Only hashes are compared, so the duration of a comparison reveals nothing about a secret.
     fn authenticate_token(server: Arc<ServerState>, token_hash: [u8; 32]) -> ApiResult<Self> {
-        let view = server.node.get_cluster_view();
-        let (caller, scopes) = if server.bootstrap_token_hash == Some(token_hash) {
+        let now = server.node.get_time().monotonic;
+        let (view, access_status) = server
+            .node
+            .inspect_core(|core| (core.get_cluster_view().clone(), core.get_access_status(now)));
+        if access_status == AccessStatus::Removed {
+            return Err(create_removal_error());
+        }
+        let is_bootstrap_token = server.bootstrap_token_hash == Some(token_hash);
+        let (caller, scopes) = if is_bootstrap_token {
             (BOOTSTRAP_TOKEN_NAME.to_owned(), Scope::ALL.to_vec())
         } else if let Some(token) = view
             .tokens
@@ -109,6 +114,8 @@ impl Session {
             return Err(ApiError::from_unavailable(
                 "the token is not http.bootstrap_token, and this node has not yet received a world's tokens",
             ));
+        } else if access_status == AccessStatus::Unconfirmed {
+            return Err(create_unconfirmed_error());
         } else {
             return Err(create_authentication_error(
                 "the token is unknown or revoked",
@@ -120,7 +127,15 @@ impl Session {
             caller,
             scopes,
             token_hash,
+            is_token_unconfirmed: !is_bootstrap_token && access_status == AccessStatus::Unconfirmed,
         })
+    }
+
+    pub fn require_confirmed_token(&self) -> ApiResult<()> {
+        if self.is_token_unconfirmed {
+            return Err(create_unconfirmed_error());
+        }
+        Ok(())
     }
 
     pub fn require_scope(&self, scope: Scope) -> ApiResult<()> {
@@ -225,4 +240,14 @@ pub(super) fn parse_scopes(names: &[String]) -> Vec<Scope> {
 
 fn create_authentication_error(detail: &str) -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", detail)
+}
+
+fn create_unconfirmed_error() -> ApiError {
+    ApiError::from_unavailable(
+        "neither the directory nor a peer has confirmed this node's tokens; use another node",
+    )
+}
+
+pub(super) fn create_removal_error() -> ApiError {
+    ApiError::from_unavailable("this node was removed from the cluster; use another node")
 }

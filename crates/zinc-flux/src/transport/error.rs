@@ -31,6 +31,8 @@ pub(super) enum ConnectionError {
     UnexpectedNode(NodeId),
     #[error("another running process already uses node_id {0}")]
     DuplicateIdentity(NodeId),
+    #[error("node {0} was removed from the cluster; stop its process")]
+    RemovedNode(NodeId),
     #[error("the peer refused the connection: {0:?}")]
     Refused(String),
 }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use mio::Token;
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{LogId, NodeId};
 
 use super::Transport;
 use super::connection::Phase;
@@ -17,6 +17,30 @@ use super::message::{Control, Hello};
 use crate::certificates::verify_node_name;
 
 impl Transport {
+    /// Closes the connections of `nodes` and refuses their future ones.
+    pub fn set_removed_nodes(
+        &mut self,
+        now: Duration,
+        nodes: &[NodeId],
+        get_access_version: impl FnOnce() -> LogId,
+    ) {
+        if self.removed_nodes == nodes {
+            return;
+        }
+        (self.removed_nodes, self.access_version) = (nodes.to_vec(), get_access_version());
+        let connections = self.connections.iter().filter_map(|(&token, connection)| {
+            Some((
+                token,
+                connection
+                    .peer_id
+                    .filter(|peer_id| nodes.contains(peer_id))?,
+            ))
+        });
+        for (token, peer_id) in connections.collect::<Vec<_>>() {
+            self.close_connection(now, token, &ConnectionError::RemovedNode(peer_id));
+        }
+    }
+
     /// Sends a hello that identifies this node without selecting the connection.
     pub(super) fn send_introduction(&mut self, token: Token) {
         self.send_control(
@@ -68,6 +92,9 @@ impl Transport {
                 actual: hello.world_id,
                 expected: local.world_id,
             });
+        }
+        if self.removed_nodes.contains(&hello.node_id) {
+            return Err(ConnectionError::RemovedNode(hello.node_id));
         }
         if hello.node_id == local.node_id
             || connection

@@ -219,13 +219,13 @@ impl Transport {
         if self.acquire_warning_permit(now) {
             tracing::warn!(address = %connection.remote_address, %error, "a peer connection was refused");
         }
-        if !matches!(error, ConnectionError::Refused(_)) {
-            connection
-                .stream
-                .push_control(&Control::Refusal(error.to_string()));
-            // The connection closes whether or not the explanation is delivered.
-            let _ = connection.stream.write_messages(|| None);
-        }
+        connection.stream.push_control(&match error {
+            ConnectionError::Refused(_) => return,
+            ConnectionError::RemovedNode(_) => Control::Removal(self.access_version),
+            _ => Control::Refusal(error.to_string()),
+        });
+        // The connection closes whether or not the explanation is delivered.
+        let _ = connection.stream.write_messages(|| None);
     }
 
     fn handle_dial_failure(&mut self, now: Duration, peer_id: NodeId, error: &ConnectionError) {

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::WorldId;
-use zinc_flux_replication::{MAX_PACKET_BYTES, NodeId};
+use zinc_flux_replication::{LogId, MAX_PACKET_BYTES, NodeId};
 
 use super::error::ConnectionError;
 
@@ -44,6 +44,8 @@ pub(super) enum Control {
     Pong,
     /// Announces that the connection will close although its sender keeps running.
     Retire,
+    /// Refuses a removed node. It carries the sender's access version.
+    Removal(LogId),
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -1,8 +1,8 @@
 //! Carries packets between nodes over one mutual-TLS connection per peer.
 //!
-//! Invariant: a packet is attributed to a node only after that node's certificate, world and wire
-//! versions were checked. Delivery is best effort: connections open on demand, and packets are
-//! dropped when a peer is unreachable or its queue is full. No method blocks.
+//! Invariant: a packet is attributed to a node only after that node's certificate, world, wire
+//! versions and membership were checked. Delivery is best effort: connections open on demand, and
+//! packets are dropped when a peer is unreachable or its queue is full. No method blocks.
 
 mod connection;
 mod error;
@@ -26,7 +26,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use zinc_flux_cluster::has_only_frames;
 use zinc_flux_ledger::WorldId;
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{LogId, NodeId};
 
 use self::connection::{Connection, Phase};
 use self::error::ConnectionError;
@@ -52,6 +52,8 @@ pub(crate) enum TransportEvent {
     Activity(NodeId),
     /// The peer closed or refused its connection.
     Disconnected(NodeId),
+    /// A peer with this access version refused this node as removed.
+    Removal(LogId),
 }
 
 pub(crate) struct Transport {
@@ -59,6 +61,9 @@ pub(crate) struct Transport {
     hello: Hello,
     /// The credentials of future connections.
     pub credentials: Credentials,
+    /// The nodes that are refused, and the access version of the view that listed them.
+    removed_nodes: Vec<NodeId>,
+    access_version: LogId,
     registry: Registry,
     polled_sockets: PolledSockets,
     listener: TcpListener,
@@ -103,6 +108,8 @@ impl Transport {
                 generation: 0,
             },
             credentials,
+            removed_nodes: Vec::new(),
+            access_version: LogId::default(),
             registry: registry.try_clone()?,
             polled_sockets: PolledSockets::new()?,
             listener,
@@ -211,7 +218,8 @@ impl Transport {
             connection.record_packet(now);
             self.dirty_tokens.push(token);
         } else if peer.dial_token.is_none() {
-            self.dial_peer(now, peer_id, get_address(peer_id));
+            let address = get_address(peer_id).filter(|_| !self.removed_nodes.contains(&peer_id));
+            self.dial_peer(now, peer_id, address);
         }
     }
 
@@ -325,6 +333,14 @@ impl Transport {
         let connection = self.get_connection(token);
         match (connection.phase, message) {
             (_, Message::Control(Control::Refusal(reason))) => {
+                return Err(ConnectionError::Refused(reason));
+            }
+            (_, Message::Control(Control::Removal(version))) => {
+                // Without an ID, the sender may itself be a removed node.
+                if connection.peer_id.is_some() {
+                    self.events.push_back(TransportEvent::Removal(version));
+                }
+                let reason = ConnectionError::RemovedNode(self.hello.node_id).to_string();
                 return Err(ConnectionError::Refused(reason));
             }
             (Phase::Handshaking, Message::Control(Control::Hello(hello))) => {

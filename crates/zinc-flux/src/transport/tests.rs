@@ -392,3 +392,28 @@ fn polls_connection_only_while_it_carries_many_frames() {
         assert!(!is_polled || transport.get_next_timeout() <= network.now + interval);
     }
 }
+
+#[test]
+fn removed_node_loses_its_connection_and_cannot_reconnect() {
+    let mut network = Network::new();
+    network.deliver_packet(1, 0, b"first");
+    let version = LogId { term: 2, index: 9 };
+    network.endpoints[0]
+        .transport
+        .set_removed_nodes(network.now, &[NodeId(1)], || version);
+    network.wait_until(|network| network.count_connections(Phase::Active) == 0);
+    network
+        .endpoints
+        .iter_mut()
+        .for_each(|endpoint| endpoint.events.clear());
+
+    network.now += Duration::from_secs(3);
+    network.send_packet(0, 1, b"withheld");
+    network.send_packet(1, 0, b"refused");
+    network.wait_until(|network| !network.endpoints[1].events.is_empty());
+    assert_eq!(network.endpoints[0].events, []);
+    assert_eq!(
+        network.endpoints[1].events,
+        [TransportEvent::Removal(version)]
+    );
+}

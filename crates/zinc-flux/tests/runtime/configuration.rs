@@ -192,6 +192,9 @@ fn added_node_shares_world_seeds_and_authority() {
         configs[0].peer.as_ref().unwrap().seeds
     );
     Node::start(config).unwrap();
+    std::fs::remove_dir_all(directory.path().join("config/node-3")).unwrap();
+    let config = add_node_config(directory.path(), &node).unwrap();
+    assert_eq!(config.node_id, NodeId(4));
     let result = add_node_config(write_configs(1).0.path(), &node);
     assert!(matches!(
         result,

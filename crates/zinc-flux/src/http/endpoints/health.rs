@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{AccessStatus, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{Request, Response};
 
 use super::{ApiError, ApiResult, expect_response};
-use crate::http::session::ServerState;
+use crate::http::session::{ServerState, create_removal_error};
 
 /// Succeeds while the node runs.
 #[utoipa::path(get, path = "/healthz", responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
@@ -21,6 +21,10 @@ pub async fn check_liveness(State(server): State<Arc<ServerState>>) -> ApiResult
 /// Succeeds once the world runs and every replica of the node has rejoined and caught up.
 #[utoipa::path(get, path = "/readyz", responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
 pub async fn check_readiness(State(server): State<Arc<ServerState>>) -> ApiResult<&'static str> {
+    let now = server.node.get_time().monotonic;
+    if server.node.inspect_core(|core| core.get_access_status(now)) == AccessStatus::Removed {
+        return Err(create_removal_error());
+    }
     let response = server
         .node
         .send_request(Request::Control(ControlRequest::CheckReadiness))

@@ -11,7 +11,8 @@ use zinc_flux_api::{Token, TokenList, TokenRequest};
 use zinc_flux_cluster::control::{ControlRequest, TokenRecord};
 
 use super::{ApiError, ApiResult, JsonBody, Session};
-use crate::http::session::{BOOTSTRAP_TOKEN_NAME, hash_secret, parse_scopes};
+use crate::http::session::{BOOTSTRAP_TOKEN_NAME, parse_scopes};
+use crate::token_hash::hash_secret;
 
 const SECRET_LENGTH_RANGE: RangeInclusive<usize> = 32..=256;
 

@@ -1,7 +1,7 @@
 //! Tokens, scopes and TLS.
 
 use zinc_flux_client::ClientError;
-use zinc_flux_client::api::{ChangeQuery, Scope};
+use zinc_flux_client::api::{ChangeQuery, NodeState, Scope};
 
 use super::*;
 
@@ -148,20 +148,101 @@ async fn https_requires_the_authority_of_the_cluster() {
     }
 }
 
+async fn remove_first_node(cluster: &HttpCluster) {
+    poll_until(async || {
+        let progress = cluster.client.set_node_state(0, NodeState::Removed).await;
+        progress.unwrap().state == NodeState::Removed
+    })
+    .await;
+}
+
+async fn wait_for_removal_error(cluster: &HttpCluster) {
+    for path in ["/v1/status", "/readyz"] {
+        poll_until(async || {
+            let (status, body) = cluster.get_json(path).await;
+            status == 503 && body["detail"].as_str().unwrap().contains("was removed")
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
-async fn removed_node_refuses_a_revoked_token() {
+async fn removed_node_is_refused_until_it_is_activated() {
     let cluster = HttpCluster::start(4);
+    remove_first_node(&cluster).await;
+    wait_for_removal_error(&cluster).await;
+    wait_until(|| cluster.nodes[0].get_io_metrics().connection_count == 0);
+    cluster
+        .client
+        .set_node_state(0, NodeState::Active)
+        .await
+        .unwrap();
+    poll_until(async || cluster.post_new_command(json!([build_mine(42, 1)])).await.0 == 200).await;
+}
+
+#[tokio::test]
+async fn node_that_was_removed_while_stopped_is_refused_by_restarted_peers() {
+    let mut cluster = HttpCluster::start(4);
+    cluster.nodes.remove(0);
+    remove_first_node(&cluster).await;
+    wait_until(|| {
+        cluster
+            .nodes
+            .iter()
+            .all(|node| node.get_cluster_view().iter_members().count() == 3)
+    });
+    cluster.nodes.clear();
+    cluster.nodes.extend(
+        cluster
+            .configs
+            .iter()
+            .map(|config| Node::start(config.clone()).unwrap()),
+    );
+    wait_for_removal_error(&cluster).await;
+    cluster
+        .client
+        .execute_operations(0, parse_operations([build_mine(42, 5)]))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn node_that_starts_alone_serves_only_diagnostics_to_stored_tokens() {
+    let mut cluster = HttpCluster::start(3);
     let secret = create_token(&cluster, "gateway", &[Scope::Read]).await;
-    poll_until(async || {
-        let request = cluster.build_request(Method::PUT, "/v1/nodes/0/state");
-        fetch_json(request.body(r#"{"state": "removed"}"#)).await.1["state"] == "removed"
-    })
-    .await;
-    wait_until(|| cluster.nodes[0].get_cluster_view().iter_members().count() == 3);
-    cluster.client.revoke_token("gateway").await.unwrap();
-    poll_until(async || {
-        let request = cluster.build_anonymous_request(Method::GET, "/v1/world");
-        fetch_json(request.bearer_auth(&secret)).await.0 == 401
-    })
-    .await;
+    wait_until(|| !cluster.nodes[0].get_cluster_view().tokens.is_empty());
+    cluster.nodes.remove(0).shut_down().unwrap();
+    cluster.nodes.clear();
+    cluster
+        .nodes
+        .push(Node::start(cluster.configs[0].clone()).unwrap());
+    let fetch_path = |path| {
+        fetch_json(
+            cluster
+                .build_anonymous_request(Method::GET, path)
+                .bearer_auth(&secret),
+        )
+    };
+    assert_problem(&fetch_path("/v1/world").await, 503, "has confirmed");
+    assert_eq!(fetch_path("/v1/status").await.0, 200);
+    assert_eq!(cluster.get_json("/v1/world").await.0, 200);
+
+    // Two of three restarted replicas do not start the directory, so the peer confirms the token.
+    let _peer = Node::start(cluster.configs[1].clone()).unwrap();
+    poll_until(async || fetch_path("/v1/world").await.0 == 200).await;
+}
+
+#[tokio::test]
+async fn hashed_bootstrap_token_accepts_the_token_and_not_the_hash() {
+    let mut cluster = HttpCluster::start(1);
+    let hash = zinc_flux::hash_bootstrap_token(&cluster.client_config.token);
+    let mut config = cluster.configs[0].clone();
+    config.http.as_mut().unwrap().bootstrap_token = Some(format!("{hash}0"));
+    assert!(config.validate().is_err());
+    config.http.as_mut().unwrap().bootstrap_token = Some(hash.clone());
+    cluster.nodes.clear();
+    cluster.nodes.push(Node::start(config).unwrap());
+    poll_until(async || cluster.get_json("/v1/world").await.0 == 200).await;
+    let request = cluster.build_anonymous_request(Method::GET, "/v1/world");
+    assert_eq!(fetch_json(request.bearer_auth(hash)).await.0, 401);
 }

@@ -1,0 +1,160 @@
+//! Spreads token revocations and node removals to nodes that cannot reach the directory.
+//!
+//! Such a node compares its view with each peer that it hears from, and fetches a newer one.
+//! Invariant: stored tokens count as current only while the directory, or a peer without newer
+//! ones, has answered recently. Commands thus continue without the directory, but a node that
+//! starts on an old disk, or that no peer reaches, forwards nothing for a revoked token.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use zinc_flux_replication::{LogId, NodeId};
+
+use super::ClusterView;
+use super::protocol::PeerRequest;
+use crate::NodeCore;
+use crate::context::{Channel, Context};
+
+/// Peers are probed once the directory has been silent for longer than a report interval.
+const DIRECTORY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The minimum time between two probes of one peer, and between two fetches of a view.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// One more than this node and the directory's replicas, so that a sample includes another member.
+const RANDOM_PROBE_COUNT: usize = 5;
+/// How long one confirmation of the stored tokens lasts.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whether a node may act for its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccessStatus {
+    /// The directory or a peer has recently confirmed the node's tokens.
+    Confirmed,
+    /// The node may have missed a revocation.
+    Unconfirmed,
+    /// An operator has removed the node, so its peers refuse it.
+    Removed,
+}
+
+/// A message on [`Channel::Access`].
+#[derive(Serialize, Deserialize)]
+struct AccessProbe {
+    /// The sender's [`ClusterView::get_access_version`].
+    version: LogId,
+    needs_reply: bool,
+}
+
+#[derive(Default)]
+pub(super) struct AccessMonitor {
+    probe_start_time: Duration,
+    next_probe_times: FxHashMap<NodeId, Duration>,
+    next_fetch_time: Duration,
+    confirmation_deadline: Duration,
+    confirming_peer: Option<NodeId>,
+    /// The access version of the latest peer that refused this node as removed.
+    removal_version: LogId,
+}
+
+impl AccessMonitor {
+    pub fn handle_directory_response(&mut self, now: Duration) {
+        self.probe_start_time = now + DIRECTORY_SILENCE_TIMEOUT;
+        self.confirmation_deadline = now + CONFIRMATION_TIMEOUT;
+        self.next_probe_times.clear();
+    }
+
+    /// Probes `peer` unless the directory answers or `peer` was probed recently.
+    #[inline]
+    pub fn probe_peer(&mut self, context: &mut Context, view: &ClusterView, peer: NodeId) {
+        let now = context.now.monotonic;
+        if now < self.probe_start_time || view.world.is_none() || peer == context.config.node_id {
+            return;
+        }
+        let probe_time = self.next_probe_times.entry(peer).or_default();
+        if now >= *probe_time {
+            *probe_time = now + PROBE_INTERVAL;
+            send_probe(context, view, peer, true);
+        }
+    }
+
+    /// Finds a peer for a node that holds no replica, and therefore hears from none.
+    pub fn handle_report_timeout(&mut self, context: &mut Context, view: &ClusterView) {
+        let is_peer_silent =
+            context.now.monotonic + CONFIRMATION_TIMEOUT / 2 >= self.confirmation_deadline;
+        if is_peer_silent || self.confirming_peer.is_none() {
+            let members = view.iter_members().map(|(node, _)| node);
+            for peer in context.random.choose_multiple(members, RANDOM_PROBE_COUNT) {
+                self.probe_peer(context, view, peer);
+            }
+        }
+        if let Some(peer) = self.confirming_peer {
+            self.probe_peer(context, view, peer);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        view: &ClusterView,
+        peer: NodeId,
+        payload: &[u8],
+    ) -> postcard::Result<()> {
+        let probe: AccessProbe = postcard::from_bytes(payload)?;
+        // A node without a view has no tokens to confirm, and gets its view from the directory.
+        if view.world.is_none() {
+            return Ok(());
+        }
+        let now = context.now.monotonic;
+        if probe.version <= view.version {
+            self.confirmation_deadline = now + CONFIRMATION_TIMEOUT;
+            self.confirming_peer = Some(peer);
+        } else if now >= self.next_fetch_time {
+            self.next_fetch_time = now + PROBE_INTERVAL;
+            context.send_notification(peer, PeerRequest::FetchView(view.version));
+        }
+        if probe.needs_reply {
+            send_probe(context, view, peer, false);
+        }
+        Ok(())
+    }
+}
+
+fn send_probe(context: &mut Context, view: &ClusterView, peer: NodeId, needs_reply: bool) {
+    let version = view.get_access_version();
+    context.send_message(
+        peer,
+        Channel::Access,
+        &AccessProbe {
+            version,
+            needs_reply,
+        },
+    );
+}
+
+impl NodeCore {
+    /// Returns whether this node may act for its clients at the monotonic time `now`.
+    pub fn get_access_status(&self, now: Duration) -> AccessStatus {
+        let (monitor, view) = (&self.control.agent.access, self.get_cluster_view());
+        if monitor.removal_version > view.version || self.is_removed(self.context.config.node_id) {
+            AccessStatus::Removed
+        } else if now < monitor.confirmation_deadline || view.members.len() == 1 {
+            AccessStatus::Confirmed
+        } else {
+            AccessStatus::Unconfirmed
+        }
+    }
+
+    /// Returns the removed nodes in ascending order. A driver must refuse their connections.
+    pub fn get_removed_nodes(&self) -> &[NodeId] {
+        self.control.agent.get_removed_nodes()
+    }
+
+    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
+        self.get_removed_nodes().binary_search(&node).is_ok()
+    }
+
+    /// Records that a peer whose access version is `version` refused this node as removed.
+    pub fn handle_removal_notice(&mut self, version: LogId) {
+        let removal_version = &mut self.control.agent.access.removal_version;
+        *removal_version = version.max(*removal_version);
+    }
+}

@@ -1,0 +1,93 @@
+//! Revoked tokens and removed nodes, on nodes that cannot reach the directory.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::control::{
+    AccessStatus, ControlRequest, ControlResponse, MemberState, TokenRecord,
+};
+use zinc_flux_cluster::{NodeId, RegionRequest, Request, RequestError};
+use zinc_flux_ledger::RegionId;
+
+use crate::harness::TestCluster;
+use crate::operator::start_world;
+
+fn get_access_status(cluster: &mut TestCluster, node: u32) -> AccessStatus {
+    let now = cluster.time;
+    cluster.get_core(node).get_access_status(now)
+}
+
+#[test]
+fn revocation_spreads_from_the_leader_that_an_isolated_node_forwards_to() {
+    let mut cluster = start_world(24, 24);
+    let token = TokenRecord {
+        name: "shop".into(),
+        secret_hash: [7; 32],
+        scopes: vec!["read".into()],
+    };
+    cluster
+        .execute_control(0, ControlRequest::CreateToken(token))
+        .unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    // Node 23 shares no group with node 10, and node 10 is not a seed.
+    cluster.nodes[23].blocked_peers = (0..23).filter(|&peer| peer != 10).collect();
+    cluster
+        .execute_control(0, ControlRequest::RevokeToken("shop".into()))
+        .unwrap();
+    assert_eq!(cluster.get_core(23).get_cluster_view().tokens.len(), 1);
+    cluster.wait_until(2, |cluster| {
+        cluster.submit_request(23, Request::Region(RegionId(10), RegionRequest::GetStatus));
+        cluster.get_core(23).get_cluster_view().tokens.is_empty()
+    });
+}
+
+#[test]
+fn tokens_stay_confirmed_without_the_directory_but_not_without_peers() {
+    let mut cluster = start_world(6, 2);
+    let idle_node = cluster.add_node();
+    cluster.wait_until(5, |cluster| {
+        cluster.get_core(idle_node).get_cluster_view().is_running()
+    });
+    (0..3).for_each(|node| cluster.kill_node(node));
+    for _ in 0..700 {
+        cluster.run_for(Duration::from_millis(100));
+        for node in [3, idle_node] {
+            assert_eq!(
+                get_access_status(&mut cluster, node),
+                AccessStatus::Confirmed
+            );
+        }
+    }
+    assert_eq!(cluster.get_core(idle_node).get_region_ids(), []);
+    for (partition_index, timeout_s, expected_status) in [
+        (1, 6, AccessStatus::Unconfirmed),
+        (0, 1, AccessStatus::Confirmed),
+    ] {
+        cluster.nodes[3].partition_index = partition_index;
+        cluster.wait_until(timeout_s, |cluster| {
+            get_access_status(cluster, 3) == expected_status
+        });
+    }
+}
+
+#[test]
+fn requests_of_a_removed_node_are_not_served() {
+    let mut cluster = start_world(4, 4);
+    let request = Request::Region(RegionId(0), RegionRequest::GetStatus);
+    cluster.execute_request(3, request.clone()).unwrap();
+    let (node, state) = (NodeId(3), MemberState::Removed);
+    cluster.wait_until(15, |cluster| {
+        let response = cluster.execute_control(0, ControlRequest::SetMemberState { node, state });
+        matches!(
+            response,
+            Ok(ControlResponse::Member {
+                state: MemberState::Removed,
+                ..
+            })
+        )
+    });
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(
+        cluster.execute_request(3, request).err(),
+        Some(RequestError::Timeout)
+    );
+}
