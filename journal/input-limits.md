@@ -20,8 +20,18 @@ seed follows from the world and node IDs, which are not secret.
 Accounts were limited, but not their balances, and arriving parcels were not limited at all. A region could outgrow the
 256 MiB packet, which the transport dropped silently, so that none of its replicas could be replaced. Balances are now
 limited, parcels wait in escrow at twice the limits, and a packet may have 1 GiB. By calculation, cells, accounts, state
-and keys at their limits take about 700 MiB. Link counters and the destinations of departed accounts come on top, and
-the latter are unbounded; an oversized snapshot is logged as an error. Chunked transfers would remove the limit.
+and keys at their limits take about 700 MiB. Link counters and up to 200 MiB of departed accounts come on top;
+an oversized snapshot is logged as an error. Chunked transfers would remove the limit.
+
+## Departed accounts
+
+A region remembers where each account went, and that table had no bound.
+
+| Option | Result |
+|---|---|
+| Evict the oldest entries | Rejected: a late credit would create a second copy of the account |
+| Keep a Bloom filter of evicted entries | Rejected: it refuses some new accounts, and cannot name a destination |
+| A compact table with a limit of 2^24, beyond which carries are refused | Chosen |
 
 ## Reads in a batch
 

@@ -91,7 +91,8 @@ impl NodeHandle {
     /// Appends the events since the previous call to `events`.
     ///
     /// While 262,144 events are pending, further commit outcomes, account arrivals and link events
-    /// are dropped and counted in [`IoMetrics::dropped_event_count`].
+    /// are dropped and counted in [`IoMetrics::dropped_event_count`]. Pending events that cancel
+    /// each other, such as an acquisition and its release, may then be removed together.
     pub fn poll_events(&self, events: &mut Vec<HostEvent>) {
         self.get_driver().lock_state().events.drain_into(events);
     }

@@ -401,8 +401,8 @@ impl RegionState {
     }
 
     fn explain_missing_account(&self, account: AccountId) -> Refusal {
-        match self.destinations.get(&account) {
-            Some(&to_region) => Refusal::AccountMoved { account, to_region },
+        match self.departures.get(account) {
+            Some(to_region) => Refusal::AccountMoved { account, to_region },
             None => Refusal::AccountNotFound { account },
         }
     }

@@ -7,6 +7,7 @@
 mod apply;
 mod columns;
 mod cut;
+mod departures;
 mod execution;
 mod feed;
 mod key_rows;
@@ -63,8 +64,7 @@ pub struct RegionState {
     pub(crate) columns: Columns,
     pub(crate) links: Vec<Link>,
     pub(crate) accounts: BTreeMap<AccountId, Account>,
-    /// The destination of each account that left and has not returned.
-    pub(crate) destinations: BTreeMap<AccountId, RegionId>,
+    pub(crate) departures: departures::Departures,
     pub(crate) application_state: ApplicationState,
     /// The greatest version that any application state entry has had here.
     pub(crate) state_version: u64,
@@ -183,7 +183,7 @@ impl RegionState {
         if let Some(contents) = self.accounts.get(&account) {
             return AccountLookup::Present(contents.clone());
         }
-        let Some(&to_region) = self.destinations.get(&account) else {
+        let Some(to_region) = self.departures.get(account) else {
             return AccountLookup::Unknown;
         };
         let links = self.links.iter().filter(|link| link.peer == to_region);

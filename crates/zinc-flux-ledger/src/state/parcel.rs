@@ -5,8 +5,8 @@
 use super::execution::{check_limit, measure_state};
 use super::{Parcel, RegionState, Undo};
 use crate::limits::{
-    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
-    MAX_STATE_KEY_BYTES,
+    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_DEPARTED_ACCOUNT_COUNT,
+    MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES,
 };
 use crate::record::Sign;
 use crate::{Account, AccountId, ApplicationState, Location, Refusal, RegionId};
@@ -39,17 +39,22 @@ impl RegionState {
         if !self.links[link].has_parcel_capacity(account) {
             return Err(Refusal::ParcelEscrowFull { to_region });
         }
+        check_limit(
+            "the departed account count",
+            self.departures.account_count + 1,
+            MAX_DEPARTED_ACCOUNT_COUNT,
+        )?;
         let account = self
             .replace_account(account_id, None)
             .expect("the account was found above");
-        self.destinations.insert(account_id, to_region);
+        self.departures.insert(account_id, to_region);
         self.links[link].push_parcel(account_id, account, self.state_version);
         Ok(link)
     }
 
     pub(super) fn revert_carry(&mut self, link: usize) {
         let parcel = self.links[link].pop_parcel();
-        self.destinations.remove(&parcel.account_id);
+        self.departures.remove(parcel.account_id);
         self.replace_account(parcel.account_id, Some(parcel.account));
     }
 
@@ -77,7 +82,7 @@ impl RegionState {
             link,
             parcel: parcel.clone(),
             previous: self.replace_account(account_id, Some(merged)),
-            destination: self.destinations.remove(&account_id),
+            destination: self.departures.remove(account_id),
             state_version: self.state_version,
         };
         self.state_version = self.state_version.max(parcel.state_version);
@@ -116,10 +121,9 @@ impl RegionState {
             .counters
             .count_parcel(&undo.parcel, Sign::Debit);
         self.replace_account(undo.parcel.account_id, undo.previous);
-        self.destinations.extend(
-            undo.destination
-                .map(|region| (undo.parcel.account_id, region)),
-        );
+        if let Some(to_region) = undo.destination {
+            self.departures.insert(undo.parcel.account_id, to_region);
+        }
         self.state_version = undo.state_version;
     }
 
@@ -213,6 +217,26 @@ mod tests {
         ));
         state.send_parcel(AccountId(1), RegionId(1)).unwrap();
         credit_account(&mut state, 2).unwrap();
+    }
+
+    #[test]
+    fn full_departure_table_refuses_carries_until_an_account_returns() {
+        let mut state = create_state();
+        credit_account(&mut state, 1).unwrap();
+        credit_account(&mut state, 2).unwrap();
+        let link = state.send_parcel(AccountId(1), RegionId(1)).unwrap();
+        state.departures.account_count = MAX_DEPARTED_ACCOUNT_COUNT;
+        assert!(matches!(
+            state.send_parcel(AccountId(2), RegionId(1)),
+            Err(Refusal::LimitExceeded { .. })
+        ));
+        assert!(matches!(
+            credit_account(&mut state, 1),
+            Err(Refusal::AccountMoved { .. })
+        ));
+        let parcel = state.links[link].pop_parcel();
+        state.credit_parcel(link, &parcel).unwrap();
+        state.send_parcel(AccountId(2), RegionId(1)).unwrap();
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl RegionState {
             links: definition.links.iter().map(Link::new).collect(),
             state_version: versions.max().unwrap_or(0),
             accounts,
-            destinations: Default::default(),
+            departures: Default::default(),
             application_state,
             state_bytes: 0,
             balance_count: 0,
