@@ -29,3 +29,7 @@ hangs are reported by the hosts themselves, so they pause the region for 10 minu
 The first crash follows committed ticks and is not counted. A region that crashes every host is
 therefore paused after the third crash. The three are never down together because of it: the third
 leader needs a quorum, so an earlier host must have restarted.
+
+Counting crashes during a leader's first second, and not only its first tick, was considered and not
+built. It would catch a defect that needs the rewound interior flow to recur. But every region of a
+crashing process would then count, and healthy ones would pause for up to 10 minutes.

@@ -92,10 +92,17 @@ fn crashes_before_the_first_tick_pause_the_region_for_a_while() {
     for _ in 0..3 {
         assert!(!cluster.read_status(REGION_0).is_paused);
         let leader = cluster.wait_for_leader(REGION_0);
+        cluster.execute_operation(REGION_0, mine_ore(5));
         cluster.kill_process(leader);
         cluster.start_node(leader);
         cluster.run_for(Duration::from_millis(500));
     }
     assert!(cluster.read_status(REGION_0).is_paused);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    assert_eq!(cluster.read_player_balance(REGION_0), 20);
+    assert_eq!(
+        cluster.run_audit(0, false).result.verdict,
+        AuditVerdict::Balanced
+    );
     cluster.wait_for_leader(REGION_0);
 }
