@@ -18,6 +18,9 @@ from ..history import NO_RESPONSE, RETRYABLE_STATUSES, HistoryWriter, JsonObject
 
 # Above the server's 5 s limit, so that a client also receives its 503 responses.
 REQUEST_TIMEOUT_S = 7.0
+CONNECT_TIMEOUT_S = 1.0
+# After a failed connection, a node is skipped for this many times the duration of the attempt.
+RETRY_DELAY_FACTOR = 5
 PROGRESS_TIMEOUT_S = 180.0
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 
@@ -55,16 +58,34 @@ class Session:
         self.urls: dict[int, str] = {node["id"]: node["http_url"] for node in cluster["nodes"]}
         self.authorization = {"Authorization": f"Bearer {cluster['token']}"}
         self.stop_event = threading.Event()
+        self._retry_times = dict.fromkeys(self.urls, 0.0)
         self._tls_context = ssl.create_default_context(cadata=cluster.get("ca_certificate"))
+
+    def choose_node(self) -> int:
+        """Returns a random node, preferably one whose retry delay has ended."""
+        now = time.monotonic()
+        nodes = [node for node, retry_time in self._retry_times.items() if retry_time <= now]
+        return random.choice(nodes or list(self.urls))
 
     def open_connection(self, node: int | None, timeout_s: float) -> http.client.HTTPConnection:
         """Returns a connection to `node`, or to a random node."""
-        url = urlsplit(self.urls[random.choice(list(self.urls)) if node is None else node])
+        node = self.choose_node() if node is None else node
+        url = urlsplit(self.urls[node])
+        connection = http.client.HTTPConnection(url.netloc, timeout=CONNECT_TIMEOUT_S)
         if url.scheme == "https":
-            return http.client.HTTPSConnection(
-                url.netloc, timeout=timeout_s, context=self._tls_context
+            connection = http.client.HTTPSConnection(
+                url.netloc, timeout=CONNECT_TIMEOUT_S, context=self._tls_context
             )
-        return http.client.HTTPConnection(url.netloc, timeout=timeout_s)
+        start = time.monotonic()
+        try:
+            connection.connect()
+        except OSError:
+            # A refusal takes no time, so a restarted node receives requests at once.
+            end = time.monotonic()
+            self._retry_times[node] = end + RETRY_DELAY_FACTOR * (end - start)
+            raise
+        connection.sock.settimeout(timeout_s)
+        return connection
 
     def send_request(
         self,
