@@ -26,9 +26,9 @@ pub use metrics::CoreMetrics;
 pub use node::NodeCore;
 pub use region::{
     CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy,
-    MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, ReconcileReply,
-    ReconcileStep, ReconciliationReport, RegionRequest, RegionResponse, RegionStatus, RegionTick,
-    SealedRegionTick, TickError,
+    MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
+    MAX_SNAPSHOT_PART_BYTES, ReconcileReply, ReconcileStep, ReconciliationReport, RegionRequest,
+    RegionResponse, RegionStatus, RegionTick, SealedRegionTick, TickError,
 };
 pub use request::{
     MAX_PENDING_REQUEST_COUNT, Request, RequestError, RequestId, RequestResult, Response,

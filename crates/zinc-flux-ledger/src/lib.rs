@@ -38,6 +38,6 @@ pub use ids::*;
 pub use leader::RegionLeader;
 pub use state::{
     AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, LinkCounters,
-    ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
+    LoggedColumn, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
 };
 pub use tick::{Flux, OpenTick, SealedTick, SendSummary};

@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
-use zinc_flux::audit::ExportLine;
+use zinc_flux::audit::build_export_line;
 use zinc_flux_api::{Audit, AuditVerdict};
 use zinc_flux_client::{Client, ClientError};
 
@@ -137,7 +137,7 @@ fn require_balance(audit: &Audit) -> Result<()> {
 async fn export_cut(client: &Client, audit: &Audit, mut file: AtomicFile) -> Result<()> {
     let epoch = audit.epoch;
     let format_line = move |snapshot: Bytes| {
-        Ok(serde_json::to_string(&ExportLine::from_snapshot(epoch, &snapshot)?)? + "\n")
+        Ok(serde_json::to_string(&build_export_line(epoch, &snapshot)?)? + "\n")
     };
     download_cut(client, audit, format_line, |line| {
         file.write_bytes(line.as_bytes())

@@ -109,6 +109,7 @@ impl Leadership {
             // A committed cut never changes, so even a deposed leader may report it.
             RegionRequest::TakeCut { .. }
             | RegionRequest::ReadCutSnapshot { .. }
+            | RegionRequest::ReadCutSnapshotPart { .. }
             | RegionRequest::SampleCells { .. }
             | RegionRequest::GetStatus => {
                 return self.send_response(

@@ -37,7 +37,7 @@ pub use self::reconcile::{LinkDiscrepancy, ReconcileReply, ReconcileStep, Reconc
 use self::replica::Replica;
 pub use self::request::{
     CellRange, CellSample, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_READ_VALUE_COUNT, RegionRequest, RegionResponse,
+    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse,
 };
 pub use self::status::{DegradedLink, RegionStatus};
 use self::tick::Checkouts;
@@ -149,6 +149,9 @@ impl RegionHost {
                 }
             }
             (GroupEvent::SnapshotRequested { request }, Some(replica)) => {
+                // Every replica of a growing region takes snapshots to compact its log.
+                let extension = self.timeout_extension.include_region(&replica.state);
+                context.replication.extend_timeouts(extension);
                 context
                     .replication
                     .provide_snapshot(request, replica.state.encode_snapshot().into());

@@ -3,12 +3,13 @@
 //! Invariant: a response that no record backs is sent only after a quorum has confirmed the
 //! leadership (ReadIndex). There is no lease, so no clock affects it.
 
+use bytes::Bytes;
 use zinc_flux_ledger::{QuantityId, Refusal, RegionState};
 
 use super::leadership::{DeferredResponse, Leadership};
 use super::{
-    CellRange, CellSample, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, RegionRequest,
-    RegionResponse, get_group_id,
+    CellRange, CellSample, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
+    MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse, get_group_id,
 };
 use crate::RequestError;
 use crate::context::Context;
@@ -108,13 +109,13 @@ impl Leadership {
                 RegionResponse::Cut(Box::new(cut.report.clone()))
             }
             RegionRequest::ReadCutSnapshot { epoch } => {
-                let snapshot = state
-                    .get_cut(epoch)
-                    .ok()
-                    .and_then(|cut| cut.snapshot.clone());
-                RegionResponse::Snapshot(
-                    snapshot.ok_or(RequestError::CutEvicted { region, epoch })?,
-                )
+                RegionResponse::Snapshot(get_cut_snapshot(state, epoch)?.clone())
+            }
+            RegionRequest::ReadCutSnapshotPart { epoch, offset } => {
+                let snapshot = get_cut_snapshot(state, epoch)?;
+                let mut part = snapshot.slice(offset.min(snapshot.len())..);
+                part.truncate(MAX_SNAPSHOT_PART_BYTES);
+                RegionResponse::Snapshot(part)
             }
             RegionRequest::Reconcile(peer, step) => RegionResponse::ReconcileReply(Box::new(
                 step.evaluate_read(&self.exchange, state, peer)?,
@@ -122,6 +123,12 @@ impl Leadership {
             request => unreachable!("{request:?} is not a read"),
         })
     }
+}
+
+fn get_cut_snapshot(state: &RegionState, epoch: u64) -> Result<&Bytes, RequestError> {
+    let (region, cut) = (state.get_id(), state.get_cut(epoch).ok());
+    cut.and_then(|cut| cut.snapshot.as_ref())
+        .ok_or(RequestError::CutEvicted { region, epoch })
 }
 
 fn read_cells(
@@ -144,7 +151,11 @@ fn read_cells(
     let columns = select_quantities(state, quantities, cell_count)?
         .into_iter()
         .filter_map(|quantity| {
-            Some((quantity, state.get_cells(quantity)?[cells.clone()].to_vec()))
+            let mut values = Vec::new();
+            state
+                .get_column(quantity)?
+                .append_range(cells.clone(), &mut values);
+            Some((quantity, values))
         });
     Ok(CellRange {
         tick: state.get_tick(),
@@ -176,13 +187,14 @@ fn sample_cells(
     );
     let quantities = select_quantities(state, quantities, (offsets.len() * rows.len()) as u32)?;
     let columns = quantities.into_iter().filter_map(|quantity| {
-        let cells = state.get_cells(quantity)?;
-        let rows = rows.iter().map(|row| &cells[row * row_length as usize..]);
-        Some((
-            quantity,
-            rows.flat_map(|row| offsets.iter().map(|&offset| row[offset]))
-                .collect(),
-        ))
+        let (column, mut values) = (state.get_column(quantity)?, Vec::new());
+        for row in &rows {
+            for offset in &offsets {
+                let cell = row * row_length as usize + offset;
+                column.append_range(cell..cell + 1, &mut values);
+            }
+        }
+        Some((quantity, values))
     });
     Ok(CellSample {
         width: offsets.len() as u32,

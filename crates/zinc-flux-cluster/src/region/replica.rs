@@ -13,7 +13,7 @@ use super::backlog::Backlog;
 use super::failure::FailureHistory;
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
-use super::takeover::TakeoverBudget;
+use super::takeover::{TakeoverBudget, is_large_region};
 use super::{NodeCondition, get_group_id};
 use crate::context::Context;
 use crate::{CommitId, CommitOutcome, HostEventKind};
@@ -59,6 +59,9 @@ impl Replica {
         id: LogId,
         record: &[u8],
     ) -> Result<Option<CutMarker>, RecordError> {
+        // A follower's snapshot only lets an export survive a failover.
+        self.state
+            .set_omits_cut_snapshots(self.elected_term.is_none() && is_large_region(&self.state));
         let applied = self.state.apply_record(id.index, record)?;
         while let Some(commit_id) = (self.unresolved_commits)
             .pop_front_if(|commit| (commit.term, commit.index) <= (id.term, id.index))

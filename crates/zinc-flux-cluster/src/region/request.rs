@@ -20,6 +20,8 @@ use super::{
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
 /// The most cell values that one read may cover.
 pub const MAX_READ_VALUE_COUNT: usize = 1 << 20;
+/// Bytes in every part of a snapshot except the last, which is shorter.
+pub const MAX_SNAPSHOT_PART_BYTES: usize = 512 << 10;
 /// The most entries in one page of the command feed.
 pub const MAX_FEED_PAGE_ENTRY_COUNT: u32 = 1024;
 
@@ -95,6 +97,14 @@ pub enum RegionRequest {
         /// The epoch of the cut.
         epoch: u64,
     },
+    /// Returns `Snapshot`: up to [`MAX_SNAPSHOT_PART_BYTES`] of the result of `ReadCutSnapshot`.
+    /// Unlike a whole snapshot, a part does not delay the packets behind it.
+    ReadCutSnapshotPart {
+        /// The epoch of the cut.
+        epoch: u64,
+        /// The index of the first byte.
+        offset: usize,
+    },
 }
 
 fn estimate_size(command: &Command) -> usize {
@@ -117,7 +127,9 @@ impl RegionRequest {
     /// Returns how long the origin waits for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
-            Self::ReadCutSnapshot { .. } | Self::ReconcileLink { .. } => Duration::from_secs(30),
+            Self::ReadCutSnapshot { .. }
+            | Self::ReadCutSnapshotPart { .. }
+            | Self::ReconcileLink { .. } => Duration::from_secs(30),
             _ => Duration::from_secs(5),
         }
     }

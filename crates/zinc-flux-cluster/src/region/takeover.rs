@@ -15,8 +15,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(1);
 /// The time allowed for copying or encoding `MAX_VALUE_COUNT` values on a loaded host.
 const COPY_DURATION: Duration = Duration::from_millis(200);
 
+/// Copying an account takes about as long as copying this many cell values.
+const VALUE_COUNT_PER_ACCOUNT: usize = 8;
+
+/// Returns the cost of copying or encoding `state`, in cell values.
 fn count_values(state: &RegionState) -> usize {
     state.get_cell_count() as usize * state.get_quantities().len()
+        + state.get_accounts().len() * VALUE_COUNT_PER_ACCOUNT
+        + state.count_departed_accounts()
+}
+
+/// Returns whether copying or encoding `state` delays the node's other work noticeably.
+pub(super) fn is_large_region(state: &RegionState) -> bool {
+    count_values(state) > MAX_VALUE_COUNT
 }
 
 /// The extra silence that a node tolerates, because its largest region exceeds the budget and its
@@ -56,7 +67,9 @@ impl TakeoverBudget {
 
 #[cfg(test)]
 mod tests {
-    use zinc_flux_ledger::{QuantityDefinition, RegionDefinition, RegionId, TickRate};
+    use zinc_flux_ledger::{
+        AccountId, QuantityDefinition, RegionContents, RegionDefinition, RegionId, TickRate,
+    };
 
     use super::*;
 
@@ -78,6 +91,21 @@ mod tests {
         let increases = [1, 3, 2, 4]
             .map(|factor| extension.include_region(&create_region(factor * MAX_VALUE_COUNT)));
         assert_eq!(increases, [0, 2, 0, 1].map(|factor| COPY_DURATION * factor));
+    }
+
+    #[test]
+    fn accounts_extend_timeouts() {
+        let accounts =
+            (0..MAX_VALUE_COUNT as u64 / 4).map(|id| (AccountId(id), Default::default()));
+        let contents = RegionContents {
+            accounts: accounts.collect(),
+            ..Default::default()
+        };
+        let state = RegionState::new(&create_region(1).get_definition(), contents).unwrap();
+        assert_eq!(
+            TimeoutExtension::default().include_region(&state),
+            COPY_DURATION * 2
+        );
     }
 
     #[test]

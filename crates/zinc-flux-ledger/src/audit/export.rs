@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::{CutContents, CutReport};
 use crate::{DecodeError, RegionState};
@@ -14,7 +14,7 @@ type NamedAmounts = BTreeMap<String, String>;
 
 /// One region's state at a cut, in the JSON Lines export format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExportLine {
+pub struct ExportLine<Cell = String> {
     /// The region ID.
     pub region: u32,
     /// The epoch of the cut.
@@ -22,7 +22,7 @@ pub struct ExportLine {
     /// The region's tick number at the cut.
     pub tick: u64,
     /// The cell columns, by quantity name.
-    pub cells: BTreeMap<String, Vec<String>>,
+    pub cells: BTreeMap<String, Vec<Cell>>,
     /// The balances of each resident account, by account key.
     pub accounts: BTreeMap<String, NamedAmounts>,
     /// The region's totals when the world was created.
@@ -65,21 +65,24 @@ pub struct InboundExport {
     pub parcel_totals: NamedAmounts,
 }
 
+/// A cell value that is formatted only while it is serialized.
+struct DecimalCell(u64);
+
+impl Serialize for DecimalCell {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0))
+    }
+}
+
+/// Like [`ExportLine::from_snapshot`], for serialization only. It allocates no string per cell.
+pub fn build_export_line(epoch: u64, snapshot: &[u8]) -> Result<impl Serialize, DecodeError> {
+    ExportLine::convert_snapshot(epoch, snapshot, |&value| DecimalCell(value))
+}
+
 impl ExportLine {
     /// Builds the line of one region from its encoded state in the cut at `epoch`.
     pub fn from_snapshot(epoch: u64, snapshot: &[u8]) -> Result<Self, DecodeError> {
-        let state = RegionState::decode_snapshot(snapshot)?;
-        let names: Vec<_> = state
-            .get_quantities()
-            .iter()
-            .map(|quantity| quantity.name.clone())
-            .collect();
-        Ok(Self::new(
-            epoch,
-            &state.build_cut_report(),
-            &state.get_cut_contents(),
-            &names,
-        ))
+        Self::convert_snapshot(epoch, snapshot, u64::to_string)
     }
 
     /// Builds the line of one region in the cut at `epoch`. `quantity_names` is indexed by
@@ -94,11 +97,45 @@ impl ExportLine {
         contents: &CutContents,
         quantity_names: &[String],
     ) -> Self {
+        Self::convert_cut(epoch, report, contents, quantity_names, u64::to_string)
+    }
+}
+
+impl<Cell> ExportLine<Cell> {
+    fn convert_snapshot(
+        epoch: u64,
+        snapshot: &[u8],
+        convert_cell: impl Fn(&u64) -> Cell,
+    ) -> Result<Self, DecodeError> {
+        let state = RegionState::decode_snapshot(snapshot)?;
+        let names: Vec<_> = state
+            .get_quantities()
+            .iter()
+            .map(|quantity| quantity.name.clone())
+            .collect();
+        let (report, contents) = (state.build_cut_report(), state.get_cut_contents());
+        drop(state);
+        Ok(Self::convert_cut(
+            epoch,
+            &report,
+            &contents,
+            &names,
+            convert_cell,
+        ))
+    }
+
+    fn convert_cut(
+        epoch: u64,
+        report: &CutReport,
+        contents: &CutContents,
+        quantity_names: &[String],
+        convert_cell: impl Fn(&u64) -> Cell,
+    ) -> Self {
         let (sources, sinks) = report.sum_reason_totals(quantity_names.len());
         let columns = contents
             .cells
             .iter()
-            .map(|column| column.iter().map(u64::to_string).collect());
+            .map(|column| column.iter().map(&convert_cell).collect());
         let accounts = contents.accounts.iter().map(|(key, balances)| {
             let named_balances = balances.iter().map(|(quantity, amount)| {
                 (

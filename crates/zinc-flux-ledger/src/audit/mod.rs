@@ -12,7 +12,7 @@ mod result;
 mod tests;
 
 pub use auditor::audit_cut;
-pub use export::{ExportLine, InboundExport, OutboundExport};
+pub use export::{ExportLine, InboundExport, OutboundExport, build_export_line};
 pub use report::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
 pub use result::{
     AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,

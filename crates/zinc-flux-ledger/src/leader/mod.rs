@@ -78,7 +78,7 @@ impl RegionLeader {
         Self {
             config,
             logged,
-            live_columns: state.copy_columns().collect(),
+            live_columns: state.copy_columns(),
             fields: vec![FieldStatus::default(); state.quantities.len()],
             links: links.collect(),
             border_line_cells,

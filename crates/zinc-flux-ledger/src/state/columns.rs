@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 
 use multiversion::multiversion;
 
-use super::Link;
+use super::parallel::map_columns;
+use super::{Link, LoggedColumn};
 use crate::codec::{PackedVector, Update};
 use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::record::Sign;
@@ -145,11 +146,26 @@ pub(crate) fn find_wrap_bit(value: u64, delta: i64) -> u64 {
     ((value ^ value.wrapping_add_signed(delta)) & (value ^ delta.cast_unsigned())) >> 63
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Columns {
     columns: Vec<Column>,
     /// The unexplained change of each column in which a value wrapped during this record.
     imbalances: BTreeMap<usize, i128>,
+}
+
+impl Clone for Columns {
+    fn clone(&self) -> Self {
+        let cell_count = self
+            .columns
+            .first()
+            .map_or(0, |column| column.stored_values.len());
+        Self {
+            columns: map_columns(self.columns.len(), cell_count, |index| {
+                self.columns[index].clone()
+            }),
+            imbalances: self.imbalances.clone(),
+        }
+    }
 }
 
 impl Columns {
@@ -160,10 +176,15 @@ impl Columns {
     }
 
     /// Returns the logged values of `quantity`.
-    pub fn copy_logged_values(&self, quantity: usize, links: &[Link]) -> Vec<u64> {
-        let mut column = self.columns[quantity].clone();
-        column.settle(links, quantity);
-        column.stored_values
+    pub fn get_logged_column(&self, quantity: usize, links: &[Link]) -> LoggedColumn<'_> {
+        let column = &self.columns[quantity];
+        let flows = links
+            .iter()
+            .flat_map(|link| link.local_cells.iter().zip(list_net_flows(link, quantity)));
+        let unsettled_flows = flows
+            .zip(&column.settled_lanes)
+            .map(|((&cell, flow), &settled_flow)| (cell, flow.wrapping_sub(settled_flow)));
+        LoggedColumn::new(&column.stored_values, unsettled_flows)
     }
 
     /// Settles `quantity` and returns its logged values.

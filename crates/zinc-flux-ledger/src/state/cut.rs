@@ -68,6 +68,11 @@ impl RegionState {
             .sum()
     }
 
+    /// Sets whether later markers retain only their report, even if they request a snapshot.
+    pub fn set_omits_cut_snapshots(&mut self, omits_cut_snapshots: bool) {
+        self.omits_cut_snapshots = omits_cut_snapshots;
+    }
+
     /// Frees the retained snapshots of the markers up to `last_epoch`. Recent reports remain.
     pub fn release_cut_snapshots(&mut self, last_epoch: u64) {
         for cut in self
@@ -89,7 +94,7 @@ impl RegionState {
             (id.to_string(), balances.collect())
         });
         CutContents {
-            cells: self.copy_columns().collect(),
+            cells: self.copy_columns(),
             accounts: accounts.collect(),
         }
     }
@@ -142,8 +147,7 @@ impl RegionState {
         let cell_totals = (0..self.quantities.len())
             .map(|quantity| sum_values(self.columns.get_settled_values(quantity, &self.links)))
             .collect();
-        let snapshot = marker
-            .retains_state
+        let snapshot = (marker.retains_state && !self.omits_cut_snapshots)
             .then(|| Bytes::from(self.encode_snapshot()));
         self.cuts.push_back(Cut {
             report: self.complete_cut_report(cell_totals),
@@ -167,8 +171,8 @@ impl RegionState {
     }
 
     pub(super) fn sum_cells(&self) -> Vec<u128> {
-        self.copy_columns()
-            .map(|column| sum_values(&column))
+        self.list_columns()
+            .map(|column| column.sum_values())
             .collect()
     }
 

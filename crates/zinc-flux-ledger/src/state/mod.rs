@@ -13,6 +13,8 @@ mod feed;
 mod key_rows;
 mod keys;
 mod link;
+mod logged_column;
+mod parallel;
 mod parcel;
 mod reconcile;
 mod snapshot;
@@ -28,6 +30,7 @@ pub use cut::{Cut, CutError, CutMarker};
 pub(crate) use execution::Execution;
 pub use link::{Direction, HaltCause, LinkCounters};
 pub(crate) use link::{Link, Parcel};
+pub use logged_column::LoggedColumn;
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
 use serde::{Deserialize, Serialize};
 pub(crate) use undo::Undo;
@@ -80,6 +83,8 @@ pub struct RegionState {
     pub(crate) feed: feed::Feed,
     #[serde(skip)]
     pub(crate) cuts: VecDeque<Cut>,
+    #[serde(skip)]
+    omits_cut_snapshots: bool,
 }
 
 /// Replicas settle their columns at different times, so states compare by their snapshots.
@@ -144,13 +149,24 @@ impl RegionState {
 
     /// Returns a copy of the logged column of `quantity`, if it is registered.
     pub fn get_cells(&self, quantity: QuantityId) -> Option<Vec<u64>> {
+        Some(self.get_column(quantity)?.to_vec())
+    }
+
+    /// Returns the logged column of `quantity`, if it is registered, without copying it.
+    pub fn get_column(&self, quantity: QuantityId) -> Option<LoggedColumn<'_>> {
         let index = usize::from(quantity.0);
-        (index < self.quantities.len()).then(|| self.columns.copy_logged_values(index, &self.links))
+        (index < self.quantities.len()).then(|| self.columns.get_logged_column(index, &self.links))
+    }
+
+    fn list_columns(&self) -> impl Iterator<Item = LoggedColumn<'_>> {
+        (0..self.quantities.len()).map(|index| self.columns.get_logged_column(index, &self.links))
     }
 
     /// Returns a copy of each logged column.
-    pub(crate) fn copy_columns(&self) -> impl Iterator<Item = Vec<u64>> {
-        (0..self.quantities.len()).map(|index| self.columns.copy_logged_values(index, &self.links))
+    pub(crate) fn copy_columns(&self) -> Vec<Vec<u64>> {
+        parallel::map_columns(self.quantities.len(), self.cell_count as usize, |index| {
+            self.columns.get_logged_column(index, &self.links).to_vec()
+        })
     }
 
     /// Returns the neighbors, in [`LinkId`] order.
@@ -176,6 +192,11 @@ impl RegionState {
     /// Returns the accounts that the region holds.
     pub fn get_accounts(&self) -> &BTreeMap<AccountId, Account> {
         &self.accounts
+    }
+
+    /// Returns the number of accounts that have left the region and not returned.
+    pub fn count_departed_accounts(&self) -> usize {
+        self.departures.account_count
     }
 
     /// Returns `account`, or where it went.

@@ -7,10 +7,9 @@ use std::collections::BTreeSet;
 use super::execution::measure_state;
 use super::key_rows::KeyRows;
 use super::link::measure_parcel;
+use super::parallel::map_columns;
 use super::{Columns, Link, RegionState};
-use crate::codec::{
-    DecodeError, FORMAT_VERSION, PackedVector, Reader, check_field, encode_vector, write_value,
-};
+use crate::codec::{DecodeError, FORMAT_VERSION, PackedVector, Reader, check_field, write_value};
 use crate::limits::{
     MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_LANE_COUNT, MAX_LINK_COUNT, MAX_QUANTITY_COUNT,
     MAX_REGION_VALUE_COUNT,
@@ -61,6 +60,7 @@ impl RegionState {
             command_count: 0,
             feed: Default::default(),
             cuts: Default::default(),
+            omits_cut_snapshots: false,
         };
         state.check_shape()?;
         let cell_count = state.cell_count as usize;
@@ -108,8 +108,8 @@ impl RegionState {
         let mut snapshot = Vec::with_capacity(self.quantities.len() * self.cell_count as usize * 4);
         snapshot.push(FORMAT_VERSION);
         write_value(self, &mut snapshot);
-        for column in self.copy_columns() {
-            encode_vector(&column, &mut snapshot);
+        for column in self.list_columns() {
+            column.encode_values(&mut snapshot);
         }
         self.keys.results.encode_rows(&mut snapshot);
         snapshot.shrink_to_fit();
@@ -126,8 +126,9 @@ impl RegionState {
             .collect::<Result<Vec<_>, _>>()?;
         state.keys.results = KeyRows::decode_rows(&mut reader)?;
         reader.check_end()?;
-        for column in columns {
-            state.columns.push_column(column.to_vec(), &state.links);
+        let decode_column = |index: usize| columns[index].to_vec();
+        for column in map_columns(columns.len(), state.cell_count as usize, decode_column) {
+            state.columns.push_column(column, &state.links);
         }
         state.recount_bytes();
         Ok(state)

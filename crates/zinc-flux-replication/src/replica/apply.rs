@@ -12,6 +12,8 @@ use crate::{GroupEvent, GroupId, LogId};
 
 /// A follower whose node is silent for longer catches up from a snapshot.
 const MAX_RETENTION_SILENCE: Duration = Duration::from_secs(5);
+/// Large regions extend the peer timeout, and their nodes also take longer to restart.
+const RETENTION_TIMEOUT_MULTIPLE: u32 = 4;
 /// Entries for lagging followers are limited to the larger of these two sizes.
 const MIN_RETENTION_BYTES: usize = 512 << 10;
 const RETENTION_SNAPSHOT_MULTIPLE: usize = 6;
@@ -91,10 +93,10 @@ impl Replica {
     pub(super) fn compact_log(&mut self, context: &Context) {
         if let Some(leadership) = &self.leadership {
             let followers = leadership.followers.iter().map(|follower| follower.member);
+            let max_silence =
+                MAX_RETENTION_SILENCE.max(context.config.peer_timeout * RETENTION_TIMEOUT_MULTIPLE);
             self.unneeded_index = followers
-                .filter(|member| {
-                    context.peers.get_silence(context.now, member.node) < MAX_RETENTION_SILENCE
-                })
+                .filter(|member| context.peers.get_silence(context.now, member.node) < max_silence)
                 .map(|member| self.get_progress(member.replica))
                 .map(|progress| progress.matched.max(progress.pending_snapshot))
                 .min()

@@ -23,6 +23,8 @@ use super::endpoints::{
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
 
+const _: () = assert!(MAX_UPLOAD_BYTES >= zinc_flux_cluster::MAX_PACKET_BYTES);
+
 type Endpoints = OpenApiRouter<Arc<ServerState>>;
 
 #[derive(OpenApi)]

@@ -1,19 +1,24 @@
 //! Audits and the state of regions at their cuts.
 
+use std::io;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::{
     Audit, AuditList, AuditRequest, Drift, QuantityBalance, ReasonTotal, RegionCut, Scope,
 };
 use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
-use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
 
 use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
@@ -117,12 +122,36 @@ async fn require_audited_epoch(session: &Session, epoch: u64) -> ApiResult<()> {
 pub async fn read_cut_snapshot(
     Extension(session): Extension<Session>,
     Path((region, epoch)): Path<(u32, u64)>,
+) -> ApiResult<impl IntoResponse> {
+    let first_part = read_snapshot_part(&session, region, epoch, 0).await?;
+    let body = if first_part.len() < MAX_SNAPSHOT_PART_BYTES {
+        Body::from(first_part)
+    } else {
+        let permit = session.server.streams.reserve_amount(1)?;
+        let later_parts = stream::try_unfold(
+            (session, permit, first_part.len()),
+            move |(session, permit, offset)| async move {
+                let part = read_snapshot_part(&session, region, epoch, offset).await;
+                let part = part.map_err(|error| io::Error::other(error.0))?;
+                let state = (session, permit, offset + part.len());
+                io::Result::Ok((!part.is_empty()).then_some((part, state)))
+            },
+        );
+        Body::from_stream(stream::iter([Ok(first_part)]).chain(later_parts))
+    };
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], body))
+}
+
+async fn read_snapshot_part(
+    session: &Session,
+    region: u32,
+    epoch: u64,
+    offset: usize,
 ) -> ApiResult<Bytes> {
-    let response = session
-        .call_region_bulk(region, RegionRequest::ReadCutSnapshot { epoch })
-        .await?;
-    expect_response!(RegionResponse::Snapshot(snapshot) = response);
-    Ok(snapshot)
+    let request = RegionRequest::ReadCutSnapshotPart { epoch, offset };
+    let response = session.call_region_bulk(region, request).await?;
+    expect_response!(RegionResponse::Snapshot(part) = response);
+    Ok(part)
 }
 
 pub(super) fn encode_audit(record: &AuditRecord) -> Audit {

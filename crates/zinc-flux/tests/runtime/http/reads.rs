@@ -235,3 +235,26 @@ async fn exports_every_metric_of_the_alert_rules() {
         );
     }
 }
+
+#[tokio::test]
+async fn large_snapshot_is_streamed_whole_by_every_node() {
+    let cluster = HttpCluster::start(3);
+    for index in 0..30 {
+        let put =
+            json!([{"type": "put", "key": index.to_string(), "value": "QUJD".repeat(20_000)}]);
+        assert_eq!(cluster.post_new_command(put).await.0, 200);
+    }
+    let epoch = cluster.client.run_audit(true).await.unwrap().epoch;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for url in &cluster.client_config.urls {
+        let request = client.get(format!("{url}/v1/regions/0/cuts/{epoch}/snapshot"));
+        let response = request
+            .bearer_auth(&cluster.client_config.token)
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(response.content_length(), None);
+        let state = zinc_flux::RegionState::decode_snapshot(&response.bytes().await.unwrap());
+        assert_eq!(state.unwrap().get_application_state().len(), 30);
+    }
+}
