@@ -1,4 +1,7 @@
 //! The checks of one cut.
+//!
+//! Invariant: the verdict does not depend on the order of the reports. A report is checked when it
+//! is added, and only the link ends whose other end has not reported are retained.
 
 use std::collections::BTreeMap;
 
@@ -19,62 +22,104 @@ pub fn audit_cut(
     reports: &[Option<CutReport>],
     previous_reports: &[Option<CutReport>],
 ) -> AuditResult {
-    let quantity_count = reports
-        .iter()
-        .flatten()
-        .map(CutReport::count_quantities)
-        .fold(0, usize::max);
-    let mut auditor = Auditor {
-        quantities: vec![QuantityBalance::default(); quantity_count],
-        violations: Vec::new(),
-        violation_count: 0,
-    };
+    let mut auditor = CutAuditor::new(epoch, reports.len());
     for report in reports.iter().flatten() {
-        auditor.check_region(report);
-        auditor.check_links(report, reports);
-        if let Some(previous) = find_report(previous_reports, report.region)
-            && let Some(counter) = find_regressed_counter(previous, report)
-        {
-            let (region, previous_epoch) = (report.region, previous.epoch);
-            auditor.record_violation(Violation::CounterRegression {
-                region,
-                counter,
-                previous_epoch,
-            });
-        }
+        let previous = previous_reports.get(report.region.0 as usize);
+        auditor.add_report(report.clone(), previous.and_then(Option::as_ref));
     }
-    let missing_regions: Vec<RegionId> = (0..)
-        .zip(reports)
-        .filter(|(_, report)| report.is_none())
-        .map(|(id, _)| RegionId(id))
-        .collect();
-    if missing_regions.is_empty() {
-        auditor.check_world_totals();
-    }
-    let verdict = match (auditor.violation_count, missing_regions.len()) {
-        (0, 0) => AuditVerdict::Balanced,
-        (0, _) => AuditVerdict::Incomplete,
-        _ => AuditVerdict::Violation,
-    };
-    AuditResult {
-        epoch,
-        verdict,
-        region_count: reports.len() as u32,
-        missing_regions,
-        quantities: auditor.quantities,
-        reason_totals: merge_reason_totals(reports),
-        violations: auditor.violations,
-        violation_count: auditor.violation_count,
-    }
+    auditor.finish()
 }
 
-struct Auditor {
+/// Checks a cut one report at a time.
+pub struct CutAuditor {
+    epoch: u64,
+    /// Indexed by region ID.
+    has_reported: Vec<bool>,
+    /// The link ends that wait for their other end, by sender and receiver.
+    unpaired_outbound: BTreeMap<(RegionId, RegionId), OutboundCut>,
+    unpaired_inbound: BTreeMap<(RegionId, RegionId), InboundCut>,
     quantities: Vec<QuantityBalance>,
+    reason_totals: BTreeMap<(QuantityId, String), ReasonTotal>,
     violations: Vec<Violation>,
     violation_count: u64,
 }
 
-impl Auditor {
+impl CutAuditor {
+    /// Begins the audit of the cut at `epoch` in a world of `region_count` regions.
+    pub fn new(epoch: u64, region_count: usize) -> Self {
+        Self {
+            epoch,
+            has_reported: vec![false; region_count],
+            unpaired_outbound: BTreeMap::new(),
+            unpaired_inbound: BTreeMap::new(),
+            quantities: Vec::new(),
+            reason_totals: BTreeMap::new(),
+            violations: Vec::new(),
+            violation_count: 0,
+        }
+    }
+
+    /// Checks the report of one region; call it at most once per region. Cumulative counters must
+    /// not have decreased since `previous`, the region's report in an earlier cut.
+    pub fn add_report(&mut self, report: CutReport, previous: Option<&CutReport>) {
+        let region = report.region;
+        if let Some(has_reported) = self.has_reported.get_mut(region.0 as usize) {
+            *has_reported = true;
+        }
+        let quantity_count = self.quantities.len().max(report.count_quantities());
+        self.quantities
+            .resize(quantity_count, QuantityBalance::default());
+        self.check_region(&report);
+        if let Some(previous) = previous
+            && let Some(counter) = find_regressed_counter(previous, &report)
+        {
+            self.record_violation(Violation::CounterRegression {
+                region,
+                counter,
+                previous_epoch: previous.epoch,
+            });
+        }
+        self.pair_links(region, report.outbound, report.inbound);
+        for total in report.reason_totals {
+            self.reason_totals
+                .entry((total.quantity, total.reason.clone()))
+                .and_modify(|sum| {
+                    add_total(&mut sum.source_total, total.source_total);
+                    add_total(&mut sum.sink_total, total.sink_total);
+                })
+                .or_insert(total);
+        }
+    }
+
+    /// Runs the checks that need every report. Regions that were not added count as missing.
+    pub fn finish(mut self) -> AuditResult {
+        self.check_unpaired_links();
+        let regions = (0..self.has_reported.len() as u32).map(RegionId);
+        let missing_regions: Vec<_> = regions.filter(|&region| !self.has_report(region)).collect();
+        if missing_regions.is_empty() {
+            self.check_world_totals();
+        }
+        let verdict = match (self.violation_count, missing_regions.len()) {
+            (0, 0) => AuditVerdict::Balanced,
+            (0, _) => AuditVerdict::Incomplete,
+            _ => AuditVerdict::Violation,
+        };
+        AuditResult {
+            epoch: self.epoch,
+            verdict,
+            region_count: self.has_reported.len() as u32,
+            missing_regions,
+            quantities: self.quantities,
+            reason_totals: self.reason_totals.into_values().collect(),
+            violations: self.violations,
+            violation_count: self.violation_count,
+        }
+    }
+
+    fn has_report(&self, region: RegionId) -> bool {
+        self.has_reported.get(region.0 as usize) == Some(&true)
+    }
+
     fn record_violation(&mut self, violation: Violation) {
         self.violation_count += 1;
         if self.violations.len() < MAX_LISTED_VIOLATION_COUNT {
@@ -119,37 +164,54 @@ impl Auditor {
         }
     }
 
-    fn check_links(&mut self, report: &CutReport, reports: &[Option<CutReport>]) {
-        for outbound in &report.outbound {
-            let (from, to) = (report.region, outbound.to);
-            let receiver = find_report(reports, to);
-            let inbound = receiver.and_then(|receiver| find_inbound(receiver, from));
-            // A link that both ends halted is listed once, for its receiver.
-            if outbound.is_halted && !inbound.is_some_and(|inbound| inbound.is_halted) {
-                self.record_violation(Violation::HaltedLink { from, to });
-            }
-            match inbound {
-                Some(inbound) => self.check_escrow(outbound, inbound),
-                None if receiver.is_some() => {
-                    self.record_violation(Violation::UnpairedLink { from, to })
-                }
-                None => {}
+    fn pair_links(
+        &mut self,
+        region: RegionId,
+        outbound: Vec<OutboundCut>,
+        inbound: Vec<InboundCut>,
+    ) {
+        for outbound in outbound {
+            let (from, to) = (region, outbound.to);
+            if let Some(inbound) = self.unpaired_inbound.remove(&(from, to)) {
+                self.check_link(&outbound, &inbound);
+            } else if self
+                .unpaired_outbound
+                .insert((from, to), outbound)
+                .is_some()
+            {
+                self.record_violation(Violation::UnpairedLink { from, to });
             }
         }
-        for inbound in &report.inbound {
-            let (from, to) = (inbound.from, report.region);
-            if inbound.is_halted {
-                self.record_violation(Violation::HaltedLink { from, to });
-            }
-            if find_report(reports, from).is_some_and(|sender| find_outbound(sender, to).is_none())
-            {
+        for inbound in inbound {
+            let (from, to) = (inbound.from, region);
+            if let Some(outbound) = self.unpaired_outbound.remove(&(from, to)) {
+                self.check_link(&outbound, &inbound);
+            } else if self.unpaired_inbound.insert((from, to), inbound).is_some() {
                 self.record_violation(Violation::UnpairedLink { from, to });
             }
         }
     }
 
-    fn check_escrow(&mut self, outbound: &OutboundCut, inbound: &InboundCut) {
+    fn check_unpaired_links(&mut self) {
+        let outbound = std::mem::take(&mut self.unpaired_outbound).into_iter();
+        let inbound = std::mem::take(&mut self.unpaired_inbound).into_iter();
+        let ends = (outbound.map(|(link, end)| (link, end.is_halted)))
+            .chain(inbound.map(|(link, end)| (link, end.is_halted)));
+        for ((from, to), is_halted) in ends {
+            if is_halted {
+                self.record_violation(Violation::HaltedLink { from, to });
+            }
+            if self.has_report(from) && self.has_report(to) {
+                self.record_violation(Violation::UnpairedLink { from, to });
+            }
+        }
+    }
+
+    fn check_link(&mut self, outbound: &OutboundCut, inbound: &InboundCut) {
         let (from, to) = (inbound.from, outbound.to);
+        if outbound.is_halted || inbound.is_halted {
+            self.record_violation(Violation::HaltedLink { from, to });
+        }
         let (sent_sequence, applied_sequence) = (outbound.sequence, inbound.sequence);
         if applied_sequence > sent_sequence {
             self.record_violation(Violation::SequenceAhead {
@@ -230,10 +292,6 @@ fn subtract_sums(
         .cast_signed()
 }
 
-fn find_report(reports: &[Option<CutReport>], region: RegionId) -> Option<&CutReport> {
-    reports.get(region.0 as usize)?.as_ref()
-}
-
 fn find_outbound(report: &CutReport, to: RegionId) -> Option<&OutboundCut> {
     report.outbound.iter().find(|link| link.to == to)
 }
@@ -288,22 +346,4 @@ fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<St
         .or_else(|| {
             regressed_inbound.map(|link| format!("a counter of the link from region {}", link.from))
         })
-}
-
-fn merge_reason_totals(reports: &[Option<CutReport>]) -> Vec<ReasonTotal> {
-    let mut merged: BTreeMap<(QuantityId, &str), ReasonTotal> = BTreeMap::new();
-    for total in reports
-        .iter()
-        .flatten()
-        .flat_map(|report| &report.reason_totals)
-    {
-        merged
-            .entry((total.quantity, &total.reason))
-            .and_modify(|sum| {
-                add_total(&mut sum.source_total, total.source_total);
-                add_total(&mut sum.sink_total, total.sink_total);
-            })
-            .or_insert_with(|| total.clone());
-    }
-    merged.into_values().collect()
 }

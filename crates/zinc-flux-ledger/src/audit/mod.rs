@@ -11,7 +11,7 @@ mod result;
 #[cfg(test)]
 mod tests;
 
-pub use auditor::audit_cut;
+pub use auditor::{CutAuditor, audit_cut};
 pub use export::{ExportLine, InboundExport, OutboundExport, build_export_line};
 pub use report::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
 pub use result::{

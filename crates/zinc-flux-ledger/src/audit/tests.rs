@@ -171,6 +171,41 @@ fn lists_a_halted_link_once() {
 }
 
 #[test]
+fn result_does_not_depend_on_the_order_of_reports() {
+    let alterations: [fn(&mut CutReport, &mut CutReport); 4] = [
+        |sender, _| sender.outbound[0].bounds[0] = 9,
+        |sender, _| sender.cell_totals.push(1),
+        |sender, _| sender.outbound.clear(),
+        |_, receiver| receiver.inbound.clear(),
+    ];
+    for alter_cut in alterations {
+        let [mut sender, mut receiver] = build_balanced_cut();
+        alter_cut(&mut sender, &mut receiver);
+        let mut auditor = CutAuditor::new(2, 2);
+        auditor.add_report(receiver, None);
+        auditor.add_report(sender, None);
+        let result = auditor.finish();
+        assert_eq!(result.verdict, AuditVerdict::Violation);
+        assert_eq!(result, audit_altered_cut(alter_cut));
+    }
+}
+
+#[test]
+fn fails_for_a_link_that_only_one_end_reports() {
+    let (from, to) = (SENDER, RECEIVER);
+    for result in [
+        audit_altered_cut(|sender, _| sender.outbound.clear()),
+        audit_altered_cut(|_, receiver| receiver.inbound.clear()),
+    ] {
+        assert!(
+            result
+                .violations
+                .contains(&Violation::UnpairedLink { from, to })
+        );
+    }
+}
+
+#[test]
 fn is_incomplete_without_a_region() {
     let [sender, _] = build_balanced_cut();
     let result = audit_cut(2, &[Some(sender), None], &[]);
