@@ -141,26 +141,23 @@ impl Planner<'_> {
     }
 
     /// Returns a replica set with `leader`: the region's own, else one that `leader` already
-    /// belongs to, else a new one that retains as many of the region's replicas as possible.
+    /// belongs to, else a new one. Partners with few replicas are preferred, because nothing else
+    /// takes replicas from the nodes that substituted for a dead one.
     fn choose_replica_set(&mut self, region_index: usize, leader: NodeId) -> ReplicaNodes {
-        let indexes = std::iter::once(region_index).chain(0..self.region_loads.len());
-        let existing_set = indexes
-            .map(|index| self.get_region_nodes(index))
-            .find(|nodes| {
-                nodes.contains(&leader) && nodes.iter().all(|&node| self.is_eligible(node))
-            });
-        if let Some(nodes) = existing_set {
-            return nodes.clone();
+        let is_usable = |nodes: &&ReplicaNodes| {
+            nodes.contains(&leader) && nodes.iter().all(|&node| self.is_eligible(node))
+        };
+        let count_replicas = |nodes: &&ReplicaNodes| {
+            nodes
+                .iter()
+                .map(|node| self.nodes[node].replica_count)
+                .max()
+        };
+        let own_set = Some(self.get_region_nodes(region_index)).filter(is_usable);
+        let all_sets = (0..self.region_loads.len()).map(|index| self.get_region_nodes(index));
+        match own_set.or_else(|| all_sets.filter(is_usable).min_by_key(count_replicas)) {
+            Some(nodes) => nodes.clone(),
+            None => self.complete_set(ReplicaNodes::from_slice(&[leader])),
         }
-        let mut nodes = ReplicaNodes::from_slice(&[leader]);
-        for &node in self.get_region_nodes(region_index) {
-            if nodes.len() < REPLICA_COUNT
-                && self.is_eligible(node)
-                && !self.topology.shares_rack(node, &nodes)
-            {
-                nodes.push(node);
-            }
-        }
-        self.complete_set(nodes)
     }
 }

@@ -254,3 +254,36 @@ fn does_not_oscillate_under_measurement_noise() {
         );
     }
 }
+
+#[test]
+fn repeated_outages_do_not_concentrate_replicas() {
+    for seed in 0..10 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut scenario = Scenario::new(12, 1, 1, 60);
+        let mut max_count_sum = 0;
+        for _ in 0..100 {
+            let first_node = random.u32(..12);
+            scenario.dead_nodes = (0..random.u32(1..=3))
+                .map(|offset| NodeId((first_node + offset) % 12))
+                .collect();
+            scenario.run_until_stable();
+            scenario.dead_nodes.clear();
+            scenario.run_until_stable();
+            let mut replica_counts = [0; 12];
+            for node in scenario
+                .view
+                .regions
+                .iter()
+                .flat_map(|region| &region.nodes)
+            {
+                replica_counts[node.0 as usize] += 1;
+            }
+            max_count_sum += replica_counts.into_iter().max().unwrap();
+        }
+        // The mean node has 15 replicas, and the fullest averages at most 1.5 times as many.
+        assert!(
+            max_count_sum <= 2250,
+            "seed {seed}: max_count_sum is {max_count_sum}"
+        );
+    }
+}
