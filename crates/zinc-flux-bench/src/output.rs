@@ -141,13 +141,16 @@ fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
         let restoration = fault
             .replica_restoration_ms
             .map(|time_ms| format!(", replicas restored in {time_ms:.0} ms"));
+        let observation = (fault.observed_s)
+            .map(|[start_s, end_s]| format!(" (observed from {start_s:.2} to {end_s:.2} s)"));
         writeln!(
             output,
-            "{} at {} s: pause {:.0} ms, catch-up {:.0} ms{}",
+            "{} at {} s{}: pause {:.0} ms, catch-up {:.0} ms{}",
             serde_json::to_value(fault.kind)?["kind"]
                 .as_str()
                 .unwrap_or_default(),
             fault.at_s,
+            observation.unwrap_or_default(),
             fault.max_region_pause_ms,
             fault.catch_up_ms,
             restoration.unwrap_or_default()

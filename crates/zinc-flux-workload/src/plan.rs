@@ -125,18 +125,28 @@ impl Plan {
         }
     }
 
-    /// Returns which of `host_count` hosts runs `node`. Hosts get consecutive machines; with one
-    /// host more than machines, host 0 gets none.
+    /// Returns which of `host_count` hosts runs `node`. Hosts get consecutive machines; with more
+    /// hosts than machines, the first hosts get none.
     pub fn get_host_index(&self, node: u32, host_count: u32) -> u32 {
         let deployment = &self.workload.deployment;
+        let spare_count = self.count_spare_hosts(host_count);
         let machine_number = u64::from(deployment.get_machine_index(node)) + 1;
-        ((machine_number * u64::from(host_count) - 1) / u64::from(deployment.get_machine_count()))
-            as u32
+        let index = (machine_number * u64::from(host_count - spare_count) - 1)
+            / u64::from(deployment.get_machine_count());
+        spare_count + index as u32
     }
 
-    /// Returns the host that runs the players who start in `region`, as a game server's gateway.
+    fn count_spare_hosts(&self, host_count: u32) -> u32 {
+        host_count.saturating_sub(self.workload.deployment.get_machine_count())
+    }
+
+    /// Returns the host that runs the players who start in `region`: a host without nodes other
+    /// than host 0, or else the first leader's host, as a game server's gateway.
     pub(crate) fn get_player_host_index(&self, region: RegionId, host_count: u32) -> u32 {
-        self.get_host_index(self.get_initial_leader(region), host_count)
+        match self.count_spare_hosts(host_count) {
+            0 | 1 => self.get_host_index(self.get_initial_leader(region), host_count),
+            spare_count => 1 + region.0 % (spare_count - 1),
+        }
     }
 
     /// Returns the clock errors and the frame phase of `node`.

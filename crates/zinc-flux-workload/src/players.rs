@@ -21,7 +21,7 @@ use crate::random::{Stream, create_rng, get_log_uniform_amount};
 /// How one driver runs its share of the players.
 #[derive(Clone, Copy, Debug)]
 pub struct PlayerOptions {
-    /// The host whose players this driver runs: those who start in a region that it leads first.
+    /// The host whose players this driver runs.
     pub shard_index: u32,
     /// The number of hosts.
     pub shard_count: u32,

@@ -36,6 +36,7 @@ impl Sampler {
     pub fn take_sample(&self, node: &NodeHandle, now: Duration) -> ResourceSample {
         let cpu_us = to_microseconds(get_process_cpu_time());
         let metrics = node.get_io_metrics();
+        let data_directory = &node.get_config().data_dir;
         ResourceSample {
             node: node.get_config().node_id.0,
             process_id: self.process_id,
@@ -47,8 +48,10 @@ impl Sampler {
             network_bytes: metrics.sent_byte_count,
             message_count: metrics.sent_packet_count,
             stale_frame_count: node.inspect_core(|core| core.get_metrics().stale_frame_count),
-            peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
-            data_directory_bytes: sum_file_sizes(&node.get_config().data_dir),
+            peak_rss_bytes: read_memory_bytes("VmHWM:").unwrap_or(0),
+            rss_bytes: read_memory_bytes("VmRSS:").unwrap_or(0),
+            data_directory_bytes: sum_file_sizes(data_directory, ""),
+            quarantined_bytes: sum_file_sizes(data_directory, "corrupt-"),
             connection_count: metrics.connection_count,
         }
     }
@@ -66,18 +69,17 @@ impl GeneratorTimer for Sampler {
 }
 
 /// Linux only. `getrusage` is unusable, because a child inherits its parent's peak.
-fn read_peak_rss_bytes() -> Option<u64> {
+fn read_memory_bytes(label: &str) -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
-    let value = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let value = status.lines().find_map(|line| line.strip_prefix(label))?;
     Some(value.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
 }
 
 /// Skips files that the node deletes during the scan.
-fn sum_file_sizes(directory: &Path) -> u64 {
-    let entries = fs::read_dir(directory).into_iter().flatten();
+fn sum_file_sizes(directory: &Path, name_prefix: &str) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     entries
-        .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(name_prefix))
+        .filter_map(|entry| Some(entry.metadata().ok()?.len()))
         .sum()
 }

@@ -16,6 +16,7 @@ use crate::clock::RunClock;
 
 /// One thread saturates below 20,000 commands/s over many regions, and its own delay then causes timeouts.
 const CLIENT_THREAD_COUNT: usize = 3;
+const PLAYER_NICE_INCREMENT: i32 = 10;
 
 /// Starts the clients. A host that has restarted has lost its players' state and runs none.
 pub fn start_clients(
@@ -39,11 +40,24 @@ pub fn start_clients(
         .name("players".into())
         .spawn(move || {
             if has_players {
+                lower_thread_priority(&state);
                 run_client(&state, players::run_players(&state, config, clock));
             }
             state.are_local_players_done.store(true, Ordering::SeqCst);
         })?;
     Ok(())
+}
+
+/// Lets the nodes preempt this thread and those that it starts, because real players do not run on
+/// the servers' cores. A single host keeps the priority, so that it offers the full load when busy.
+fn lower_thread_priority(state: &RunState) {
+    // Only Linux has a nice value per thread.
+    if cfg!(target_os = "linux")
+        && state.host_count > 1
+        && let Err(error) = rustix::process::nice(PLAYER_NICE_INCREMENT)
+    {
+        eprintln!("cannot lower the priority of the players: {error}");
+    }
 }
 
 fn run_client(state: &RunState, client: impl Future<Output = anyhow::Result<()>>) {

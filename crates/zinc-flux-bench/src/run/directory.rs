@@ -3,6 +3,7 @@
 //! Invariant: the directory is named after the run's random world ID, so removing it deletes only
 //! files of this run, and a host that restarts during the run finds its data again.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -77,6 +78,15 @@ pub fn build_layout(plan: &Plan, arguments: &RunArguments) -> anyhow::Result<Clu
             .map(|rack| format!("rack-{rack}"));
     }
     Ok(layout)
+}
+
+/// Returns the address on which the nodes, and so the hosts, listen.
+pub fn get_listen_ip(configs: &[NodeConfig]) -> anyhow::Result<IpAddr> {
+    let peer = configs[0].peer.as_ref();
+    Ok(peer
+        .context("node 0 has no peer address")?
+        .listen_address
+        .ip())
 }
 
 /// Removes the directory when dropped, unless `--keep-data` is set.

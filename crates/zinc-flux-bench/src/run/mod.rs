@@ -23,7 +23,7 @@ use zinc_flux_workload::{Plan, Report};
 
 use crate::arguments::RunArguments;
 use crate::history_file::Recorder;
-use directory::{ClusterIdentity, RunDirectory, build_layout};
+use directory::{ClusterIdentity, RunDirectory, build_layout, get_listen_ip};
 use hosts::{Coordinator, Uploader};
 use merger::Merger;
 use progress::RunState;
@@ -54,18 +54,12 @@ fn run_first_host(
     let layout = build_layout(&state.plan, arguments)?;
     let directory = RunDirectory::new(arguments, layout.world_id);
     let configs = directory.prepare_configs(&layout, tuning)?;
-    let listen_ip = configs[0]
-        .peer
-        .as_ref()
-        .context("node 0 has no peer address")?
-        .listen_address
-        .ip();
     let coordinator = Coordinator::start(
         state.clone(),
         ClusterIdentity::from_layout(&layout),
         tuning,
         arguments,
-        listen_ip,
+        get_listen_ip(&configs)?,
     )?;
     let mut merger = Merger::new(state, arguments, &coordinator, recorder);
     supervise_nodes(state, arguments, &directory.path, &configs, || {

@@ -11,9 +11,12 @@ use std::thread;
 use std::time::Duration;
 
 use zinc_flux::NodeConfig;
+use zinc_flux_workload::history::FaultObservation;
 use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
 
 use super::clients::start_clients;
+use super::directory::get_listen_ip;
+use super::hosts::OutageObserver;
 use super::local_nodes::LocalNodes;
 use super::progress::RunState;
 use crate::arguments::RunArguments;
@@ -47,10 +50,14 @@ pub fn supervise_nodes(
         state.host_count,
         initial_clock,
     )?;
+    let outage_observer = (arguments.external_faults && state.host_count > 1)
+        .then(|| OutageObserver::start(state.clone(), arguments, get_listen_ip(configs)?))
+        .transpose()?;
     let mut injector = FaultInjector {
         state,
         schedule: FaultSchedule::new(state.plan.clone()),
         is_enabled: !arguments.external_faults,
+        outage_observer,
         is_catching_up: initial_clock.is_some(),
     };
     let mut has_started_clients = false;
@@ -79,11 +86,24 @@ struct FaultInjector<'a> {
     state: &'a RunState,
     schedule: FaultSchedule,
     is_enabled: bool,
+    outage_observer: Option<OutageObserver>,
     /// Whether the due actions date from before this host restarted.
     is_catching_up: bool,
 }
 
 impl FaultInjector<'_> {
+    fn record_fault(&self, fault: FaultObservation, clock: RunClock) -> anyhow::Result<()> {
+        if let Some(observer) = &self.outage_observer
+            && !self.is_catching_up
+        {
+            observer.observe_fault(&fault, clock)?;
+        }
+        if self.state.host_index == 0 {
+            self.state.record_observations([Observation::Fault(fault)]);
+        }
+        Ok(())
+    }
+
     /// Performs the due actions, and returns the time until the next one.
     fn inject_due_faults(
         &mut self,
@@ -105,9 +125,7 @@ impl FaultInjector<'_> {
         {
             while let Some(action) = self.schedule.poll_action(time, |index, _| leaders[&index]) {
                 match action {
-                    FaultAction::Record(fault) if self.state.host_index == 0 => {
-                        self.state.record_observations([Observation::Fault(fault)])
-                    }
+                    FaultAction::Record(fault) => self.record_fault(fault, clock)?,
                     FaultAction::DamageDisk(..) if self.is_catching_up => {}
                     _ if self.is_enabled => nodes.perform_action(&action)?,
                     _ => {}

@@ -9,14 +9,14 @@ use crate::{Bench, create_directory};
 
 const NODE_COUNT: u16 = 4;
 
-/// One host per node, and a host 0 without nodes.
+/// One host per node, after the hosts without nodes.
 struct Hosts {
     base_port: u16,
     directories: Vec<TempDir>,
 }
 
 impl Hosts {
-    fn new() -> Self {
+    fn new(spare_host_count: u16) -> Self {
         let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
         // Single-host runs choose ports from 16,384 upward.
         let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..16_000));
@@ -25,42 +25,44 @@ impl Hosts {
             .unwrap();
         Self {
             base_port,
-            directories: (0..=NODE_COUNT).map(|_| create_directory()).collect(),
+            directories: (0..spare_host_count + NODE_COUNT)
+                .map(|_| create_directory())
+                .collect(),
         }
     }
 
-    fn spawn_host(&self, index: usize, argument: &str) -> Bench {
+    fn spawn_host(&self, index: usize, arguments: &[&str]) -> Bench {
         let hosts = vec!["127.0.0.1"; self.directories.len()].join(",");
         let (host_index, base_port) = (index.to_string(), self.base_port.to_string());
+        let host_arguments = [
+            "--hosts",
+            &hosts,
+            "--host-index",
+            &host_index,
+            "--base-port",
+            &base_port,
+        ];
         Bench::spawn_run(
             &self.directories[index],
-            &[
-                "--hosts",
-                &hosts,
-                "--host-index",
-                &host_index,
-                "--base-port",
-                &base_port,
-                argument,
-            ],
+            &[&host_arguments, arguments].concat(),
         )
     }
 
-    fn spawn_all(&self, argument: &str) -> Vec<Bench> {
+    fn spawn_all(&self, arguments: &[&str]) -> Vec<Bench> {
         (0..self.directories.len())
-            .map(|index| self.spawn_host(index, argument))
+            .map(|index| self.spawn_host(index, arguments))
             .collect()
     }
 }
 
 #[test]
 fn every_host_writes_the_merged_report() {
-    let hosts = Hosts::new();
-    let benches = hosts.spawn_all(
+    let hosts = Hosts::new(1);
+    let benches = hosts.spawn_all(&[
         "--set=faults=[{at_s=1, kind='process_kill', owner_of_region=[1, 1], restart_after_s=1}]",
-    );
+    ]);
     hosts
-        .spawn_host(1, "--set=run.seed=8")
+        .spawn_host(1, &["--set=run.seed=8"])
         .wait_for_exit()
         .expect_error("differs from host 0's");
     let reports: Vec<_> = benches
@@ -78,14 +80,14 @@ fn every_host_writes_the_merged_report() {
 
 #[test]
 fn run_survives_the_restart_of_a_host() {
-    const ARGUMENT: &str = "--set=run.duration_s=6";
-    let hosts = Hosts::new();
-    let mut benches = hosts.spawn_all(ARGUMENT);
+    const ARGUMENTS: &[&str] = &["--set=run.duration_s=6"];
+    let hosts = Hosts::new(1);
+    let mut benches = hosts.spawn_all(ARGUMENTS);
     benches[0].wait_until_started();
     std::thread::sleep(Duration::from_secs(2));
     drop(benches.remove(2));
     std::thread::sleep(Duration::from_secs(1));
-    benches.push(hosts.spawn_host(2, ARGUMENT));
+    benches.push(hosts.spawn_host(2, ARGUMENTS));
     for bench in benches {
         assert!(
             bench
@@ -100,8 +102,8 @@ fn run_survives_the_restart_of_a_host() {
 
 #[test]
 fn run_survives_the_loss_of_a_host() {
-    let hosts = Hosts::new();
-    let mut benches = hosts.spawn_all("--set=run.duration_s=6");
+    let hosts = Hosts::new(1);
+    let mut benches = hosts.spawn_all(&["--set=run.duration_s=6"]);
     benches[0].wait_until_started();
     std::thread::sleep(Duration::from_secs(2));
     drop(benches.remove(2));
@@ -115,4 +117,22 @@ fn run_survives_the_loss_of_a_host() {
                 > 0
         );
     }
+}
+
+#[test]
+fn observes_a_late_external_fault_with_the_players_on_their_own_host() {
+    let hosts = Hosts::new(2);
+    let mut benches = hosts.spawn_all(&[
+        "--external-faults",
+        "--set=run.duration_s=8",
+        "--set=faults=[{at_s=0, kind='machine_loss', node_index=1}]",
+    ]);
+    benches[0].wait_until_started();
+    std::thread::sleep(Duration::from_secs(4));
+    drop(benches.remove(3));
+    let report = benches.remove(0).wait_for_exit().expect_report(0);
+    let [start_s, _] = report.faults[0].observed_s.unwrap();
+    assert!(start_s > 0.0, "start_s is {start_s}");
+    assert!(report.correctness.verified_account_count > 0);
+    assert_eq!(report.whole_run.unknown_command_count, 0);
 }

@@ -37,7 +37,9 @@ pub struct History {
     pub(crate) commands: Vec<CommandObservation>,
     pub(crate) replies: Vec<ReplyObservation>,
     pub(crate) audits: Vec<AuditObservation>,
+    /// The times are the scheduled ones, except for `observed_faults`.
     pub(crate) faults: BTreeMap<usize, FaultObservation>,
+    pub(crate) observed_faults: BTreeSet<usize>,
     /// Keyed by node and process ID.
     pub(crate) samples: BTreeMap<(u32, u64), Vec<ResourceSample>>,
     pub(crate) restoration_times_us: BTreeMap<usize, u64>,
@@ -69,7 +71,15 @@ impl History {
             Observation::Reply(reply) => self.replies.push(reply),
             Observation::Audit(audit) => self.audits.push(audit),
             Observation::Fault(fault) => {
-                self.faults.insert(fault.fault_index, fault);
+                self.faults.entry(fault.fault_index).or_insert(fault);
+            }
+            Observation::Outage(mut outage) => {
+                if !self.observed_faults.insert(outage.fault_index) {
+                    let previous = &self.faults[&outage.fault_index];
+                    outage.start_us = outage.start_us.min(previous.start_us);
+                    outage.end_us = outage.end_us.max(previous.end_us);
+                }
+                self.faults.insert(outage.fault_index, outage);
             }
             Observation::Sample(sample) => {
                 self.samples

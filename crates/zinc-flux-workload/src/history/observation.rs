@@ -55,6 +55,8 @@ pub enum Observation {
     },
     /// A failure of the run, such as a node that exited without an injected fault.
     Error(String),
+    /// An external fault, with the start and end that one host observed.
+    Outage(FaultObservation),
 }
 
 impl Observation {
@@ -72,6 +74,11 @@ impl Observation {
                 ..
             })
             | Self::Fault(FaultObservation {
+                start_us: first,
+                end_us: second,
+                ..
+            })
+            | Self::Outage(FaultObservation {
                 start_us: first,
                 end_us: second,
                 ..
@@ -307,9 +314,9 @@ pub struct FaultObservation {
     pub fault_index: usize,
     /// The resolved target.
     pub nodes: Vec<u32>,
-    /// The scheduled start.
+    /// The start.
     pub start_us: u64,
-    /// The scheduled end; equal to the start if nothing ends the fault.
+    /// The end; equal to the start if nothing ends the fault.
     pub end_us: u64,
 }
 
@@ -342,4 +349,10 @@ pub struct ResourceSample {
     pub data_directory_bytes: u64,
     /// The current number of peer connections.
     pub connection_count: u64,
+    /// The current resident set size.
+    #[serde(default)]
+    pub rss_bytes: u64,
+    /// The share of `data_directory_bytes` in a corrupt log that is kept for inspection.
+    #[serde(default)]
+    pub quarantined_bytes: u64,
 }

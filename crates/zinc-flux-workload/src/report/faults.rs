@@ -30,6 +30,8 @@ pub struct FaultReport {
     pub kind: FaultKind,
     /// The scheduled start, in seconds after warm-up.
     pub at_s: f64,
+    /// The observed start and end of an external fault, from which the times below then count.
+    pub observed_s: Option<[f64; 2]>,
     /// The resolved target.
     pub nodes: Vec<u32>,
     /// The longest time that a region could not commit.
@@ -116,9 +118,13 @@ impl<'a> FaultMeter<'a> {
             .history
             .restoration_times_us
             .get(&self.fault.fault_index);
+        let is_observed = (timelines.history.observed_faults).contains(&self.fault.fault_index);
+        let times_s = [self.fault.start_us, self.fault.end_us]
+            .map(|time_us| time_us as f64 / 1e6 - timelines.plan.workload.run.warmup_s);
         Some(FaultReport {
             kind: definition.kind,
             at_s: definition.at_s,
+            observed_s: is_observed.then_some(times_s),
             nodes: self.fault.nodes.clone(),
             max_region_pause_ms: to_milliseconds(self.max_pause_us),
             catch_up_ms: to_milliseconds(self.catch_up_us),

@@ -3,6 +3,7 @@
 //! Invariant: a report is a function of the workload and the history, so checking a saved history
 //! reproduces it.
 
+mod carries;
 mod delivery;
 mod faults;
 mod latency;
@@ -94,6 +95,12 @@ pub struct SecondReport {
     pub max_node_rss_bytes: u64,
     /// The largest data directory.
     pub max_node_disk_bytes: u64,
+    /// The current resident set size of all running nodes.
+    pub total_rss_bytes: u64,
+    /// The data directories of all running nodes.
+    pub total_disk_bytes: u64,
+    /// The share of `total_disk_bytes` in corrupt logs that are kept for inspection.
+    pub total_quarantined_bytes: u64,
 }
 
 /// Checks and measures `history`.
@@ -260,6 +267,12 @@ impl Report {
                 find_maxima(&window_us, |sample| sample.peak_rss_bytes).max as u64;
             second.max_node_disk_bytes =
                 find_maxima(&window_us, |sample| sample.data_directory_bytes).max as u64;
+            let sum_nodes = |gauge| {
+                NodeValues::find_maxima(timelines, &window_us, gauge).calculate_sum() as u64
+            };
+            second.total_rss_bytes = sum_nodes(|sample| sample.rss_bytes);
+            second.total_disk_bytes = sum_nodes(|sample| sample.data_directory_bytes);
+            second.total_quarantined_bytes = sum_nodes(|sample| sample.quarantined_bytes);
         }
     }
 

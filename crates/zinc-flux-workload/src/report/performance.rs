@@ -3,18 +3,18 @@
 //! Invariant: a tick, send or command belongs to the window that contains its scheduled time, and
 //! its latency counts from that time, so a stalled generator cannot hide delay.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
+use zinc_flux_ledger::CommandKey;
 
+use super::carries::{ArrivalIndex, Carry};
 use super::delivery::LinkDelivery;
 use super::latency::{Latency, LatencyHistogram};
 use super::resources::{NodeDistribution, NodeValues};
 use crate::check::timeline::Timelines;
-use crate::history::{PlayerAction, RegionEvent, ReplyObservation, ReplyOutcome, to_microseconds};
+use crate::history::{PlayerAction, ReplyObservation, ReplyOutcome, to_microseconds};
 
 /// Throughput, latency and cost in one time window.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -174,9 +174,7 @@ impl<'a> PerformanceMeter<'a> {
             .rev()
             .map(|reply| (reply.key, reply))
             .collect();
-        let arrivals = self.list_account_arrivals();
-        let (mut command_latency, mut carry_latency) =
-            <(LatencyHistogram, LatencyHistogram)>::default();
+        let mut command_latency = LatencyHistogram::default();
         let (mut applied_count, mut refused_count) = (0, 0);
         for command in history
             .commands
@@ -193,37 +191,36 @@ impl<'a> PerformanceMeter<'a> {
                 ReplyOutcome::Refused => refused_count += 1,
                 ReplyOutcome::Unknown => performance.unknown_command_count += 1,
             }
-            if let (ReplyOutcome::Applied, PlayerAction::Carry { destination }) =
-                (outcome, command.action)
-            {
-                let later_arrivals =
-                    (command.account, command.scheduled_us)..(command.account, u64::MAX);
-                let arrival = arrivals
-                    .range(later_arrivals)
-                    .find(|(_, region)| **region != command.region);
-                if let Some((&(_, time_us), _)) =
-                    arrival.filter(|(_, region)| **region == destination)
-                {
-                    carry_latency.record_sample(time_us - command.scheduled_us);
-                }
-            }
         }
         performance.commands_per_s = self.to_rate(applied_count + refused_count);
         performance.refused_commands_per_s = self.to_rate(refused_count);
         performance.command_latency_ms = command_latency.calculate_percentiles();
-        performance.carry_latency_ms = carry_latency.calculate_percentiles();
+        performance.carry_latency_ms = self.measure_carries(&first_replies);
     }
 
-    /// Returns the region of each arrival, keyed by account and time.
-    fn list_account_arrivals(&self) -> BTreeMap<(AccountId, u64), RegionId> {
-        let regions = self.timelines.plan.list_regions();
-        let events = regions.flat_map(|region| &self.timelines.history.get_region(region).events);
-        let arrivals = events.filter_map(|observation| match observation.event {
-            RegionEvent::AccountArrived { account } => {
-                Some(((account, observation.time_us), observation.region))
-            }
-            _ => None,
+    fn measure_carries(&self, first_replies: &FxHashMap<CommandKey, &ReplyObservation>) -> Latency {
+        let commands = self.timelines.history.commands.iter();
+        let carries = commands.filter_map(|command| {
+            let PlayerAction::Carry { destination } = command.action else {
+                return None;
+            };
+            let reply = first_replies.get(&command.key)?;
+            (reply.outcome == ReplyOutcome::Applied).then_some(Carry {
+                command,
+                destination,
+                reply_us: reply.time_us,
+            })
         });
-        arrivals.collect()
+        let carries: Vec<_> = carries.collect();
+        let arrivals = ArrivalIndex::new(self.timelines, &carries);
+        let mut latency = LatencyHistogram::default();
+        for carry in &carries {
+            if self.window_us.contains(&carry.command.scheduled_us)
+                && let Some(arrival_us) = arrivals.find_arrival_us(carry)
+            {
+                latency.record_sample(arrival_us - carry.command.scheduled_us);
+            }
+        }
+        latency.calculate_percentiles()
     }
 }

@@ -1,6 +1,8 @@
+use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{
-    RegionEvent, RegionObservation, ResourceSample, TickObservation,
+    CommandObservation, FaultObservation, PlayerAction, RegionEvent, RegionObservation,
+    ReplyObservation, ReplyOutcome, ResourceSample, TickObservation,
 };
 
 use crate::assert_close;
@@ -151,4 +153,67 @@ fn ticks_that_the_old_leader_could_not_commit_extend_the_pause() {
         }
     }
     assert_close(run.build_report().leader_change_pause_ms.max, 780.0, 0.002);
+}
+
+#[test]
+fn pause_counts_from_the_earliest_observation_of_an_external_fault() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS]);
+    assert_eq!(run.build_report().faults[0].observed_s, None);
+    for observation in &mut run.observations {
+        if let Observation::Fault(fault) = observation {
+            (fault.start_us, fault.end_us) = (1_100_000, 1_100_000);
+        }
+    }
+    for (index, time_us) in [(run.observations.len(), 2_250_000), (0, 2_000_000)] {
+        let outage = FaultObservation {
+            fault_index: 0,
+            nodes: vec![2],
+            start_us: time_us,
+            end_us: time_us,
+        };
+        run.observations.insert(index, Observation::Outage(outage));
+    }
+    let fault = &run.build_report().faults[0];
+    assert_eq!(fault.observed_s, Some([1.0, 1.25]));
+    assert_close(fault.max_region_pause_ms, 280.0, 0.001);
+}
+
+#[test]
+fn carry_that_a_failover_commits_is_not_matched_with_a_later_arrival() {
+    let overrides = [MACHINE_LOSS, "players.player_count=0"];
+    let mut run = ReferenceRun::record(Scenario::Failover, &overrides);
+    let (account, neighbor) = (AccountId(0), RegionId(CENTER.0 + 1));
+    for (time_us, region, destination, has_arrival_event) in [
+        (1_990_000, neighbor, CENTER, false),
+        (3_000_000, CENTER, neighbor, true),
+        (4_000_000, neighbor, CENTER, true),
+    ] {
+        let key = CommandKey(time_us.into());
+        run.observations.extend([
+            Observation::Command(CommandObservation {
+                key,
+                region,
+                account,
+                scheduled_us: time_us,
+                action: PlayerAction::Carry { destination },
+            }),
+            Observation::Reply(ReplyObservation {
+                key,
+                time_us: time_us + 5_000,
+                outcome: ReplyOutcome::Applied,
+            }),
+        ]);
+        let arrival = Observation::Region(RegionObservation {
+            region: destination,
+            node: 0,
+            time_us: time_us + 20_000,
+            event: RegionEvent::AccountArrived { account },
+        });
+        run.observations
+            .extend(has_arrival_event.then_some(arrival));
+    }
+    let latency = run.build_report().whole_run.carry_latency_ms;
+    assert_eq!(latency.sample_count, 3);
+    // The successor acquires the region at 2.28 s.
+    assert_close(latency.max, 290.0, 0.01);
 }

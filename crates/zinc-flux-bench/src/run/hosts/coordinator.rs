@@ -153,6 +153,12 @@ impl Coordinator {
         let HostRequest::Hello(hello) = read_message(stream)? else {
             return Ok(());
         };
+        // A host that has begun the next run retries until that run's host 0 listens.
+        let has_begun_next_run =
+            |host: &RemoteHost| host.has_report && host.session_id != hello.session_id;
+        if (self.lock_hosts().get(&hello.host_index)).is_some_and(has_begun_next_run) {
+            return Ok(());
+        }
         if hello.settings_checksum != self.settings_checksum {
             let reason = "the version, workload, --set, --tuning, --hosts or --external-faults differs from host 0's";
             return write_message(stream, &HostResponse::Refused(reason.to_owned()));
@@ -230,11 +236,11 @@ impl Coordinator {
 }
 
 /// A host with a loopback address may connect from any loopback address.
-fn is_peer_allowed(allowed_ips: &BTreeSet<IpAddr>, ip: IpAddr) -> bool {
+pub(super) fn is_peer_allowed(allowed_ips: &BTreeSet<IpAddr>, ip: IpAddr) -> bool {
     allowed_ips.contains(&ip) || (ip.is_loopback() && allowed_ips.iter().any(IpAddr::is_loopback))
 }
 
-fn resolve_hosts(hosts: &[String]) -> anyhow::Result<BTreeSet<IpAddr>> {
+pub(super) fn resolve_hosts(hosts: &[String]) -> anyhow::Result<BTreeSet<IpAddr>> {
     let mut ips = BTreeSet::new();
     for host in hosts {
         let addresses = (host.as_str(), 0)

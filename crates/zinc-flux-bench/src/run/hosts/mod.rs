@@ -6,6 +6,7 @@
 
 mod clock_offset;
 mod coordinator;
+mod outage;
 mod uploader;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use super::directory::ClusterIdentity;
 use super::progress::Progress;
 use crate::arguments::RunArguments;
 pub use coordinator::Coordinator;
+pub use outage::OutageObserver;
 pub use uploader::Uploader;
 
 /// A silent connection is replaced after this time, so that uploads resume soon after a partition.
