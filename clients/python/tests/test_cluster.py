@@ -98,6 +98,16 @@ def test_duplicates_take_effect_once_across_a_leader_kill(
     assert sorted(entry.key for entry in client.iterate_feed(0)) == sorted(keys)
 
 
+def test_a_batch_reports_each_command_and_takes_effect_once(client: zf.Client) -> None:
+    mine = zf.Move(zf.Cell(1), zf.Account(42), "ore", 1)
+    commands = [zf.Command(0, [zf.RequireAccount(7)]), zf.Command(99, [mine])]
+    commands += [zf.Command(index % 4, [mine]) for index in range(1000)]
+    results = client.execute_commands(commands)
+    assert list(map(type, results)) == [zf.RefusedError, zf.ApiError] + [zf.CommandResult] * 1000
+    assert client.execute_commands(commands)[2:] == results[2:]
+    assert client.get_account(3, 42).balances == {"ore": 250}
+
+
 def test_the_manual_example_runs(cluster_path: Path) -> None:
     manual = (Path(__file__).parents[3] / "docs" / "clients.md").read_text(encoding="utf-8")
     [example] = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)

@@ -65,6 +65,23 @@ def test_a_failure_is_definite_only_if_no_attempt_can_have_run(
     assert error.type is expected_error
 
 
+def test_a_batch_retries_only_commands_without_a_final_answer() -> None:
+    applied = {"applied": {"tick": 1, "outputs": []}}
+    unknown, forbidden = ({"problem": create_problem(status)[1]} for status in (503, 403))
+    responses: list[Response] = [
+        (200, {"results": [unknown, forbidden, unknown, applied]}),
+        (200, {"results": [applied, forbidden]}),
+    ]
+    with connect_to_mock(responses) as client:
+        results = client.execute_commands(zf.Command(0, [zf.RequireAccount(42)]) for _ in range(4))
+    assert list(map(type, results)) == [
+        zf.CommandResult,
+        zf.ApiError,
+        zf.OutcomeUnknownError,
+        zf.CommandResult,
+    ]
+
+
 def test_the_feed_reports_evicted_entries() -> None:
     key = str(zf.generate_command_key())
     entry = {

@@ -1,6 +1,6 @@
 """A typed client for the Zinc Flux HTTP API."""
 
-from .client import Client, generate_command_key
+from .client import Client, Command, generate_command_key
 from .errors import (
     ApiError,
     FeedGapError,
@@ -43,6 +43,7 @@ __all__ = [
     "Cell",
     "CellRange",
     "Client",
+    "Command",
     "CommandResult",
     "Delete",
     "FeedEntry",

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 from uuid import UUID, uuid4
@@ -10,7 +11,7 @@ from uuid import UUID, uuid4
 from pydantic import BaseModel, TypeAdapter
 
 from ._transport import Request, Transport
-from .errors import FeedGapError
+from .errors import FeedGapError, ZincFluxError
 from .models import (
     AccountState,
     Audit,
@@ -46,6 +47,21 @@ def generate_command_key() -> UUID:
     """Returns a new idempotency key: a UUIDv7."""
     # uuid.uuid7 needs Python 3.14. A UUIDv4 supplies the variant and the random bits.
     return UUID(f"{time.time_ns() // 1_000_000:012x}7{uuid4().hex[13:]}")
+
+
+@dataclass(frozen=True)
+class Command:
+    """One command of a batch. Executing the same object again is a safe retry."""
+
+    region: int
+    operations: Sequence[Operation]
+    key: UUID = field(default_factory=generate_command_key)
+
+
+def _encode_operations(operations: Iterable[Operation]) -> object:
+    return _OPERATION_LIST.dump_python(
+        list(operations), mode="json", by_alias=True, warnings="error"
+    )
 
 
 class Client:
@@ -95,18 +111,30 @@ class Client:
 
         After any `ZincFluxError` except `OutcomeUnknownError`, this call had no effect.
         """
-        encoded_operations = _OPERATION_LIST.dump_python(
-            list(operations), mode="json", by_alias=True, warnings="error"
-        )
         request = Request(
             "POST",
             "commands",
             region,
-            body={"operations": encoded_operations},
+            body={"operations": _encode_operations(operations)},
             key=key or generate_command_key(),
             attempt_timeout_s=_COMMAND_ATTEMPT_TIMEOUT_S,
         )
         return self._transport.fetch_model(CommandResult, request)
+
+    def execute_commands(self, commands: Iterable[Command]) -> list[CommandResult | ZincFluxError]:
+        """Executes up to 1,024 independent commands in one request, in no defined order.
+
+        Each element is what `execute_command` would return or raise for that command.
+        """
+        documents = [
+            {
+                "region": command.region,
+                "key": str(command.key),
+                "operations": _encode_operations(command.operations),
+            }
+            for command in commands
+        ]
+        return self._transport.execute_batch(documents) if documents else []
 
     def get_account(self, region: int, account: int) -> AccountState:
         """Reads `account` linearizably. Status 404 means that `region` does not hold it."""

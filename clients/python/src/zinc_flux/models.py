@@ -33,6 +33,24 @@ class CommandResult(BaseModel):
     outputs: list[OperationOutput]
 
 
+class BatchSuccess(BaseModel):
+    """A committed command of a batch."""
+
+    applied: CommandResult
+
+
+class BatchFailure(BaseModel):
+    """A failed command of a batch."""
+
+    problem: Problem
+
+
+class BatchResponse(BaseModel):
+    """One result per command, in order."""
+
+    results: list[BatchSuccess | BatchFailure]
+
+
 class StateEntry(BaseModel):
     """One versioned value of application state."""
 
