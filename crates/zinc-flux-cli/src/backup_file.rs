@@ -30,6 +30,12 @@ pub struct BackupHeader {
     pub definition: WorldDefinition,
 }
 
+pub fn is_backup_file(path: &Path) -> bool {
+    let mut prefix = [0; MAGIC.len()];
+    let result = File::open(path).and_then(|mut file| file.read_exact(&mut prefix));
+    result.is_ok() && prefix == MAGIC
+}
+
 pub struct BackupWriter {
     file: AtomicFile,
     hasher: Sha256,
@@ -41,17 +47,11 @@ impl BackupWriter {
     /// Refuses a `path` that holds anything other than an earlier backup.
     pub fn create(path: &Path, header: BackupHeader) -> Result<Self> {
         let file = AtomicFile::create(path)?;
-        if path.exists() {
-            let mut prefix = Vec::new();
-            File::open(path)?
-                .take(MAGIC.len() as u64)
-                .read_to_end(&mut prefix)?;
-            ensure!(
-                prefix.is_empty() || prefix == MAGIC,
-                "{} exists and is not a backup; choose another path",
-                path.display()
-            );
-        }
+        ensure!(
+            is_backup_file(path) || !path.metadata().is_ok_and(|metadata| metadata.len() > 0),
+            "{} exists and is not a backup; choose another path",
+            path.display()
+        );
         let header_bytes = serde_json::to_vec(&header)?;
         let mut writer = Self {
             file,

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
+use zinc_flux::world::WorldDefinition;
 use zinc_flux_api::ClusterFile;
 use zinc_flux_client::{Client, ClientConfig};
 
@@ -12,6 +13,16 @@ use crate::failure::Failure;
 /// The number of per-region requests that a command keeps in flight.
 pub const CONCURRENT_REQUEST_COUNT: usize = 16;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The cell values of the regions in flight. An export needs about 30 bytes for each.
+const MAX_TRANSFERRED_VALUE_COUNT: usize = 3 << 24;
+
+/// Returns how many regions of `definition` to upload or download at once.
+pub fn choose_transfer_count(definition: &WorldDefinition) -> usize {
+    let cell_counts = definition.regions.iter().map(|region| region.cell_count);
+    let value_count = cell_counts.max().unwrap_or(0) as usize * definition.quantities.len();
+    (MAX_TRANSFERRED_VALUE_COUNT / value_count.max(1)).clamp(1, CONCURRENT_REQUEST_COUNT)
+}
 
 impl Connection {
     pub fn load_cluster_file(&self) -> Result<ClusterFile> {

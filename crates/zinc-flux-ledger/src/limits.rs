@@ -39,6 +39,8 @@ pub const MAX_STATE_KEY_BYTES: usize = 128;
 pub const MAX_STATE_VALUE_BYTES: usize = 64 << 10;
 /// Bytes of application state values that one command writes and reads.
 pub const MAX_COMMAND_STATE_BYTES: usize = 256 << 10;
+/// Bytes that an entry counts against the next two limits, besides its key and value.
+pub const STATE_ENTRY_OVERHEAD_BYTES: usize = 64;
 /// Bytes of application state in an account. Merging a parcel may exceed it.
 pub const MAX_ACCOUNT_STATE_BYTES: usize = 256 << 10;
 /// Bytes of application state in a region, accounts included.

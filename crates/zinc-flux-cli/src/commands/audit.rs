@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
@@ -13,8 +13,8 @@ use zinc_flux_client::{Client, ClientError};
 
 use crate::arguments::{AuditArguments, Connection};
 use crate::atomic_file::AtomicFile;
-use crate::backup_file::{BackupHeader, BackupWriter};
-use crate::connection::CONCURRENT_REQUEST_COUNT;
+use crate::backup_file::{BackupHeader, BackupWriter, is_backup_file};
+use crate::connection::choose_transfer_count;
 use crate::failure::Failure;
 use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
 
@@ -56,7 +56,7 @@ async fn try_audit(client: &Client, arguments: &AuditArguments) -> Result<()> {
     let export_file = arguments
         .export
         .as_deref()
-        .map(AtomicFile::create)
+        .map(|path| create_export_file(path, &arguments.report.connection))
         .transpose()?;
     let audit = take_cut(client, export_file.is_some()).await;
     let audit = match audit {
@@ -81,11 +81,24 @@ async fn try_audit(client: &Client, arguments: &AuditArguments) -> Result<()> {
     require_balance(&audit)
 }
 
+fn create_export_file(path: &Path, connection: &Connection) -> Result<AtomicFile> {
+    let file = AtomicFile::create(path)?;
+    let is_cluster_file =
+        path.exists() && path.canonicalize().ok() == connection.cluster.canonicalize().ok();
+    ensure!(
+        !is_cluster_file && !is_backup_file(path),
+        "--export {} is a backup or the cluster file; choose another path",
+        path.display()
+    );
+    Ok(file)
+}
+
 async fn try_backup(client: &Client, path: &Path) -> Result<()> {
     let audit = take_cut(client, true).await?;
     require_balance(&audit)?;
     // Read after the cut, the definition has every quantity that a snapshot can hold.
     let definition = client.get_world_definition().await?;
+    let transfer_count = choose_transfer_count(&definition);
     let world_id = client.get_world().await?.id;
     let header = BackupHeader {
         world_id,
@@ -94,7 +107,7 @@ async fn try_backup(client: &Client, path: &Path) -> Result<()> {
         definition,
     };
     let mut writer = BackupWriter::create(path, header)?;
-    download_cut(client, &audit, Ok, |snapshot| {
+    download_cut(client, &audit, transfer_count, Ok, |snapshot| {
         writer.append_snapshot(&snapshot)
     })
     .await?;
@@ -139,7 +152,8 @@ async fn export_cut(client: &Client, audit: &Audit, mut file: AtomicFile) -> Res
     let format_line = move |snapshot: Bytes| {
         Ok(serde_json::to_string(&build_export_line(epoch, &snapshot)?)? + "\n")
     };
-    download_cut(client, audit, format_line, |line| {
+    let transfer_count = choose_transfer_count(&client.get_world_definition().await?);
+    download_cut(client, audit, transfer_count, format_line, |line| {
         file.write_bytes(line.as_bytes())
     })
     .await?;
@@ -150,6 +164,7 @@ async fn export_cut(client: &Client, audit: &Audit, mut file: AtomicFile) -> Res
 async fn download_cut<T: Send + 'static>(
     client: &Client,
     audit: &Audit,
+    transfer_count: usize,
     convert_snapshot: impl Fn(Bytes) -> Result<T> + Copy + Send + 'static,
     mut store_region: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
@@ -164,7 +179,7 @@ async fn download_cut<T: Send + 'static>(
     };
     let mut regions = stream::iter(0..audit.region_count)
         .map(download_region)
-        .buffered(CONCURRENT_REQUEST_COUNT);
+        .buffered(transfer_count);
     while let Some(region) = regions.try_next().await? {
         store_region(region)?;
         bar.inc(1);

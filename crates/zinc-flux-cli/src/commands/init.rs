@@ -15,7 +15,7 @@ use zinc_flux_api::WorldPlan;
 use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
-use crate::connection::{CONCURRENT_REQUEST_COUNT, ProgressTimer, create_client};
+use crate::connection::{ProgressTimer, choose_transfer_count, create_client};
 use crate::output::{print_line, print_table, start_progress_bar};
 use crate::world_source::WorldSource;
 
@@ -110,7 +110,10 @@ async fn upload_regions(
     };
     stream::iter(regions)
         .map(Ok)
-        .try_for_each_concurrent(CONCURRENT_REQUEST_COUNT, upload_region)
+        .try_for_each_concurrent(
+            choose_transfer_count(source.get_definition()),
+            upload_region,
+        )
         .await
 }
 

@@ -1,6 +1,6 @@
 //! `node drain`, `activate`, `remove` and `check-restart`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use zinc_flux_api::NodeState;
 
 use crate::arguments::NodeArguments;
@@ -14,6 +14,10 @@ pub async fn set_node_state(
 ) -> Result<()> {
     let client = connection.create_client()?;
     let mut progress = client.set_node_state(*node, state).await?;
+    ensure!(
+        progress.state != NodeState::Removed || state == NodeState::Removed,
+        "node {node} is removed; `zinc-flux node activate {node}` admits it again"
+    );
     let initial_replica_count = progress.replica_count;
     let bar = start_progress_bar("Moving replicas", Some(initial_replica_count as usize));
     let mut timer = ProgressTimer::new(connection.timeout);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use zinc_flux::{ClusterLayout, NodeConfig, NodeId, WorldId, load_node_configs};
-use zinc_flux_api::{ClusterFile, ClusterStatus};
+use zinc_flux_api::{ClusterFile, ClusterNode, ClusterStatus};
 use zinc_flux_client::Client;
 
 use super::configure::{CLUSTER_FILE_NAME, build_cluster_file};
@@ -299,7 +299,11 @@ fn print_summary(
     cluster_file: &ClusterFile,
     cluster_path: &Path,
 ) -> Result<()> {
-    let node_count = cluster_file.nodes.len();
+    let is_member = |node: &&ClusterNode| {
+        status.world.is_none() || status.nodes.iter().any(|member| member.id == node.id)
+    };
+    let mut members = cluster_file.nodes.iter().filter(is_member);
+    let node_count = members.clone().count();
     print_line(match &status.world {
         Some(world) => format!(
             "World:         {:?}, {} regions",
@@ -321,7 +325,7 @@ fn print_summary(
     };
     print_line(format!(
         "Dashboard:     {}/{fragment}",
-        cluster_file.nodes[0].http_url
+        members.next().unwrap_or(&cluster_file.nodes[0]).http_url
     ))?;
     print_line(
         "Run `zinc-flux audit` or `zinc-flux status` in another terminal. Ctrl-C stops the nodes.",

@@ -12,7 +12,7 @@ use std::io::BufRead;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use zinc_flux::limits::{
     MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES,
-    MAX_STATE_VALUE_BYTES,
+    MAX_STATE_VALUE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
 };
 use zinc_flux::world::{DEFAULT_ESCROW_BOUND, RegionParameters, WorldDefinition, WorldError};
 use zinc_flux::{
@@ -251,7 +251,7 @@ impl WorldBuilder {
                 .chain([(None, "region", MAX_REGION_STATE_BYTES)])
         {
             let byte_count = self.state_byte_counts.entry((region, owner)).or_default();
-            *byte_count += key_length + value_length;
+            *byte_count += STATE_ENTRY_OVERHEAD_BYTES + key_length + value_length;
             ensure!(
                 *byte_count <= limit,
                 "state.value: the {owner_kind}'s state of {byte_count} bytes exceeds {limit}"

@@ -118,3 +118,15 @@ fn errors_name_the_line_and_the_field() {
         );
     }
 }
+
+#[test]
+fn state_is_measured_as_commands_measure_it() {
+    let format_entry =
+        |key| format!(r#"{{"state": {{"account": 42, "key": "{key}", "value": ""}}}}"#) + "\n";
+    let text = String::from_iter((0..4000).map(format_entry)) + EXAMPLE;
+    let error = read_import(text.as_bytes()).unwrap_err();
+    assert!(
+        format!("{error:#}").contains("the account's state of"),
+        "{error:#}"
+    );
+}

@@ -27,6 +27,9 @@ fn nodes_join_drain_and_leave() {
     cluster.workspace.run_command("region unpin 4");
     cluster.workspace.run_command("node drain 0");
     cluster.workspace.run_command("node remove 0");
+    cluster
+        .workspace
+        .assert_failure("node drain 0", 2, "is removed");
     cluster.stop_nodes(&[1], Signal::KILL);
     players.wait_for_progress();
 
@@ -138,6 +141,9 @@ fn concurrent_backups_and_exports_all_complete() {
             scope.spawn(move || workspace.run_command(&format!("{command} --timeout 2m")));
         }
     });
+    for path in ["0.backup", "zinc-flux-data/cluster.json"] {
+        workspace.assert_failure(&format!("audit --export {path}"), 2, "choose another path");
+    }
     for index in 0..2 {
         workspace.run_command(&format!("restore {index}.backup --dry-run"));
         assert!(

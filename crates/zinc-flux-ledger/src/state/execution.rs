@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::{RegionState, Undo};
 use crate::limits::{
     MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_COMMAND_STATE_BYTES,
-    MAX_REASON_COUNT, MAX_REGION_STATE_BYTES,
+    MAX_REASON_COUNT, MAX_REGION_STATE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
 };
 use crate::record::Sign;
 use crate::{
@@ -25,8 +25,7 @@ pub(super) fn measure_state(state: &ApplicationState) -> usize {
 }
 
 pub(super) fn measure_entry(key: &str, value: &[u8]) -> usize {
-    const OVERHEAD_BYTES: usize = 64;
-    OVERHEAD_BYTES + key.len() + value.len()
+    STATE_ENTRY_OVERHEAD_BYTES + key.len() + value.len()
 }
 
 pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
