@@ -200,10 +200,11 @@ fn build_crypto_provider() -> CryptoProvider {
     provider
         .cipher_suites
         .sort_by_key(|&suite| suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
-    // The provider's first choice is P-384, for which `ring` has no assembly.
+    // A server selects P-384 whenever both sides list it, in any order, and `ring` has no assembly
+    // for it. Every TLS 1.3 implementation supports P-256.
     provider
         .kx_groups
-        .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     provider
 }
 
@@ -235,5 +236,33 @@ impl PemFile<'_> {
             path: self.path.to_owned(),
             cause: cause.to_string(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConnection, HandshakeKind, ServerConnection};
+
+    use super::*;
+    use crate::ClusterLayout;
+
+    #[test]
+    fn servers_accept_the_first_key_share_of_a_peer() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = ClusterLayout::for_loopback(3).unwrap();
+        let configs = layout.write(directory.path(), |_| {}).unwrap();
+        let credentials = Credentials::load(configs[0].tls.as_ref().unwrap(), NodeId(0)).unwrap();
+        for config in [credentials.peer_server, credentials.https_server] {
+            let name = get_server_name(NodeId(0));
+            let mut client = ClientConnection::new(credentials.peer_client.clone(), name).unwrap();
+            let mut server = ServerConnection::new(config).unwrap();
+            let mut hello = Vec::new();
+            client.write_tls(&mut hello).unwrap();
+            server.read_tls(&mut hello.as_slice()).unwrap();
+            server.process_new_packets().unwrap();
+            assert_eq!(server.handshake_kind(), Some(HandshakeKind::Full));
+            let group = server.negotiated_key_exchange_group().unwrap();
+            assert_eq!(group.name(), rustls::NamedGroup::X25519);
+        }
     }
 }
