@@ -11,8 +11,12 @@ use crate::limits::MAX_QUANTITY_COUNT;
 use crate::state::Link;
 
 /// Encodes this region's border cells of `quantities` for the neighbor on `link`.
-pub(crate) fn encode_halo(link: &Link, quantities: &[usize], live_columns: &[Vec<u64>]) -> Vec<u8> {
-    let mut halo = Vec::with_capacity(quantities.len() * link.get_pair_count() * 10);
+pub(crate) fn encode_halo(
+    link: &Link,
+    quantities: &[usize],
+    live_columns: &[Vec<u64>],
+    halo: &mut Vec<u8>,
+) {
     let mut values = Vec::new();
     for &quantity in quantities {
         values.clear();
@@ -21,14 +25,13 @@ pub(crate) fn encode_halo(link: &Link, quantities: &[usize], live_columns: &[Vec
                 .iter()
                 .map(|&cell| live_columns[quantity][cell as usize]),
         );
-        write_index(quantity, &mut halo);
-        encode_vector(&values, &mut halo);
+        write_index(quantity, halo);
+        encode_vector(&values, halo);
         encode_vector(
             &link.inbound.counters.lanes[link.get_lane_range(quantity)],
-            &mut halo,
+            halo,
         );
     }
-    halo
 }
 
 /// Calls `visit(quantity, cell_values, applied_counters)` for each quantity in an encoded halo.

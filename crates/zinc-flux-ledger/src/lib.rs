@@ -36,6 +36,7 @@ pub use error::WriteError;
 pub use exchange::{FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame};
 pub use ids::*;
 pub use leader::RegionLeader;
+pub use prefetch::prefetch_slice;
 pub use state::{
     AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, LinkCounters,
     LoggedColumn, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,

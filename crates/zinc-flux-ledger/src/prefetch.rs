@@ -15,7 +15,7 @@ pub(crate) fn prefetch_item(item: &u64) {
 
 /// Starts loading the beginning of `items` into the cache. It has no observable effect.
 #[inline(always)]
-pub(crate) fn prefetch_slice<T>(items: &[T]) {
+pub fn prefetch_slice<T>(items: &[T]) {
     let start = items.as_ptr().cast::<i8>();
     let misalignment = start.addr() % CACHE_LINE_BYTES;
     let byte_count = misalignment + size_of_val(items).min(MAX_PREFETCH_BYTES);

@@ -32,12 +32,12 @@ impl Tick {
         region: RegionId,
         batch: Weak<()>,
     ) -> Result<Self, TickError> {
-        let (region_tick, now) = node
+        let (checkout, now) = node
             .apply_input(FlushMode::Deferred, |state, now| {
-                (state.core.begin_tick(now, region), now)
+                (state.core.check_out_region(now, region), now)
             })
             .ok_or(TickError::NotLeader { region })?;
-        let region_tick = Some(region_tick?);
+        let region_tick = Some(checkout?.begin_tick());
         Ok(Self {
             node: node.clone(),
             region,

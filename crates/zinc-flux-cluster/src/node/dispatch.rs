@@ -19,8 +19,8 @@ impl NodeCore {
             let mut has_progress = self.dispatch_group_events()?;
             self.control.process(&mut self.context, &mut self.regions);
             has_progress |= self.dispatch_route_changes();
-            has_progress |= self.dispatch_requests();
-            has_progress |= self.regions.advance_dirty_replicas(&mut self.context);
+            has_progress |= self.dispatch_requests()?;
+            has_progress |= self.regions.advance_dirty_replicas(&mut self.context)?;
             if !has_progress && !self.context.replication.has_pending_work() {
                 return Ok(());
             }
@@ -75,17 +75,17 @@ impl NodeCore {
         true
     }
 
-    fn dispatch_requests(&mut self) -> bool {
+    fn dispatch_requests(&mut self) -> Result<bool, FatalError> {
         let mut has_progress = false;
         while let Some(inbound) = self.context.inbound_requests.poll_request() {
             has_progress = true;
-            self.dispatch_request(inbound);
+            self.dispatch_request(inbound)?;
         }
         while let Some((requester, id, result)) = self.context.outbound_requests.poll_completed() {
             has_progress = true;
             self.dispatch_response(requester, id, result);
         }
-        has_progress
+        Ok(has_progress)
     }
 
     fn dispatch_request(
@@ -95,10 +95,11 @@ impl NodeCore {
             group,
             request,
         }: InboundRequest,
-    ) {
+    ) -> Result<(), FatalError> {
         let (context, regions) = (&mut self.context, &mut self.regions);
         if let Some(group) = group.filter(|&group| !context.replication.is_leader(group)) {
-            return context.redirect_origin(reply_to, group);
+            context.redirect_origin(reply_to, group);
+            return Ok(());
         }
         match request {
             Request::Region(region, RegionRequest::ReconcileLink { peer, is_dry_run }) => {
@@ -106,7 +107,7 @@ impl NodeCore {
                     .begin_reconciliation(context, reply_to, [region, peer], is_dry_run);
             }
             Request::Region(region, request) => {
-                regions.handle_request(context, reply_to, region, request)
+                regions.handle_request(context, reply_to, region, request)?
             }
             Request::Control(request) => self
                 .control
@@ -123,6 +124,7 @@ impl NodeCore {
                 .account_locator
                 .begin_search(context, regions, reply_to, search),
         }
+        Ok(())
     }
 
     fn dispatch_response(&mut self, requester: Requester, id: RequestId, result: RequestResult) {

@@ -1,5 +1,6 @@
 //! What a host calls: ticks, requests, events and shutdown.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use zinc_flux_ledger::{RegionId, RegionState};
@@ -8,8 +9,8 @@ use super::NodeCore;
 use crate::region::get_group_id;
 use crate::request::{Destination, Requester};
 use crate::{
-    CommitId, HostEvent, Now, RegionRequest, RegionStatus, RegionTick, Request, RequestError,
-    RequestId, RequestResult, SealedRegionTick, TickError,
+    CommitId, HostEvent, Now, RegionCheckout, RegionRequest, RegionStatus, RegionTick, Request,
+    RequestError, RequestId, RequestResult, SealedRegionTick, TickError,
 };
 
 const ACCOUNT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -24,8 +25,17 @@ impl NodeCore {
 
     /// Credits the inbound transfers of `region` and lends its state to the host for one tick.
     pub fn begin_tick(&mut self, now: Now, region: RegionId) -> Result<RegionTick, TickError> {
+        Ok(self.check_out_region(now, region)?.begin_tick())
+    }
+
+    /// The part of [`begin_tick`](Self::begin_tick) that needs the node.
+    pub fn check_out_region(
+        &mut self,
+        now: Now,
+        region: RegionId,
+    ) -> Result<RegionCheckout, TickError> {
         self.context.set_time(now);
-        self.regions.begin_tick(&mut self.context, region)
+        self.regions.check_out_region(&mut self.context, region)
     }
 
     /// Proposes `tick` without waiting for its commit. After an error the tick is discarded.
@@ -108,9 +118,10 @@ impl NodeCore {
         self.regions.get_region_ids()
     }
 
-    /// Returns the committed state of this node's replica of `region`, which may lag.
-    pub fn get_region_state(&self, region: RegionId) -> Option<&RegionState> {
-        self.regions.get_state(region)
+    /// Returns the committed state of this node's replica of `region`. A follower's may lag. It is a
+    /// copy if the replica has committed records that it has not applied yet.
+    pub fn get_region_state(&self, region: RegionId) -> Option<Cow<'_, RegionState>> {
+        self.regions.get_current_state(region)
     }
 
     /// Returns the status of this node's replica of `region`.

@@ -1,16 +1,17 @@
-//! Followers apply committed records in bulk, while the node is otherwise idle.
+//! Replicas apply committed records in bulk, while the node is otherwise idle.
 //!
-//! Nothing reads a follower's state on the commit path. Applying each record on arrival would
-//! delay the follower's sync, and would load the region into the CPU cache once per record.
-//! Invariant: a replica applies its backlog before it handles any other event, so snapshots and
-//! leaders always see the whole committed log.
+//! Nothing on the commit path reads a follower's state, or the cells and lanes of a leader's.
+//! Applying each record at once would delay syncs and frames, and would load the region into the
+//! CPU cache once per record. Invariant: a replica applies its backlog before it handles any other
+//! event or a request, so snapshots, reads and new leaders always see the whole committed log.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{AppliedRecord, RegionId, RegionState, prefetch_slice};
 use zinc_flux_replication::LogId;
 
 use super::RegionHost;
@@ -18,18 +19,21 @@ use crate::FatalError;
 use crate::context::Context;
 
 /// The age at which a backlog is due. It is random, so that a node's backlogs do not coincide.
-const BACKLOG_DELAY_MS: Range<u64> = 100..500;
+const BACKLOG_DELAY_MS: Range<u64> = 1000..3000;
+/// A backlog of this size is due at once, which bounds the work of a failover.
+const DUE_BACKLOG_BYTES: usize = 96 << 10;
 /// A backlog that is overdue by this much is applied even if the node is never idle.
 const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(100);
 /// While a node's backlogs hold more than this, records are applied on arrival.
-const MAX_BACKLOG_BYTES: usize = 16 << 20;
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// One idle period starts no further backlog after this much, so that new input waits briefly.
 const IDLE_BUDGET_BYTES: usize = 192 << 10;
 
-/// The committed records that one follower has not applied.
+/// The committed records that one replica has not applied.
 #[derive(Default)]
 pub(super) struct Backlog {
     records: Vec<(LogId, Bytes)>,
+    byte_count: usize,
     due_time: Duration,
 }
 
@@ -41,6 +45,28 @@ pub(super) struct BacklogQueue {
 }
 
 impl BacklogQueue {
+    fn push_record(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        backlog: &mut Backlog,
+        (id, record): (LogId, Bytes),
+    ) {
+        let now = context.now.monotonic;
+        if backlog.records.is_empty() {
+            backlog.due_time = now + Duration::from_millis(context.random.u64(BACKLOG_DELAY_MS));
+            self.regions.insert((backlog.due_time, region));
+        }
+        self.byte_count += record.len();
+        backlog.byte_count += record.len();
+        backlog.records.push((id, record));
+        if backlog.byte_count >= DUE_BACKLOG_BYTES && backlog.due_time > now {
+            self.regions
+                .remove(&(std::mem::replace(&mut backlog.due_time, now), region));
+            self.regions.insert((now, region));
+        }
+    }
+
     fn find_due_region(&self, time: Duration) -> Option<RegionId> {
         self.regions
             .first()
@@ -60,20 +86,40 @@ impl RegionHost {
         let Some(replica) = self.replicas.by_region.get_mut(&region) else {
             return Ok(());
         };
-        let is_awaited = replica.elected_term.is_some() || !replica.unresolved_commits.is_empty();
-        if is_awaited || self.backlogs.byte_count > MAX_BACKLOG_BYTES {
-            self.apply_backlog(context, region)?;
-            return self.apply_record(context, region, id, &record);
+        replica.resolve_commits(context, id);
+        let is_deferred = self.backlogs.byte_count <= MAX_BACKLOG_BYTES
+            && match &mut replica.leadership {
+                Some(leadership) => {
+                    leadership.commit_deferred_tick(context, &replica.state, id.index)
+                }
+                None => replica.elected_term.is_none(),
+            };
+        if is_deferred {
+            self.backlogs
+                .push_record(context, region, &mut replica.backlog, (id, record));
+            if replica.leadership.is_some() {
+                self.replicas.mark_dirty(region);
+            }
+            return Ok(());
         }
-        let backlog = &mut replica.backlog;
-        if backlog.records.is_empty() {
-            backlog.due_time =
-                context.now.monotonic + Duration::from_millis(context.random.u64(BACKLOG_DELAY_MS));
-            self.backlogs.regions.insert((backlog.due_time, region));
+        self.apply_backlog(context, region)?;
+        let applied = self.apply_record(context, region, id, &record)?;
+        if let Some(replica) = self.replicas.mark_dirty(region)
+            && let Some(leadership) = &mut replica.leadership
+        {
+            leadership.handle_commit(context, &replica.state, id.index, &applied);
         }
-        self.backlogs.byte_count += record.len();
-        backlog.records.push((id, record));
         Ok(())
+    }
+
+    /// Returns the state of `region` with its backlog, or `None` if a record of that is invalid.
+    pub(crate) fn get_current_state(&self, region: RegionId) -> Option<Cow<'_, RegionState>> {
+        let replica = self.replicas.by_region.get(&region)?;
+        let mut state = Cow::Borrowed(&replica.state);
+        for (id, record) in &replica.backlog.records {
+            state.to_mut().apply_record(id.index, record).ok()?;
+        }
+        Some(state)
     }
 
     pub(super) fn apply_backlog(
@@ -87,9 +133,12 @@ impl RegionHost {
         };
         let backlog = std::mem::take(&mut replica.backlog);
         self.backlogs.regions.remove(&(backlog.due_time, region));
-        for (id, record) in backlog.records {
-            self.backlogs.byte_count -= record.len();
-            self.apply_record(context, region, id, &record)?;
+        self.backlogs.byte_count -= backlog.byte_count;
+        for (index, (id, record)) in backlog.records.iter().enumerate() {
+            if let Some((_, next_record)) = backlog.records.get(index + 1) {
+                prefetch_slice(next_record);
+            }
+            self.apply_record(context, region, *id, record)?;
         }
         Ok(())
     }
@@ -122,20 +171,25 @@ impl RegionHost {
         region: RegionId,
         id: LogId,
         record: &[u8],
-    ) -> Result<(), FatalError> {
-        let Some(replica) = self.replicas.mark_dirty(region) else {
-            return Ok(());
-        };
-        let marker = replica
-            .apply_record(context, id, record)
-            .map_err(|source| FatalError::InvalidRecord {
+    ) -> Result<AppliedRecord, FatalError> {
+        let replica = self
+            .replicas
+            .by_region
+            .get_mut(&region)
+            .expect("the caller found the replica");
+        // A follower's snapshot only lets an export survive a failover.
+let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);
+replica.state.set_omits_cut_snapshots(omits_snapshots);
+let applied = (replica.state.apply_record(id.index, record)).map_err(|source| {
+            FatalError::InvalidRecord {
                 region,
                 index: id.index,
                 source,
-            })?;
-        if let Some(marker) = marker {
+            }
+        })?;
+        if let Some(marker) = applied.marker {
             self.track_cut_snapshot(context, region, marker);
         }
-        Ok(())
+        Ok(applied)
     }
 }

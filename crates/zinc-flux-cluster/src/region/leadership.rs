@@ -36,6 +36,7 @@ pub(super) enum DeferredResponse {
 pub(super) struct ProposedRecord {
     index: u64,
     byte_count: usize,
+    is_deferrable: bool,
     pub responses: Vec<(ReplyTo, DeferredResponse)>,
 }
 
@@ -158,6 +159,7 @@ impl Leadership {
         &mut self,
         context: &mut Context,
         record: Vec<u8>,
+        is_deferrable: bool,
         propose: ProposeFunction,
     ) -> Option<LogId> {
         let (group, byte_count) = (get_group_id(self.region), record.len());
@@ -172,6 +174,7 @@ impl Leadership {
                 self.proposed_records.push_back(ProposedRecord {
                     index: id.index,
                     byte_count,
+                    is_deferrable,
                     responses,
                 });
                 self.proposed_bytes += byte_count;
@@ -186,6 +189,28 @@ impl Leadership {
                 None
             }
         }
+    }
+
+    /// Releases the frames of the tick at `index`, if nothing waits for `state` to include its
+    /// record. Returns whether it did.
+    pub fn commit_deferred_tick(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        index: u64,
+    ) -> bool {
+        let Some(record) = self.proposed_records.pop_front_if(|record| {
+            record.index == index
+                && record.is_deferrable
+                && record.responses.is_empty()
+                && self.change_tracker.is_none()
+        }) else {
+            return false;
+        };
+        self.proposed_bytes -= record.byte_count;
+        context.metrics.committed_tick_count += 1;
+        self.exchange.commit_deferred_tick(state, index);
+        true
     }
 
     /// Releases what waited for the record at `index`, which `state` now includes.

@@ -41,7 +41,7 @@ pub use self::request::{
 };
 pub use self::status::{DegradedLink, RegionStatus};
 use self::tick::Checkouts;
-pub use self::tick::{RegionTick, SealedRegionTick, TickError};
+pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
 use crate::context::Context;
 use crate::request::ReplyTo;
 use crate::{FatalError, HostEventKind};
@@ -188,7 +188,8 @@ impl RegionHost {
         reply_to: ReplyTo,
         region: RegionId,
         request: RegionRequest,
-    ) {
+    ) -> Result<(), FatalError> {
+        self.apply_backlog(context, region)?;
         match self.replicas.mark_dirty(region) {
             Some(Replica {
                 leadership: Some(leadership),
@@ -203,6 +204,7 @@ impl RegionHost {
             }
             _ => context.redirect_origin(reply_to, get_group_id(region)),
         }
+        Ok(())
     }
 
     pub(crate) fn run_timers(&mut self, context: &mut Context) -> Result<(), FatalError> {
@@ -228,7 +230,11 @@ impl RegionHost {
     }
 
     /// Lets each replica that has work propose and transmit. Returns whether there was any.
-    pub(crate) fn advance_dirty_replicas(&mut self, context: &mut Context) -> bool {
+    pub(crate) fn advance_dirty_replicas(
+        &mut self,
+        context: &mut Context,
+    ) -> Result<bool, FatalError> {
+        let mut lagging_regions = Vec::new();
         let has_work = !self.replicas.dirty_regions.is_empty();
         for region in self.replicas.dirty_regions.drain(..) {
             let Some(replica) = self.replicas.by_region.get_mut(&region) else {
@@ -241,6 +247,11 @@ impl RegionHost {
                 &mut self.frame_router,
                 &mut self.takeover_budget,
             );
+            if (replica.leadership.as_ref())
+                .is_some_and(|leadership| leadership.exchange.needs_current_state(&replica.state))
+            {
+                lagging_regions.push(region);
+            }
             let previous_timer = std::mem::replace(&mut replica.timer, timer);
             if timer != previous_timer {
                 if let Some(time) = previous_timer {
@@ -249,8 +260,12 @@ impl RegionHost {
                 self.timers.extend(timer.map(|time| (time, region)));
             }
         }
+        for region in lagging_regions {
+            self.apply_backlog(context, region)?;
+            self.replicas.mark_dirty(region);
+        }
         self.deliver_local_frames(context);
-        has_work
+        Ok(has_work)
     }
 
     pub(crate) fn get_region_ids(&self) -> Vec<RegionId> {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zinc_flux_ledger::{CutMarker, RecordError, RegionState};
+use zinc_flux_ledger::RegionState;
 use zinc_flux_replication::LogId;
 
 use super::backlog::Backlog;
@@ -52,17 +52,8 @@ impl Replica {
         }
     }
 
-    /// Applies a committed record, releases what waited for it, and returns its cut marker.
-    pub fn apply_record(
-        &mut self,
-        context: &mut Context,
-        id: LogId,
-        record: &[u8],
-    ) -> Result<Option<CutMarker>, RecordError> {
-        // A follower's snapshot only lets an export survive a failover.
-        self.state
-            .set_omits_cut_snapshots(self.elected_term.is_none() && is_large_region(&self.state));
-        let applied = self.state.apply_record(id.index, record)?;
+    /// Reports the outcome of the host's ticks up to the committed record `id`.
+    pub fn resolve_commits(&mut self, context: &mut Context, id: LogId) {
         while let Some(commit_id) = (self.unresolved_commits)
             .pop_front_if(|commit| (commit.term, commit.index) <= (id.term, id.index))
         {
@@ -77,10 +68,6 @@ impl Replica {
                 HostEventKind::CommitResolved { commit_id, outcome },
             );
         }
-        if let Some(leadership) = &mut self.leadership {
-            leadership.handle_commit(context, &self.state, id.index, &applied);
-        }
-        Ok(applied.marker)
     }
 
     /// Prepares for the loss of the log, after which the outcome of a tick cannot be learned.

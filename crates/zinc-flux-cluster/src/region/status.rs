@@ -56,7 +56,9 @@ impl RegionStatus {
             .collect();
         Self {
             is_leader: leadership.is_some(),
-            tick: state.get_tick(),
+            tick: leadership.map_or(state.get_tick(), |leadership| {
+                leadership.exchange.get_committed_tick(state)
+            }),
             tick_rate: state.get_tick_rate(),
             tick_cost: leadership.map_or(Duration::ZERO, |leadership| leadership.tick_cost),
             quantity_count: state.get_quantities().len() as u16,

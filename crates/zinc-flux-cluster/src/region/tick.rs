@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use zinc_flux_ledger::{OpenTick, RegionId, RegionState, SealedTick};
+use zinc_flux_ledger::{OpenTick, RegionId, RegionLeader, RegionState, SealedTick};
 use zinc_flux_replication::Replication;
 
 use super::failure::TickFailure;
@@ -22,6 +22,26 @@ const MAX_UNCOMMITTED_RECORD_COUNT: usize = 64;
 const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 /// Each tick contributes this fraction, inverted, to the smoothed tick cost.
 const COST_SMOOTHING_DIVISOR: u32 = 8;
+
+/// A region that is checked out of its node for a tick that has not begun.
+pub struct RegionCheckout {
+    term: u64,
+    checkout_id: u64,
+    start_time: Duration,
+    leader: Box<RegionLeader>,
+}
+
+impl RegionCheckout {
+    /// Credits the inbound transfers. It needs no lock.
+    pub fn begin_tick(self) -> RegionTick {
+        RegionTick {
+            region: self.leader.get_id(),
+            term: self.term,
+            checkout_id: self.checkout_id,
+            tick: OpenTick::begin_with_collected_input(self.leader, self.start_time),
+        }
+    }
+}
 
 /// A tick that is checked out of its node. Physics runs on it without any lock.
 ///
@@ -116,11 +136,11 @@ pub(super) struct Checkouts {
 }
 
 impl Leadership {
-    fn open_tick(
+    fn lend_leader(
         &mut self,
         context: &mut Context,
         state: &RegionState,
-    ) -> Result<OpenTick, TickError> {
+    ) -> Result<Box<RegionLeader>, TickError> {
         let (region, now) = (self.region, context.now.monotonic);
         if self.pause_deadline.is_some() {
             return Err(TickError::Paused { region });
@@ -143,23 +163,24 @@ impl Leadership {
         }
         // A host that ticks back to back must not starve the queued commands.
         self.execute_queued_writes(context, state);
-        let leader = self
+        let mut leader = self
             .leader
             .take()
             .ok_or(TickError::AlreadyOpen { region })?;
         let period =
             Duration::try_from_secs_f64((tick_rate.get_hz() * context.config.clock_rate).recip());
         self.next_tick_time = period.ok().and_then(|period| now.checked_add(period));
-        Ok(OpenTick::begin(leader, &mut self.exchange, now))
+        leader.collect_input(&mut self.exchange);
+        Ok(leader)
     }
 }
 
 impl RegionHost {
-    pub(crate) fn begin_tick(
+    pub(crate) fn check_out_region(
         &mut self,
         context: &mut Context,
         region: RegionId,
-    ) -> Result<RegionTick, TickError> {
+    ) -> Result<RegionCheckout, TickError> {
         let replica = self.replicas.by_region.get_mut(&region).map(Box::as_mut);
         let Some(Replica {
             leadership: Some(leadership),
@@ -169,7 +190,7 @@ impl RegionHost {
         else {
             return Err(TickError::NotLeader { region });
         };
-        let (tick, term) = (leadership.open_tick(context, state)?, leadership.term);
+        let (leader, term) = (leadership.lend_leader(context, state)?, leadership.term);
         let deadline = context
             .now
             .monotonic
@@ -182,15 +203,15 @@ impl RegionHost {
             Checkout {
                 region,
                 term,
-                tick: tick.get_tick(),
+                tick: leader.get_tick() + 1,
                 deadline,
             },
         );
-        Ok(RegionTick {
-            region,
+        Ok(RegionCheckout {
             term,
             checkout_id,
-            tick,
+            start_time: context.now.monotonic,
+            leader,
         })
     }
 
@@ -215,6 +236,7 @@ impl RegionHost {
         else {
             return Err(TickError::NotLeader { region });
         };
+        let is_deferrable = tick.is_deferrable();
         let (leader, record) = tick.finish(&mut leadership.exchange);
         leadership.leader = Some(leader);
         leadership.pause_deadline = None;
@@ -226,7 +248,7 @@ impl RegionHost {
         leadership.tick_cost =
             previous_cost - previous_cost / COST_SMOOTHING_DIVISOR + cost / COST_SMOOTHING_DIVISOR;
         let id = leadership
-            .propose_record(context, record, Replication::stage_entry)
+            .propose_record(context, record, is_deferrable, Replication::stage_entry)
             .ok_or(TickError::NotLeader { region })?;
         let commit_id = CommitId {
             region,

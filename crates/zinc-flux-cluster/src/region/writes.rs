@@ -114,7 +114,7 @@ impl Leadership {
             return;
         };
         if let Some(record) = leader.take_record() {
-            self.propose_record(context, record, Replication::propose);
+            self.propose_record(context, record, false, Replication::propose);
         } else if let Some(previous_record) = self.proposed_records.back_mut() {
             previous_record.responses.append(&mut self.open_responses);
         } else {

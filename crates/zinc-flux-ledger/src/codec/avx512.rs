@@ -28,9 +28,8 @@ impl Avx512 {
     #[inline(always)]
     pub fn scan_block(self, values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
         let kernel = match encoding {
-            Encoding::Value => scan_block::<false, false>,
-            Encoding::Difference => scan_block::<true, false>,
-            Encoding::SignedDifference => scan_block::<true, true>,
+            Encoding::Value => scan_block::<false>,
+            Encoding::SignedDifference => scan_block::<true>,
         };
         // SAFETY: `self` exists only if `detect` found the kernel's target features.
         unsafe { kernel(values, bases) }
@@ -84,17 +83,12 @@ fn store_values(targets: &mut [u64], values: __m512i) {
 }
 
 #[target_feature(enable = "avx512f,bmi2")]
-fn scan_block<const HAS_BASES: bool, const IS_SIGNED: bool>(
-    values: &[u64],
-    bases: &[u64],
-) -> BlockSummary {
+fn scan_block<const HAS_BASES: bool>(values: &[u64], bases: &[u64]) -> BlockSummary {
     let (mut bitmap, mut all_bits) = (0, _mm512_setzero_si512());
     let mut prepend_group = |values: &[u64], bases: &[u64]| {
         let mut encoded = load_values(values);
         if HAS_BASES {
             encoded = _mm512_sub_epi64(encoded, load_values(bases));
-        }
-        if IS_SIGNED {
             encoded = _mm512_xor_si512(
                 _mm512_slli_epi64::<1>(encoded),
                 _mm512_srai_epi64::<63>(encoded),
@@ -205,11 +199,7 @@ mod tests {
             };
             let [values, bases]: [Vec<u64>; 2] =
                 [(); 2].map(|()| (0..length).map(|_| draw_value()).collect());
-            let encoding = [
-                Encoding::Value,
-                Encoding::Difference,
-                Encoding::SignedDifference,
-            ][random.usize(..3)];
+            let encoding = [Encoding::Value, Encoding::SignedDifference][random.usize(..2)];
             assert_eq!(
                 kernels.scan_block(&values, &bases, encoding),
                 scan_block_portable(&values, &bases, encoding)

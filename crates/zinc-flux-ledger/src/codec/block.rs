@@ -12,7 +12,7 @@
 #[cfg(target_arch = "x86_64")]
 use super::avx512::Avx512;
 
-pub(super) const BLOCK_LENGTH: usize = 64;
+pub(crate) const BLOCK_LENGTH: usize = 64;
 pub(super) const DENSE_FLAG: u8 = 0x80;
 /// A wider value at an odd bit offset would not fit one 8-byte load, so it takes 64 bits.
 pub(super) const MAX_UNALIGNED_WIDTH: usize = 56;
@@ -25,7 +25,6 @@ const MIN_VECTORIZED_COUNT: u32 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Encoding {
     Value,
-    Difference,
     /// The zigzag encoding of the signed difference.
     SignedDifference,
 }
@@ -36,7 +35,7 @@ impl Encoding {
         let difference = value.wrapping_sub(base);
         match self {
             Self::Value => value,
-            Self::Difference => difference,
+
             Self::SignedDifference => (difference << 1) ^ (difference >> 63).wrapping_neg(),
         }
     }
@@ -163,11 +162,18 @@ pub(super) fn load_word(bytes: &[u8], offset: usize) -> u64 {
     }
 }
 
-#[cold]
+#[inline(always)]
 fn load_partial_word(bytes: &[u8], offset: usize) -> u64 {
     let tail = bytes.get(offset..).unwrap_or_default();
-    tail.iter()
-        .rfold(0, |word, &byte| word << 8 | u64::from(byte))
+    match bytes.last_chunk() {
+        Some(word) => u64::from_le_bytes(*word).unbounded_shr(64 - 8 * tail.len() as u32),
+        None => load_short_word(tail),
+    }
+}
+
+#[cold]
+fn load_short_word(bytes: &[u8]) -> u64 {
+    (bytes.iter()).rfold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 impl BlockLayout {
@@ -189,6 +195,24 @@ impl BlockLayout {
             values_offset,
             end_offset,
         }
+    }
+
+    /// Calls `visit(index, value)` for each non-zero value of the block, which is in `bytes`.
+    #[inline(always)]
+    pub fn for_each_value(&self, bytes: &[u8], mut visit: impl FnMut(usize, u64)) {
+        let value_mask = u64::MAX.unbounded_shr(64 - self.width as u32);
+        let mut bit_offset = self.values_offset * 8;
+        for_each_set_bit(
+            self.bitmap,
+            #[inline(always)]
+            |index| {
+                visit(
+                    index,
+                    (load_word(bytes, bit_offset / 8) >> (bit_offset % 8)) & value_mask,
+                );
+                bit_offset += self.width;
+            },
+        );
     }
 
     /// Applies the block's values, which are in `bytes`, to `targets`.
@@ -215,22 +239,23 @@ impl BlockLayout {
         update: Update,
         targets: &mut [u64],
     ) -> UpdateTotals {
-        let value_mask = u64::MAX.unbounded_shr(64 - self.width as u32);
-        let (mut totals, mut bit_offset) = (UpdateTotals::default(), self.values_offset * 8);
-        for_each_set_bit(self.bitmap, |index| {
-            let mut value = (load_word(bytes, bit_offset / 8) >> (bit_offset % 8)) & value_mask;
-            bit_offset += self.width;
-            if update == Update::AddSignedDifference {
-                value = (value >> 1) ^ (value & 1).wrapping_neg();
-            }
-            let (result, has_wrapped) = match update {
-                Update::Subtract => targets[index].overflowing_sub(value),
-                _ => targets[index].overflowing_add(value),
-            };
-            targets[index] = result;
-            totals.sum += u128::from(value);
-            totals.wrap_count += u64::from(has_wrapped);
-        });
+        let mut totals = UpdateTotals::default();
+        self.for_each_value(
+            bytes,
+            #[inline(always)]
+            |index, mut value| {
+                if update == Update::AddSignedDifference {
+                    value = (value >> 1) ^ (value & 1).wrapping_neg();
+                }
+                let (result, has_wrapped) = match update {
+                    Update::Subtract => targets[index].overflowing_sub(value),
+                    _ => targets[index].overflowing_add(value),
+                };
+                targets[index] = result;
+                totals.sum += u128::from(value);
+                totals.wrap_count += u64::from(has_wrapped);
+            },
+        );
         totals
     }
 }

@@ -7,10 +7,9 @@ mod avx512;
 mod block;
 mod packed;
 
-pub(crate) use block::{Encoding, Update};
+pub(crate) use block::{BLOCK_LENGTH, Encoding, Update};
 pub(crate) use packed::{
-    PackedVector, encode_and_visit, encode_difference, encode_signed_difference, encode_vector,
-    for_each_nonzero,
+    PackedVector, encode_and_visit, encode_signed_difference, encode_vector, for_each_nonzero,
 };
 use serde::{Deserialize, Serialize};
 

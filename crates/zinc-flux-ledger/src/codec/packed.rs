@@ -30,12 +30,6 @@ pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
     encode_and_visit(values, values, Encoding::Value, output, |_, _| {});
 }
 
-/// Appends the wrapping differences `values - bases`.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-pub(crate) fn encode_difference(values: &[u64], bases: &[u64], output: &mut Vec<u8>) {
-    encode_and_visit(values, bases, Encoding::Difference, output, |_, _| {});
-}
-
 /// Appends the differences `values - bases`, for [`Update::AddSignedDifference`].
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_signed_difference(values: &[u64], bases: &[u64], output: &mut Vec<u8>) {
@@ -83,7 +77,27 @@ pub(crate) fn for_each_nonzero(values: &[u64], mut visit: impl FnMut(usize, u64)
 pub(crate) struct PackedVector<'a> {
     /// Starts at the vector and may extend past its end.
     bytes: &'a [u8],
+    byte_count: usize,
     length: usize,
+}
+
+/// Up to [`BLOCK_LENGTH`] consecutive values of a [`PackedVector`].
+pub(crate) struct PackedBlock<'a> {
+    bytes: &'a [u8],
+    layout: BlockLayout,
+    first_index: usize,
+}
+
+impl PackedBlock<'_> {
+    /// Calls `visit(index, value)` for each non-zero value, with its index in the vector.
+    #[inline(always)]
+    pub fn for_each_value(&self, mut visit: impl FnMut(usize, u64)) {
+        self.layout.for_each_value(
+            self.bytes,
+            #[inline(always)]
+            |index, value| visit(self.first_index + index, value),
+        );
+    }
 }
 
 impl<'a> PackedVector<'a> {
@@ -104,7 +118,46 @@ impl<'a> PackedVector<'a> {
             first_index += BLOCK_LENGTH;
         }
         reader.bytes = bytes.get(offset..).ok_or(DecodeError::Truncated)?;
-        Ok(Self { bytes, length })
+        Ok(Self {
+            bytes,
+            byte_count: offset,
+            length,
+        })
+    }
+
+    pub fn get_length(self) -> usize {
+        self.length
+    }
+
+    /// Returns the encoding.
+    #[inline(always)]
+    pub fn as_bytes(self) -> &'a [u8] {
+        &self.bytes[..self.byte_count]
+    }
+
+    #[inline(always)]
+    pub fn iter_blocks(self) -> impl Iterator<Item = PackedBlock<'a>> {
+        let (mut offset, mut next_index) = (0, 0);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let first_index = next_index;
+                if first_index >= self.length {
+                    return None;
+                }
+                let layout = BlockLayout::read(
+                    self.bytes,
+                    offset,
+                    BLOCK_LENGTH.min(self.length - first_index),
+                );
+                (offset, next_index) = (layout.end_offset, first_index + BLOCK_LENGTH);
+                Some(PackedBlock {
+                    bytes: self.bytes,
+                    layout,
+                    first_index,
+                })
+            },
+        )
     }
 
     /// Applies each value to the element of `targets` with the same index.

@@ -1,15 +1,7 @@
-//! The wire format of a frame, and the counters that frames replicate.
-//!
-//! Invariant: the checksum is a weighted sum of the counters, so both ends recompute it only for
-//! the quantities that changed, and an absent quantity contributes zero.
+//! The wire format of a frame.
 
-use multiversion::multiversion;
-
-use crate::codec::{
-    DecodeError, FORMAT_VERSION, Reader, Update, encode_difference, encode_vector, mix_bits,
-    read_quantity_vectors, write_index, write_integer,
-};
-use crate::{CutMarker, LinkCounters};
+use crate::CutMarker;
+use crate::codec::{DecodeError, FORMAT_VERSION, Reader, write_integer};
 
 /// One message between the leaders of two adjacent regions. It serves both links of the border.
 pub(super) struct Frame<'a> {
@@ -51,7 +43,15 @@ const REQUESTS_FULL_FRAME_FLAG: u8 = 2;
 const REQUESTS_REPLY_FLAG: u8 = 4;
 
 #[inline(always)]
-fn read_section<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+pub(super) fn write_section(section: &[u8], output: &mut Vec<u8>) {
+    write_integer(section.len() as u64, output);
+    if !section.is_empty() {
+        output.extend_from_slice(section);
+    }
+}
+
+#[inline(always)]
+pub(super) fn read_section<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let length = reader.read_integer()?;
     reader.read_bytes(length)
 }
@@ -99,8 +99,7 @@ impl<'a> Frame<'a> {
             self.registry,
             self.halo,
         ] {
-            write_integer(section.len() as u64, output);
-            output.extend_from_slice(section);
+            write_section(section, output);
         }
         let encode_option = |option: Option<u64>| option.map_or(0, |value| value.saturating_add(1));
         for integer in [
@@ -116,127 +115,5 @@ impl<'a> Frame<'a> {
         ] {
             write_integer(integer, output);
         }
-    }
-}
-
-/// Wrapping sums over the lanes of one quantity.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct QuantitySums {
-    /// Where the total is unchanged, so is every lane.
-    pub total: u64,
-    checksum: u64,
-}
-
-/// A volatile copy of a link's `sent` counters: the sender's delta base, or the receiver's newest.
-#[derive(Default)]
-pub(crate) struct FrameCounters {
-    pub sequence: u64,
-    pub lanes: Vec<u64>,
-    pub sums: Vec<QuantitySums>,
-    pub parcel_digest: u64,
-    lane_checksum: u64,
-}
-
-/// Weights are odd, so that any error in a single lane changes the checksum.
-const PAIR_WEIGHTS: [u64; 64] = {
-    let (mut weights, mut pair) = ([0; 64], 0);
-    while pair < weights.len() {
-        weights[pair] = mix_bits(!(pair as u64)) | 1;
-        pair += 1;
-    }
-    weights
-};
-
-#[multiversion(targets("x86_64+avx512dq+avx512vl", "x86_64+avx2"))]
-fn compute_checksum(quantity: usize, lanes: &[u64]) -> u64 {
-    let mut checksum = 0u64;
-    for (chunk_index, chunk) in (0..).zip(lanes.chunks(PAIR_WEIGHTS.len())) {
-        let terms = chunk
-            .iter()
-            .zip(&PAIR_WEIGHTS)
-            .map(|(units, &weight)| units.wrapping_mul(weight));
-        let chunk_weight = mix_bits((quantity as u64) << 32 | chunk_index) | 1;
-        checksum =
-            checksum.wrapping_add(terms.fold(0, u64::wrapping_add).wrapping_mul(chunk_weight));
-    }
-    checksum
-}
-
-impl FrameCounters {
-    pub fn copy_from(counters: &LinkCounters, pair_count: usize) -> Self {
-        let mut copy = Self::default();
-        copy.advance_to(counters, pair_count, true, &mut Vec::new());
-        copy
-    }
-
-    pub fn get_checksum(&self) -> u64 {
-        self.lane_checksum.wrapping_add(self.parcel_digest)
-    }
-
-    /// Adds zero counters until there are `quantity_count` quantities.
-    #[inline]
-    pub fn grow(&mut self, quantity_count: usize, pair_count: usize) {
-        if quantity_count > self.sums.len() {
-            self.sums.resize(quantity_count, QuantitySums::default());
-            self.lanes.resize(quantity_count * pair_count, 0);
-        }
-    }
-
-    /// Adds the validated `lanes` section of a frame.
-    pub fn add_lanes(&mut self, section: &[u8], pair_count: usize) {
-        read_quantity_vectors(section, pair_count, |quantity, amounts| {
-            let added =
-                amounts.update_targets(Update::Add, &mut self.lanes[quantity * pair_count..]);
-            self.update_sums(
-                quantity,
-                pair_count,
-                self.sums[quantity].total.wrapping_add(added.sum as u64),
-            );
-        })
-        .expect("the section was validated");
-    }
-
-    /// Advances to `sent`, and appends the `lanes` section that leads there: from zero if
-    /// `is_full`, and otherwise from these counters.
-    pub fn advance_to(
-        &mut self,
-        sent: &LinkCounters,
-        pair_count: usize,
-        is_full: bool,
-        section: &mut Vec<u8>,
-    ) {
-        self.grow(sent.lane_totals.len(), pair_count);
-        for (quantity, &total) in sent.lane_totals.iter().enumerate() {
-            let has_changed = if is_full {
-                total != 0
-            } else {
-                total as u64 != self.sums[quantity].total
-            };
-            if !has_changed {
-                continue;
-            }
-            let range = quantity * pair_count..(quantity + 1) * pair_count;
-            let (sent_lanes, base_lanes) = (&sent.lanes[range.clone()], &mut self.lanes[range]);
-            write_index(quantity, section);
-            if is_full {
-                encode_vector(sent_lanes, section);
-            } else {
-                encode_difference(sent_lanes, base_lanes, section);
-            }
-            base_lanes.copy_from_slice(sent_lanes);
-            self.update_sums(quantity, pair_count, total as u64);
-        }
-        (self.sequence, self.parcel_digest) = (sent.sequence, sent.parcel_digest);
-    }
-
-    fn update_sums(&mut self, quantity: usize, pair_count: usize, total: u64) {
-        let checksum =
-            compute_checksum(quantity, &self.lanes[quantity * pair_count..][..pair_count]);
-        let previous =
-            std::mem::replace(&mut self.sums[quantity], QuantitySums { total, checksum });
-        self.lane_checksum = self
-            .lane_checksum
-            .wrapping_add(checksum)
-            .wrapping_sub(previous.checksum);
     }
 }

@@ -1,22 +1,29 @@
 //! The link protocol: frames, acknowledgements, retransmission, halos and rate matching.
 //!
-//! Invariant: frames are built from the committed [`RegionState`] only, and carry cumulative
+//! Invariant: frames are built from committed records only, and stand for cumulative
 //! counters. Any frame may therefore be lost, duplicated, delayed or reordered, or come from a
 //! deposed leader, without a transfer being lost or applied twice.
 
 mod frame;
+mod input;
+mod lanes;
 mod receive;
 mod schedule;
 mod session;
+mod tick_output;
 mod transmit;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub(crate) use input::{Acknowledgement, ReceivedTransfers, encode_totals};
+pub(crate) use lanes::compute_checksum;
 pub use receive::{FrameError, FrameReceipt};
 use schedule::TickSchedule;
 use serde::{Deserialize, Serialize};
-pub(crate) use session::{Acknowledgement, LinkSession, ReceivedTransfers};
+use session::LinkSession;
+use smallvec::SmallVec;
+pub(crate) use tick_output::{LinkOutput, TickOutput};
 pub use transmit::OutgoingFrame;
 
 use crate::prefetch::prefetch_slice;
@@ -62,25 +69,27 @@ pub struct LinkExchange {
     config: LedgerConfig,
     random: fastrand::Rng,
     pub(crate) links: Vec<LinkSession>,
+    /// The neighbor of each link.
+    peers: SmallVec<[RegionId; 8]>,
     /// The marker with the highest epoch among the received frames.
     pub(crate) marker: CutMarker,
     /// The longest quantity registry that a neighbor has sent, with its bounds, if it exceeded ours.
     pub(crate) peer_registry: Vec<(QuantityDefinition, u64)>,
-    /// The committed tick number and rate at the latest poll.
+    /// The log index and tick number of the latest committed record. They are ahead of the
+    /// [`RegionState`] while that lacks deferred records.
+    committed_index: u64,
     committed_tick: u64,
     tick_rate: TickRate,
     schedule: TickSchedule,
     last_tick_time: Option<Duration>,
-    /// The halos of each sealed tick, which wait for it to commit.
-    uncommitted_halos: VecDeque<(u64, Vec<Vec<u8>>)>,
-    /// Whether any session may hold urgent input. While it is false, the sessions are not examined.
+    /// The output of each sealed tick, which waits for it to commit.
+    uncommitted_ticks: VecDeque<TickOutput>,
+    /// Whether there may be urgent input. While it is false, the leader is not examined.
     pub(crate) may_have_urgent_input: bool,
-    /// While the log index is the first element and the time is before the second, no frame is due.
-    idle_condition: Option<(u64, Duration)>,
+    /// No frame is due before this time. It is `None` when the sessions must be examined.
+    idle_until: Option<Duration>,
     /// The next link that `poll_frame` examines.
     poll_cursor: usize,
-    scratch_bytes: Vec<u8>,
-    scratch_totals: Vec<u64>,
 }
 
 impl LinkExchange {
@@ -90,8 +99,10 @@ impl LinkExchange {
             config,
             random: fastrand::Rng::with_seed(seed),
             links: state.links.iter().map(LinkSession::new).collect(),
+            peers: state.list_neighbors().collect(),
             marker: state.marker,
             peer_registry: Vec::new(),
+            committed_index: state.applied_index,
             committed_tick: state.tick,
             tick_rate: state.tick_rate,
             schedule: TickSchedule {
@@ -99,29 +110,46 @@ impl LinkExchange {
                 next_tick_time: None,
             },
             last_tick_time: None,
-            uncommitted_halos: VecDeque::new(),
+            uncommitted_ticks: VecDeque::new(),
             may_have_urgent_input: false,
-            idle_condition: None,
+            idle_until: None,
             poll_cursor: 0,
-            scratch_bytes: Vec::new(),
-            scratch_totals: Vec::new(),
         }
     }
 
     /// Returns the monotonic time at which [`poll_frame`](Self::poll_frame) next has work.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.links
-            .iter()
-            .flat_map(|session| [session.release_time, session.probe_time])
-            .flatten()
-            .min()
+        self.idle_until.filter(|&time| time != Duration::MAX)
+    }
+
+    /// Returns the number of committed ticks, deferred ones included.
+    pub fn get_committed_tick(&self, state: &RegionState) -> u64 {
+        self.committed_tick.max(state.tick)
+    }
+
+    /// Releases the frames of the oldest uncommitted tick, which has committed at log index `index`.
+    ///
+    /// The tick must be [deferrable](crate::SealedTick::is_deferrable). `state` then need not apply
+    /// its record before [`needs_current_state`](Self::needs_current_state) says so.
+    pub fn commit_deferred_tick(&mut self, state: &RegionState, index: u64) {
+        self.follow_committed_state(state);
+        let output = self.uncommitted_ticks.pop_front();
+        self.follow_committed_tick(state, &output.expect("the tick was sealed by this leader"));
+        self.committed_index = index;
+    }
+
+    /// Returns whether a full frame waits for `state` to apply its deferred records.
+    pub fn needs_current_state(&self, state: &RegionState) -> bool {
+        self.idle_until.is_none()
+            && state.applied_index < self.committed_index
+            && self.links.iter().any(|session| session.is_full_frame_due)
     }
 
     /// Transmits a full frame on `link` at the next poll, because the peer has a new leader.
     pub fn handle_peer_changed(&mut self, link: LinkId) {
         if let Some(session) = self.links.get_mut(usize::from(link.0)) {
             session.is_full_frame_due = true;
-            self.idle_condition = None;
+            self.idle_until = None;
         }
     }
 
@@ -135,17 +163,24 @@ impl LinkExchange {
             &self.links[usize::from(link.0)],
             &state.links[usize::from(link.0)],
         );
-        let acknowledged_sequence = session.acknowledgement.sequence;
+        let (sent, acknowledged_sequence) =
+            (&link.outbound.counters, session.acknowledgement.sequence);
+        let escrow =
+            if (link.acknowledged_sequence + 1..=sent.sequence).contains(&acknowledged_sequence) {
+                session.acknowledgement.compute_escrow(sent).to_vec()
+            } else {
+                (0..link.bounds.len())
+                    .map(|quantity| link.get_escrow(quantity))
+                    .collect()
+            };
         LinkStatus {
             peer: link.peer,
-            sent_sequence: link.outbound.counters.sequence,
+            sent_sequence: sent.sequence.max(session.committed.sent_sequence),
             acknowledged_sequence,
-            received_sequence: session.received.counters.sequence,
-            applied_sequence: link.inbound.counters.sequence,
-            escrow: session
-                .acknowledgement
-                .list_escrow(&link.outbound.counters)
-                .collect(),
+            received_sequence: session.received.sequence,
+            applied_sequence: (link.inbound.counters.sequence)
+                .max(session.committed.applied_sequence),
+            escrow,
             bounds: link.bounds.clone(),
             parcel_count: link
                 .parcels
@@ -155,7 +190,7 @@ impl LinkExchange {
             is_throttled: session.is_throttled,
             outbound_halt: link.outbound.halt_cause,
             inbound_halt: link.inbound.halt_cause,
-            credit_refusal: session.credit_refusal.clone(),
+            credit_refusal: session.credit_refusal.as_deref().cloned(),
         }
     }
 
@@ -163,7 +198,7 @@ impl LinkExchange {
         &mut self,
         leader: &RegionLeader,
         start_time: Duration,
-        halos: Vec<Vec<u8>>,
+        output: TickOutput,
     ) {
         // A host that ticks much earlier than its rate implies has no predictable next tick.
         let period = self.schedule.period;
@@ -172,16 +207,28 @@ impl LinkExchange {
             .is_none_or(|previous| start_time >= previous + period / 2);
         self.schedule.next_tick_time = is_periodic.then(|| start_time + period);
         self.last_tick_time = Some(start_time);
+        self.copy_link_conditions(leader);
+        self.uncommitted_ticks.push_back(output);
+    }
+
+    /// Copies what [`get_link_status`](Self::get_link_status) reports about the leader.
+    pub(crate) fn copy_link_conditions(&mut self, leader: &RegionLeader) {
         for (session, link) in self.links.iter_mut().zip(&leader.links) {
             session.is_throttled = link.is_throttled;
-        }
-        if !halos.is_empty() {
-            self.uncommitted_halos.push_back((leader.get_tick(), halos));
+            session.credit_refusal.clone_from(&link.credit_refusal);
         }
     }
 
-    /// Releases the halos and the schedule of newly committed ticks.
-    fn follow_committed_ticks(&mut self, state: &RegionState) {
+    /// Takes over the records that `state` has applied since the last call.
+    #[inline]
+    fn follow_committed_state(&mut self, state: &RegionState) {
+        if state.applied_index > self.committed_index {
+            self.follow_applied_records(state);
+        }
+    }
+
+    fn follow_applied_records(&mut self, state: &RegionState) {
+        (self.committed_index, self.idle_until) = (state.applied_index, None);
         if state.tick_rate != self.tick_rate {
             self.tick_rate = state.tick_rate;
             self.schedule = TickSchedule {
@@ -193,24 +240,26 @@ impl LinkExchange {
                 .iter_mut()
                 .for_each(|session| session.is_reply_due = true);
         }
-        if std::mem::replace(&mut self.committed_tick, state.tick) == state.tick {
-            return;
-        }
-        self.may_have_urgent_input = self.may_have_urgent_input
-            && (self.links.iter().zip(&state.links))
-                .any(|(session, link)| session.may_have_urgent_input(link));
-        for session in &mut self.links {
-            prefetch_slice(&session.base.sums);
-            prefetch_slice(&session.base.lanes);
-            session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
-        }
-        while let Some((_, halos)) = self
-            .uncommitted_halos
-            .pop_front_if(|(tick, _)| *tick <= state.tick)
+        while let Some(output) = self
+            .uncommitted_ticks
+            .pop_front_if(|output| output.tick <= state.tick)
         {
-            for (session, halo) in self.links.iter_mut().zip(halos) {
-                (session.outbound_halo, session.is_halo_due) = (halo, true);
-            }
+            self.follow_committed_tick(state, &output);
+        }
+        for (session, link) in self.links.iter_mut().zip(&state.links) {
+            session.follow_committed_link(link);
+        }
+        self.may_have_urgent_input &= self.marker.epoch > state.marker.epoch
+            || self.links.iter().any(LinkSession::may_have_urgent_input);
+    }
+
+    fn follow_committed_tick(&mut self, state: &RegionState, output: &TickOutput) {
+        prefetch_slice(&self.links);
+        prefetch_slice(&output.bytes);
+        (self.committed_tick, self.idle_until) = (output.tick, None);
+        for (session, link_output) in self.links.iter_mut().zip(output.iter_links()) {
+            session.follow_committed_tick(&link_output, state.quantities.len());
+            session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
         }
     }
 }

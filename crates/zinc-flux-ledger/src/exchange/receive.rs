@@ -5,14 +5,15 @@
 
 use std::time::Duration;
 
-use super::frame::{Frame, FrameCounters};
+use super::frame::Frame;
+use super::input::read_totals;
+use super::lanes::summarize_section;
 use super::schedule::TickSchedule;
-use super::{Acknowledgement, LinkExchange, LinkSession};
-use crate::codec::{DecodeError, PackedVector, Reader, check_field, read_quantity_vectors};
+use super::{LinkExchange, LinkSession};
+use crate::codec::{DecodeError, Reader, check_field};
 use crate::halo::read_halo;
 use crate::limits::{MAX_ESCROW_BOUND, MAX_FRAME_BYTES, MAX_PARCEL_COUNT, MAX_QUANTITY_COUNT};
-use crate::prefetch::prefetch_slice;
-use crate::state::{Link, Parcel};
+use crate::state::Parcel;
 use crate::{HaltCause, LinkId, QuantityDefinition, RegionId, RegionState};
 
 /// The result of handling a frame.
@@ -40,6 +41,7 @@ pub enum FrameError {
 struct Payload {
     /// The number of quantities that the lanes and parcels require.
     quantity_count: usize,
+    lane_checksum: u64,
     /// The parcels that the session does not hold yet.
     parcels: Vec<Parcel>,
 }
@@ -53,8 +55,10 @@ impl LinkExchange {
         from: RegionId,
         bytes: &[u8],
     ) -> Result<FrameReceipt, FrameError> {
-        let link_id = state
-            .find_link(from)
+        let index = self
+            .peers
+            .iter()
+            .position(|&peer| peer == from)
             .ok_or(FrameError::NotNeighbor { from, to: state.id })?;
         if bytes.len() > MAX_FRAME_BYTES {
             return Err(FrameError::Oversized {
@@ -62,45 +66,33 @@ impl LinkExchange {
             });
         }
         let frame = Frame::decode(bytes)?;
-        let (link, session) = (
-            &state.links[usize::from(link_id.0)],
-            &mut self.links[usize::from(link_id.0)],
-        );
-        session.follow_committed_state(link);
+        self.follow_committed_state(state);
+        let session = &mut self.links[index];
 
-        let held_sequence = session.received.counters.sequence;
-        let can_advance = session.can_advance(&frame, link);
-        if can_advance {
-            prefetch_slice(&link.outbound.counters.lane_totals);
-            session.prefetch_inbound();
-        }
-        let payload = can_advance
-            .then(|| read_payload(&frame, link, held_sequence))
+        let held_sequence = session.received.sequence;
+        let payload = session
+            .can_advance(&frame)
+            .then(|| read_payload(&frame, session.pair_count, held_sequence))
             .transpose()?;
         let registry = read_registry(frame.registry, state, self.peer_registry.len())?;
-        let is_new_acknowledgement = frame.acknowledged_sequence > session.acknowledgement.sequence;
-        let totals = if is_new_acknowledgement {
-            read_totals(frame.acknowledged_totals)?
-        } else {
-            None
-        };
-        read_halo(frame.halo, link.get_pair_count(), |_, _, _| {})?;
+        let has_new_acknowledgement = frame.acknowledged_sequence
+            > session.acknowledgement.sequence
+            && !frame.acknowledged_totals.is_empty();
+        if has_new_acknowledgement {
+            read_totals(frame.acknowledged_totals)?;
+        }
+        read_halo(frame.halo, session.pair_count, |_, _, _| {})?;
 
         if frame.marker.epoch > self.marker.epoch {
-            self.marker = frame.marker;
+            (self.marker, self.may_have_urgent_input) = (frame.marker, true);
         }
         if let Some(registry) = registry {
             self.peer_registry = registry;
         }
         session.handle_header(now, &frame);
-        let previous_progress = session.get_progress();
-        if let Some(totals) = totals {
-            session.handle_acknowledgement(
-                frame.acknowledged_sequence,
-                totals,
-                link,
-                &mut self.scratch_totals,
-            );
+        let (previous_progress, previous_probe_time) = (session.get_progress(), session.probe_time);
+        if has_new_acknowledgement {
+            session.handle_acknowledgement(&frame);
         }
         session.handle_receipt(&frame);
         let quantity_count = state.quantities.len().max(self.peer_registry.len());
@@ -109,52 +101,36 @@ impl LinkExchange {
             Some(payload) if payload.quantity_count > quantity_count => {
                 session.request_full_frame()
             }
-            Some(payload) => {
-                session
-                    .received
-                    .counters
-                    .grow(quantity_count, link.get_pair_count());
-                session.advance_received(&frame, payload.parcels, link.get_pair_count());
-            }
-            None => session.handle_skipped_payload(&frame, link),
+            Some(payload) => session.advance_received(&frame, payload, quantity_count),
+            None => session.handle_skipped_payload(&frame),
         }
         if session.get_progress() != previous_progress {
             session.probe_time = None;
-            session.arm_probe_timer(now, self.schedule.period, link);
+            session.arm_probe_timer(now, self.schedule.period);
         }
-        self.may_have_urgent_input |= session.may_have_urgent_input(link);
-        if session.is_reply_due || session.is_full_frame_due || session.release_time.is_some() {
-            self.idle_condition = None;
-        } else if let (Some((_, end_time)), Some(probe_time)) =
-            (&mut self.idle_condition, session.probe_time)
+        self.may_have_urgent_input |= session.may_have_urgent_input();
+        if session.is_reply_due
+            || session.is_full_frame_due
+            || session.release_time.is_some()
+            || session.probe_time != previous_probe_time
         {
-            *end_time = probe_time.min(*end_time);
+            self.idle_until = None;
         }
-        let sequence = session.received.counters.sequence;
+        let sequence = session.received.sequence;
         Ok(FrameReceipt {
-            link: link_id,
+            link: LinkId(index as u16),
             new_sequence: (sequence > held_sequence).then_some(sequence),
         })
     }
 }
 
-fn read_totals(section: &[u8]) -> Result<Option<PackedVector<'_>>, DecodeError> {
-    if section.is_empty() {
-        return Ok(None);
-    }
-    let mut reader = Reader::new(section);
-    let quantity_count = reader.read_index("quantity count", MAX_QUANTITY_COUNT + 1)?;
-    let totals = PackedVector::read(&mut reader, quantity_count)?;
-    reader.check_end()?;
-    Ok(Some(totals))
-}
-
-fn read_payload(frame: &Frame, link: &Link, held_sequence: u64) -> Result<Payload, DecodeError> {
-    let mut quantity_count = 0;
-    read_quantity_vectors(frame.lanes, link.get_pair_count(), |quantity, _| {
-        quantity_count = quantity_count.max(quantity + 1);
-    })?;
-
+fn read_payload(
+    frame: &Frame,
+    pair_count: usize,
+    held_sequence: u64,
+) -> Result<Payload, DecodeError> {
+    let lanes = summarize_section(frame.lanes, pair_count)?;
+    let mut quantity_count = lanes.quantity_count;
     let (mut parcels, mut previous_sequence) = (Vec::new(), 0);
     let mut reader = Reader::new(frame.parcels);
     while !reader.is_empty() {
@@ -176,6 +152,7 @@ fn read_payload(frame: &Frame, link: &Link, held_sequence: u64) -> Result<Payloa
     }
     Ok(Payload {
         quantity_count,
+        lane_checksum: lanes.checksum,
         parcels,
     })
 }
@@ -215,19 +192,22 @@ impl LinkSession {
         )
     }
 
-    fn is_receiving(&self, link: &Link) -> bool {
-        self.inbound_evidence.is_none() && link.inbound.halt_cause.is_none()
+    fn is_receiving(&self) -> bool {
+        self.inbound_evidence.is_none() && !self.committed.is_inbound_halted
     }
 
-    fn can_advance(&self, frame: &Frame, link: &Link) -> bool {
-        let distance = frame
-            .sequence
-            .saturating_sub(self.received.counters.sequence);
+    fn get_received_checksum(&self) -> u64 {
+        self.received_lane_checksum
+            .wrapping_add(self.received_parcel_digest)
+    }
+
+    fn can_advance(&self, frame: &Frame) -> bool {
+        let distance = frame.sequence.saturating_sub(self.received.sequence);
         distance > 0
             && frame
                 .base_distance
                 .is_none_or(|base_distance| base_distance == distance)
-            && self.is_receiving(link)
+            && self.is_receiving()
     }
 
     fn request_full_frame(&mut self) {
@@ -257,29 +237,16 @@ impl LinkSession {
         }
     }
 
-    fn handle_acknowledgement(
-        &mut self,
-        sequence: u64,
-        packed_totals: PackedVector,
-        link: &Link,
-        spare_totals: &mut Vec<u64>,
-    ) {
-        if self.outbound_evidence.is_some() || link.outbound.halt_cause.is_some() {
+    /// The leader checks the totals when it logs them.
+    fn handle_acknowledgement(&mut self, frame: &Frame) {
+        if self.outbound_evidence.is_some() || self.committed.is_outbound_halted {
             return;
         }
-        let sent = &link.outbound.counters;
-        let mut acknowledgement = Acknowledgement {
-            sequence,
-            totals: std::mem::take(spare_totals),
-        };
-        packed_totals.copy_to(&mut acknowledgement.totals);
-        let max_escrow = acknowledgement.list_escrow(sent).max().unwrap_or(0);
-        if sequence > sent.sequence || max_escrow > MAX_ESCROW_BOUND {
+        if frame.acknowledged_sequence > self.committed.sent_sequence {
             self.outbound_evidence = Some(HaltCause::AppliedExceedsSent);
-        } else if sequence == sent.sequence && max_escrow != 0 {
-            self.outbound_evidence = Some(HaltCause::CounterMismatch);
         } else {
-            *spare_totals = std::mem::replace(&mut self.acknowledgement, acknowledgement).totals;
+            self.acknowledgement
+                .assign(frame.acknowledged_sequence, frame.acknowledged_totals);
         }
     }
 
@@ -295,46 +262,47 @@ impl LinkSession {
         self.is_probing &= held_sequence < self.probed_sequence;
     }
 
-    fn advance_received(&mut self, frame: &Frame, parcels: Vec<Parcel>, pair_count: usize) {
-        let counters = &mut self.received.counters;
-        if frame.base_distance.is_none() {
-            let mut full = FrameCounters::default();
-            (full.sequence, full.parcel_digest) = (counters.sequence, counters.parcel_digest);
-            full.grow(counters.sums.len(), pair_count);
-            full.add_lanes(frame.lanes, pair_count);
-            let mut lanes = full.lanes.iter().zip(&counters.lanes);
-            if lanes.any(|(sent, &held)| sent.wrapping_sub(held) > MAX_ESCROW_BOUND) {
-                self.inbound_evidence = Some(HaltCause::AppliedExceedsSent);
-            }
-            *counters = full;
+    fn advance_received(&mut self, frame: &Frame, payload: Payload, quantity_count: usize) {
+        let is_full = frame.base_distance.is_none();
+        let base_checksum = if is_full {
+            0
         } else {
-            counters.add_lanes(frame.lanes, pair_count);
-        }
-        for parcel in &parcels {
-            counters.parcel_digest = counters.parcel_digest.wrapping_add(parcel.compute_digest());
-        }
+            self.received_lane_checksum
+        };
+        self.received_lane_checksum = base_checksum.wrapping_add(payload.lane_checksum);
+        let digests = payload.parcels.iter().map(Parcel::compute_digest);
+        self.received_parcel_digest = digests.fold(self.received_parcel_digest, u64::wrapping_add);
         self.needs_full_frame = false;
-        if counters.get_checksum() != frame.checksum {
-            self.inbound_evidence
-                .get_or_insert(HaltCause::CounterMismatch);
-        }
-        // With evidence, the counters are never credited; reconciliation replaces the session.
-        if self.inbound_evidence.is_none() {
-            counters.sequence = frame.sequence;
-            self.received.parcels.extend(parcels);
-        }
-    }
-
-    fn handle_skipped_payload(&mut self, frame: &Frame, link: &Link) {
-        let held = &self.received.counters;
-        self.needs_full_frame &= frame.base_distance.is_some();
-        if !self.is_receiving(link) {
+        // With evidence, nothing more is received; reconciliation replaces the session.
+        if self.get_received_checksum() != frame.checksum {
+            self.inbound_evidence = Some(HaltCause::CounterMismatch);
             return;
         }
-        if frame.sequence > held.sequence {
+        if let Some(parcel) = payload.parcels.last() {
+            self.received_parcel_sequence = parcel.sequence;
+        }
+        let shape = self.get_shape(quantity_count);
+        let received = &mut self.received;
+        if is_full {
+            received.lanes.clear();
+            received.is_cumulative = true;
+        }
+        received.sequence = frame.sequence;
+        received.lanes.add_section(frame.lanes, shape);
+        received.parcels.extend(payload.parcels);
+    }
+
+    fn handle_skipped_payload(&mut self, frame: &Frame) {
+        self.needs_full_frame &= frame.base_distance.is_some();
+        if !self.is_receiving() {
+            return;
+        }
+        if frame.sequence > self.received.sequence {
             return self.request_full_frame();
         }
-        if frame.sequence == held.sequence && frame.checksum != held.get_checksum() {
+        if frame.sequence == self.received.sequence
+            && frame.checksum != self.get_received_checksum()
+        {
             self.inbound_evidence = Some(HaltCause::CounterMismatch);
         }
         // A duplicate is answered with an acknowledgement. That answer is an empty delta, or brings

@@ -3,63 +3,71 @@
 //! Invariant: a session can be rebuilt from committed state at any time, at the cost of one full
 //! frame in each direction. Its size does not depend on the backlog, apart from bounded parcels.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::frame::FrameCounters;
+use super::input::{Acknowledgement, EncodedTotals, ReceivedTransfers, encode_totals};
+use super::lanes::{LaneAmounts, compute_checksum, encode_section};
 use super::schedule::TickSchedule;
-use crate::prefetch::prefetch_slice;
-use crate::state::{Link, Parcel};
-use crate::{Direction, HaltCause, LinkCounters, Refusal};
+use super::tick_output::LinkOutput;
+use crate::state::{LaneShape, Link};
+use crate::{Direction, HaltCause, Refusal};
 
-/// The receiver's newest report of what it has applied.
+/// What frames report about the committed state of a border.
 #[derive(Default)]
-pub(crate) struct Acknowledgement {
-    pub sequence: u64,
-    /// The low 64 bits of the applied lane totals. A missing quantity is zero.
-    pub totals: Vec<u64>,
+pub(super) struct CommittedLink {
+    pub sent_sequence: u64,
+    sent_lane_checksum: u64,
+    sent_parcel_digest: u64,
+    /// The sequence number of the latest unacknowledged outbound parcel, or 0.
+    pub last_parcel_sequence: u64,
+    pub applied_sequence: u64,
+    pub applied_totals: EncodedTotals,
+    pub is_outbound_halted: bool,
+    pub is_inbound_halted: bool,
 }
 
-impl Acknowledgement {
-    /// Returns `sent - acknowledged` for each quantity of `sent`.
-    pub fn list_escrow(&self, sent: &LinkCounters) -> impl Iterator<Item = u64> {
-        sent.lane_totals
-            .iter()
-            .enumerate()
-            .map(|(quantity, &total)| {
-                (total as u64).wrapping_sub(self.totals.get(quantity).copied().unwrap_or(0))
-            })
+impl CommittedLink {
+    pub fn get_sent_checksum(&self) -> u64 {
+        self.sent_lane_checksum
+            .wrapping_add(self.sent_parcel_digest)
     }
 }
 
-/// The newest counters of the inbound link, and its parcels whose credit has not committed.
-pub(crate) struct ReceivedTransfers {
-    pub counters: FrameCounters,
-    pub parcels: VecDeque<Parcel>,
-}
-
+#[derive(Default)]
 pub(crate) struct LinkSession {
     /// The [`Link::generation`] from which the session was built.
     pub generation: u32,
+    pub(super) pair_count: usize,
+    pub(super) committed: CommittedLink,
 
+    /// The inbound sequence number that this leader holds, and the transfers that the
+    /// [`RegionLeader`](crate::RegionLeader) has not collected.
     pub received: ReceivedTransfers,
+    /// The two parts of the checksum at `received.sequence`.
+    pub(super) received_lane_checksum: u64,
+    pub(super) received_parcel_digest: u64,
+    /// The sequence number of the latest received parcel, or 0.
+    pub(super) received_parcel_sequence: u64,
     /// Whether every frame asks the peer for a full frame.
     pub(super) needs_full_frame: bool,
     /// Why the latest attempt to credit the backlog failed.
-    pub credit_refusal: Option<Refusal>,
+    pub credit_refusal: Option<Box<Refusal>>,
+    /// The newest halo, until the leader collects it.
     pub inbound_halo: Vec<u8>,
     pub(super) inbound_evidence: Option<HaltCause>,
     /// The applied sequence number whose totals the latest frame reported.
     pub(super) reported_sequence: u64,
 
-    /// The counters of the latest transmitted frame.
-    pub(super) base: FrameCounters,
+    /// The sequence number of the latest transmitted frame, which is the base of the next.
+    pub(super) transmitted_sequence: u64,
+    /// The committed lane transfers above `transmitted_sequence`.
+    pub(super) untransmitted_lanes: LaneAmounts,
     pub acknowledgement: Acknowledgement,
     /// The sequence number that the peer's leader is known to hold.
     pub(super) delivered_sequence: u64,
     pub(super) outbound_halo: Vec<u8>,
     pub(super) outbound_evidence: Option<HaltCause>,
-    pub(super) is_throttled: bool,
+    pub is_throttled: bool,
 
     pub(super) is_full_frame_due: bool,
     /// Whether a frame must be transmitted at once, regardless of rate matching.
@@ -81,87 +89,90 @@ pub(crate) struct LinkSession {
 
 impl LinkSession {
     pub(super) fn new(link: &Link) -> Self {
-        let counters = FrameCounters::copy_from(&link.inbound.counters, link.get_pair_count());
-        Self {
+        let pair_count = link.get_pair_count();
+        let [sent_lane_checksum, received_lane_checksum] =
+            [&link.outbound, &link.inbound].map(|end| {
+                let mut section = Vec::new();
+                encode_section(&end.counters.lanes, pair_count, &mut section);
+                compute_checksum(&section, pair_count)
+            });
+        let mut session = Self {
             generation: link.generation,
-            received: ReceivedTransfers {
-                counters,
-                parcels: VecDeque::new(),
-            },
+            pair_count,
+            received_lane_checksum,
+            received_parcel_digest: link.inbound.counters.parcel_digest,
             needs_full_frame: true,
-            credit_refusal: None,
-            inbound_halo: Vec::new(),
-            inbound_evidence: None,
-            reported_sequence: 0,
-            base: FrameCounters::default(),
-            acknowledgement: Acknowledgement {
-                sequence: link.acknowledged_sequence,
-                totals: link.acknowledged_totals.clone(),
-            },
             delivered_sequence: link.acknowledged_sequence,
-            outbound_halo: Vec::new(),
-            outbound_evidence: None,
-            is_throttled: false,
             is_full_frame_due: true,
-            is_reply_due: false,
-            is_halo_due: false,
-            peer_log_index: 0,
-            peer_schedule: TickSchedule::default(),
-            release_time: None,
-            probe_time: None,
-            is_answer_expected: false,
-            is_probing: false,
-            probed_sequence: 0,
+            ..Self::default()
+        };
+        session.committed.sent_lane_checksum = sent_lane_checksum;
+        session.received.sequence = link.inbound.counters.sequence;
+        session.acknowledgement.sequence = link.acknowledged_sequence;
+        session.follow_committed_link(link);
+        session
+    }
+
+    pub fn get_shape(&self, quantity_count: usize) -> LaneShape {
+        LaneShape {
+            quantity_count,
+            pair_count: self.pair_count,
         }
     }
 
-    /// Prefetches what the peer's frames update.
-    pub fn prefetch_inbound(&self) {
-        prefetch_slice(&self.acknowledgement.totals);
-        prefetch_slice(&self.received.counters.sums);
-        prefetch_slice(&self.received.counters.lanes);
+    /// Takes over the `output` of a tick that has committed.
+    #[inline]
+    pub(super) fn follow_committed_tick(&mut self, output: &LinkOutput, quantity_count: usize) {
+        let shape = self.get_shape(quantity_count);
+        self.untransmitted_lanes.add_section(output.lanes, shape);
+        let committed = &mut self.committed;
+        committed.sent_sequence = output.sent_sequence;
+        committed.sent_lane_checksum = committed
+            .sent_lane_checksum
+            .wrapping_add(output.lane_checksum);
+        self.set_applied(output.applied_sequence, output.applied_totals);
+        if !output.halo.is_empty() {
+            output.halo.clone_into(&mut self.outbound_halo);
+            self.is_halo_due = true;
+        }
     }
 
-    /// Discards what the committed `link` has made obsolete.
-    #[inline]
-    pub(super) fn follow_committed_state(&mut self, link: &Link) {
+    /// Takes over what else has changed in the committed `link`, whose ticks were all followed.
+    pub(super) fn follow_committed_link(&mut self, link: &Link) {
         if self.generation != link.generation {
             *self = Self::new(link);
         }
-        let applied_sequence = link.inbound.counters.sequence;
-        while self
-            .received
-            .parcels
-            .pop_front_if(|parcel| parcel.sequence <= applied_sequence)
-            .is_some()
-        {
-            // The sender retains a parcel until it is acknowledged.
-            self.is_reply_due = true;
+        let (sent, applied) = (&link.outbound.counters, &link.inbound.counters);
+        let committed = &mut self.committed;
+        (committed.sent_sequence, committed.sent_parcel_digest) =
+            (sent.sequence, sent.parcel_digest);
+        committed.last_parcel_sequence = link.parcels.back().map_or(0, |parcel| parcel.sequence);
+        committed.is_outbound_halted = link.outbound.halt_cause.is_some();
+        committed.is_inbound_halted = link.inbound.halt_cause.is_some();
+        if applied.sequence != committed.applied_sequence || committed.applied_totals.is_empty() {
+            let mut totals = Vec::new();
+            encode_totals(applied, &mut totals);
+            self.set_applied(applied.sequence, &totals);
         }
     }
 
-    /// Returns whether the session holds transfers that the leader's `link` may credit.
-    pub fn has_backlog(&self, link: &Link) -> bool {
-        self.received.counters.sequence > link.inbound.counters.sequence
-            && self.generation == link.generation
-            && self.inbound_evidence.is_none()
-            && link.inbound.halt_cause.is_none()
+    fn set_applied(&mut self, sequence: u64, totals: &[u8]) {
+        // The sender retains a parcel until it is acknowledged.
+        self.is_reply_due |=
+            sequence != self.committed.applied_sequence && self.has_uncommitted_arrival();
+        self.committed.applied_sequence = sequence;
+        self.committed.applied_totals.clear();
+        self.committed.applied_totals.extend_from_slice(totals);
     }
 
-    /// Returns whether the backlog includes a parcel. A refused backlog waits for the next tick.
-    pub fn has_creditable_parcel(&self, link: &Link) -> bool {
-        self.received
-            .parcels
-            .back()
-            .is_some_and(|parcel| parcel.sequence > link.inbound.counters.sequence)
-            && self.credit_refusal.is_none()
-            && self.has_backlog(link)
+    fn has_uncommitted_arrival(&self) -> bool {
+        self.received_parcel_sequence > self.committed.applied_sequence
     }
 
-    /// Returns whether the session involves parcels or evidence, given the committed `link`.
-    pub(super) fn may_have_urgent_input(&self, link: &Link) -> bool {
-        !self.received.parcels.is_empty()
-            || !link.parcels.is_empty()
+    /// Returns whether the session involves parcels or evidence.
+    pub(super) fn may_have_urgent_input(&self) -> bool {
+        self.has_uncommitted_arrival()
+            || self.committed.last_parcel_sequence != 0
             || self.inbound_evidence.is_some()
             || self.outbound_evidence.is_some()
     }
@@ -177,11 +188,8 @@ impl LinkSession {
         )
     }
 
-    pub fn list_unlogged_evidence(
-        &self,
-        link: &Link,
-    ) -> impl Iterator<Item = (Direction, HaltCause)> {
+    pub fn has_unlogged_evidence(&self, link: &Link) -> bool {
         self.list_evidence()
-            .filter(|&(direction, _)| link.get_end(direction).halt_cause.is_none())
+            .any(|(direction, _)| link.get_end(direction).halt_cause.is_none())
     }
 }

@@ -3,9 +3,9 @@
 //! Invariant: each change is an entry of the open record and takes effect only on commit. Every
 //! call is idempotent, so that its caller can retry after an unknown outcome.
 
-use super::RegionLeader;
+use super::{LeaderLink, RegionLeader};
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Event, write_event};
+use crate::record::Event;
 use crate::state::Undo;
 use crate::{
     CutMarker, Direction, HaltCause, LinkId, QuantityDefinition, QuantityId, ReceiverState,
@@ -112,7 +112,7 @@ impl RegionLeader {
         if marker.epoch > self.logged.marker.epoch {
             self.checkpoint_wrapped_fields();
             // Only committed states retain cuts, so the event is not applied here.
-            write_event(&Event::Marker(marker), &mut self.record);
+            self.write_event(&Event::Marker(marker));
             self.logged.marker = marker;
         }
     }
@@ -142,6 +142,13 @@ impl RegionLeader {
         }
     }
 
+    /// Appends `event`, which starts a new generation of `link` and so voids its collected input.
+    fn append_reconciliation(&mut self, link: LinkId, event: &Event) {
+        self.append_event(event);
+        let index = usize::from(link.0);
+        self.links[index] = LeaderLink::new(&self.logged.links[index]);
+    }
+
     /// Reconciles and resumes the sending end of `link`. `receiver` is committed state, read after
     /// the receiver's inbound halt committed.
     pub fn reconcile_outbound(
@@ -153,10 +160,13 @@ impl RegionLeader {
         let reconciliation = self.logged.plan_reconciliation(link, receiver)?;
         self.check_quantity_count(receiver.registry.len())?;
         self.append_registry(&receiver.registry);
-        self.append_event(&Event::ReconcileOutbound {
+        self.append_reconciliation(
             link,
-            receiver: receiver.clone(),
-        });
+            &Event::ReconcileOutbound {
+                link,
+                receiver: receiver.clone(),
+            },
+        );
         Ok(reconciliation)
     }
 
@@ -172,10 +182,13 @@ impl RegionLeader {
             .is_some()
         {
             let parcel_totals = reconciliation.receiver_parcel_totals.clone();
-            self.append_event(&Event::ReconcileInbound {
+            self.append_reconciliation(
                 link,
-                parcel_totals,
-            });
+                &Event::ReconcileInbound {
+                    link,
+                    parcel_totals,
+                },
+            );
         }
         Ok(())
     }

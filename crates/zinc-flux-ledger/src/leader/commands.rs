@@ -69,6 +69,7 @@ impl RegionLeader {
             &outcome,
         );
         write_command(fingerprint, &feed_entry, &mut self.record);
+        self.is_record_deferrable = false;
         Ok(CommandReply {
             outcome,
             tick,

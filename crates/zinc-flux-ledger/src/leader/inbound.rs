@@ -5,13 +5,14 @@
 
 use multiversion::multiversion;
 
-use super::RegionLeader;
-use crate::codec::{Encoding, encode_and_visit, encode_vector};
-use crate::exchange::{Acknowledgement, ReceivedTransfers};
-use crate::record::{
-    Event, write_acknowledge_header, write_advance, write_event, write_lanes_header,
-};
-use crate::{Direction, LinkExchange, LinkId, Location, QuantityId, Refusal};
+use super::{FieldStatus, RegionLeader};
+use crate::codec::{encode_vector, read_quantity_vectors};
+use crate::exchange::ReceivedTransfers;
+use crate::limits::MAX_ESCROW_BOUND;
+use crate::prefetch::prefetch_slice;
+use crate::record::{Event, write_acknowledge_header, write_advance, write_lanes_header};
+use crate::state::Link;
+use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
 /// A slower region logs the release of its parcels at once, and not with its next tick.
 const MIN_FOLDED_RELEASE_HZ: f64 = 10.0;
@@ -20,176 +21,230 @@ impl RegionLeader {
     /// Returns whether `exchange` holds input that must not wait for the next tick: a parcel, a
     /// higher epoch, evidence for a halt, or in a slow region the acknowledgement of a parcel.
     pub fn has_urgent_input(&self, exchange: &LinkExchange) -> bool {
-        if exchange.marker.epoch > self.logged.marker.epoch {
-            return true;
+        if !exchange.may_have_urgent_input {
+            return false;
         }
         let is_slow = self.logged.tick_rate.get_hz() < MIN_FOLDED_RELEASE_HZ;
-        let mut links = self.logged.links.iter().zip(&exchange.links);
-        exchange.may_have_urgent_input
-            && links.any(|(link, session)| {
-                let releases_parcel = link
-                    .parcels
-                    .front()
-                    .is_some_and(|parcel| parcel.sequence <= session.acknowledgement.sequence);
+        let mut links = self.logged.links.iter().zip(&exchange.links).enumerate();
+        exchange.marker.epoch > self.logged.marker.epoch
+            || links.any(|(index, (link, session))| {
                 session.generation == link.generation
-                    && (session.has_creditable_parcel(link)
-                        || session.list_unlogged_evidence(link).next().is_some()
-                        || (is_slow && releases_parcel))
+                    && (!session.received.parcels.is_empty()
+                        || self.has_creditable_parcel(index)
+                        || session.has_unlogged_evidence(link)
+                        || (is_slow
+                            && link.outbound.halt_cause.is_none()
+                            && link.has_parcel_up_to(session.acknowledgement.sequence)))
             })
     }
 
     /// Appends the input that [`has_urgent_input`](Self::has_urgent_input) reports to the open
     /// record. A link with a parcel is credited whole, lanes included, to keep the send order.
     pub fn apply_urgent_input(&mut self, exchange: &mut LinkExchange) {
-        self.apply_control_input(exchange);
+        self.collect_input(exchange);
+        self.apply_control_input();
         for link in 0..self.links.len() {
-            if exchange.links[link].has_creditable_parcel(&self.logged.links[link]) {
-                self.credit_link(link, exchange);
+            if self.has_creditable_parcel(link) {
+                self.credit_link(link);
             }
         }
+        exchange.copy_link_conditions(self);
     }
 
-    /// Logs the epoch, new quantities, halts and acknowledgements. None of them is ever rolled back.
-    pub(crate) fn apply_control_input(&mut self, exchange: &LinkExchange) {
+    /// Takes what `exchange` has received, for the next tick. The epoch, new quantities and halts
+    /// are logged at once.
+    pub fn collect_input(&mut self, exchange: &mut LinkExchange) {
+        prefetch_slice(&exchange.links);
+        prefetch_slice(&self.links);
+        prefetch_slice(&self.logged.links);
         self.append_marker(exchange.marker);
         self.append_registry(&exchange.peer_registry);
-        let mut escrow = Vec::new();
-        for (link, session) in exchange.links.iter().enumerate() {
-            if session.generation != self.logged.links[link].generation {
+        for (index, session) in exchange.links.iter_mut().enumerate() {
+            if session.generation != self.logged.links[index].generation {
                 continue;
             }
             for (direction, cause) in session.list_evidence() {
-                self.append_halt(link, direction, cause);
+                self.append_halt(index, direction, cause);
             }
-            if session.acknowledgement.sequence > self.logged.links[link].acknowledged_sequence {
-                self.append_acknowledgement(link, &session.acknowledgement, &mut escrow);
+            let link = &mut self.links[index];
+            // Credited transfers are retained until now, because their tick could be rolled back.
+            if link.received.sequence <= self.logged.links[index].inbound.counters.sequence {
+                link.received.clear();
+            }
+            let shape = session.get_shape(self.live_columns.len());
+            link.received.append(&mut session.received, shape);
+            if session.acknowledgement.sequence > link.acknowledgement.sequence {
+                link.acknowledgement.assign(
+                    session.acknowledgement.sequence,
+                    &session.acknowledgement.totals,
+                );
+            }
+            if !session.inbound_halo.is_empty() {
+                std::mem::swap(&mut link.encoded_halo, &mut session.inbound_halo);
+                session.inbound_halo.clear();
             }
         }
     }
 
-    fn append_acknowledgement(
-        &mut self,
-        link: usize,
-        acknowledgement: &Acknowledgement,
-        escrow: &mut Vec<u64>,
-    ) {
-        self.append_entries(|logged, record| {
-            let sent = &logged.links[link].outbound.counters;
-            escrow.clear();
-            escrow.extend(acknowledgement.list_escrow(sent));
-            write_acknowledge_header(
-                link,
-                sent.sequence - acknowledgement.sequence,
-                escrow.len(),
-                record,
-            );
-            encode_vector(escrow, record);
+    /// Checks the collected input against the counters, and logs acknowledgements and halts. None
+    /// of this is ever rolled back.
+    pub(crate) fn apply_control_input(&mut self) {
+        for link in 0..self.links.len() {
+            let logged = &self.logged.links[link];
+            if self.links[link].acknowledgement.sequence > logged.acknowledged_sequence
+                && logged.outbound.halt_cause.is_none()
+            {
+                self.append_acknowledgement(link);
+            }
+            if self.links[link].received.is_cumulative {
+                self.subtract_applied_lanes(link);
+            }
+        }
+    }
+
+    fn append_acknowledgement(&mut self, index: usize) {
+        let (link, acknowledgement) = (
+            &mut self.logged.links[index],
+            &self.links[index].acknowledgement,
+        );
+        let sent = &link.outbound.counters;
+        let (lag, escrow) = (
+            sent.sequence - acknowledgement.sequence,
+            acknowledgement.compute_escrow(sent),
+        );
+        let max_escrow = escrow.iter().copied().max().unwrap_or(0);
+        if max_escrow > MAX_ESCROW_BOUND {
+            self.append_halt(index, Direction::Outbound, HaltCause::AppliedExceedsSent);
+        } else if lag == 0 && max_escrow != 0 {
+            self.append_halt(index, Direction::Outbound, HaltCause::CounterMismatch);
+        } else {
+            self.is_record_deferrable &= !link.has_parcel_up_to(acknowledgement.sequence);
+            self.append_entries(|record| {
+                write_acknowledge_header(index, lag, escrow.len(), record);
+                encode_vector(&escrow, record);
+            });
+        }
+    }
+
+    /// Turns the `sent` counters of a full frame into `sent - applied`.
+    fn subtract_applied_lanes(&mut self, index: usize) {
+        let (link, received) = (&self.logged.links[index], &mut self.links[index].received);
+        received.is_cumulative = false;
+        let has_negative_escrow = received.lanes.rewrite_lanes(link.get_shape(), |lanes| {
+            for (units, &applied_units) in lanes.iter_mut().zip(&link.inbound.counters.lanes) {
+                *units = units.wrapping_sub(applied_units);
+            }
+            lanes.iter().any(|&units| units > MAX_ESCROW_BOUND)
         });
+        if has_negative_escrow {
+            self.append_halt(index, Direction::Inbound, HaltCause::AppliedExceedsSent);
+        }
+    }
+
+    fn has_backlog(&self, index: usize) -> bool {
+        let inbound = &self.logged.links[index].inbound;
+        self.links[index].received.sequence > inbound.counters.sequence
+            && inbound.halt_cause.is_none()
+    }
+
+    /// Returns whether the backlog includes a parcel. A refused backlog waits for the next tick.
+    fn has_creditable_parcel(&self, index: usize) -> bool {
+        let link = &self.links[index];
+        !link.received.parcels.is_empty()
+            && link.credit_refusal.is_none()
+            && self.has_backlog(index)
     }
 
     /// Credits the backlog of `link`. If any part is refused, all of it stays in escrow.
-    pub(crate) fn credit_link(&mut self, link: usize, exchange: &mut LinkExchange) {
-        let session = &mut exchange.links[link];
-        if !session.has_backlog(&self.logged.links[link]) {
+    pub(crate) fn credit_link(&mut self, link: usize) {
+        if !self.has_backlog(link) {
             return;
         }
         let savepoint = self.create_savepoint();
-        session.credit_refusal = self.append_credits(link, &session.received).err();
-        if session.credit_refusal.is_some() {
+        let mut received = std::mem::take(&mut self.links[link].received);
+        received
+            .lanes
+            .compact_section(self.logged.links[link].get_shape());
+        let refusal = self.append_credits(link, &received).err();
+        if refusal.is_some() {
             self.roll_back_to(savepoint);
         }
+        let link = &mut self.links[link];
+        (link.received, link.credit_refusal) = (received, refusal.map(Box::new));
     }
 
     fn append_credits(&mut self, link: usize, received: &ReceivedTransfers) -> Result<(), Refusal> {
-        let applied_sequence = self.logged.links[link].inbound.counters.sequence;
-        let step = received.counters.sequence - applied_sequence;
+        let step = received.sequence - self.logged.links[link].inbound.counters.sequence;
         write_advance(link, Direction::Inbound, step, &mut self.record);
         self.logged.advance_sequence(link, Direction::Inbound, step);
-        for quantity in 0..received.counters.sums.len() {
-            self.credit_lanes(link, quantity, received)?;
-        }
-        for parcel in received
-            .parcels
-            .iter()
-            .filter(|parcel| parcel.sequence > applied_sequence)
-        {
+        credit_lanes(
+            received.lanes.as_section(),
+            link,
+            &mut self.logged.links[link],
+            &mut self.live_columns,
+            &mut self.fields,
+            &mut self.record,
+        )?;
+        for parcel in &received.parcels {
             self.undo_log.push(self.logged.credit_parcel(link, parcel)?);
-            write_event(
-                &Event::Arrival {
-                    link: LinkId(link as u16),
-                    parcel: parcel.clone(),
-                },
-                &mut self.record,
-            );
+            self.write_event(&Event::Arrival {
+                link: LinkId(link as u16),
+                parcel: parcel.clone(),
+            });
         }
         Ok(())
     }
+}
 
-    /// Logs and credits `received - applied` for one quantity.
-    fn credit_lanes(
-        &mut self,
-        link_index: usize,
-        quantity: usize,
-        received: &ReceivedTransfers,
-    ) -> Result<(), Refusal> {
-        let link = &mut self.logged.links[link_index];
-        let (applied, lanes) = (&link.inbound.counters, link.get_lane_range(quantity));
-        if received.counters.sums[quantity].total == applied.lane_totals[quantity] as u64 {
-            return Ok(());
-        }
-        write_lanes_header(link_index, Direction::Inbound, quantity, &mut self.record);
-        let sent_lanes = &received.counters.lanes[lanes.clone()];
-        let column = &mut self.live_columns[quantity];
-        let (total, overflow) = credit_cells(
-            column,
-            &link.local_cells,
-            sent_lanes,
-            &applied.lanes[lanes],
-            &mut self.record,
-        );
-        link.increase_lanes(Direction::Inbound, quantity, |applied_lanes| {
-            applied_lanes.copy_from_slice(sent_lanes);
-            total
-        });
-        self.fields[quantity].count_logged_units(total);
-        let Some((cell, amount, balance)) = overflow else {
-            return Ok(());
-        };
-        let (location, quantity) = (Location::Cell(cell), QuantityId(quantity as u16));
+/// Logs `section`, and adds it to the live cells and the `applied` counters. It does so even where
+/// a cell overflows, so that a rollback can treat every entry alike.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn credit_lanes(
+    section: &[u8],
+    link_index: usize,
+    link: &mut Link,
+    live_columns: &mut [Vec<u64>],
+    fields: &mut [FieldStatus],
+    record: &mut Vec<u8>,
+) -> Result<(), Refusal> {
+    let mut overflow = None;
+    read_quantity_vectors(
+        section,
+        link.get_pair_count(),
+        #[inline(always)]
+        |quantity, amounts| {
+            write_lanes_header(link_index, Direction::Inbound, quantity, record);
+            record.extend_from_slice(amounts.as_bytes());
+            let (column, mut total) = (live_columns[quantity].as_mut_slice(), 0);
+            link.increase_lanes(
+                Direction::Inbound,
+                quantity,
+                #[inline(always)]
+                |lanes, cells| {
+                    for block in amounts.iter_blocks() {
+                        block.for_each_value(|pair, amount| {
+                            let balance = &mut column[cells[pair] as usize];
+                            if balance.checked_add(amount).is_none() {
+                                overflow = Some((cells[pair], quantity, amount, *balance));
+                            }
+                            *balance = balance.wrapping_add(amount);
+                            lanes[pair] = lanes[pair].wrapping_add(amount);
+                            total += u128::from(amount);
+                        });
+                    }
+                    total
+                },
+            );
+            fields[quantity].count_logged_units(total);
+        },
+    )
+    .expect("the section was validated on receipt");
+    overflow.map_or(Ok(()), |(cell, quantity, amount, balance)| {
         Err(Refusal::BalanceOverflow {
-            location,
-            quantity,
+            location: Location::Cell(cell),
+            quantity: QuantityId(quantity as u16),
             amount,
             balance,
         })
-    }
-}
-
-/// Appends `sent_lanes - applied_lanes` to `record` and adds it to `cells`, even where that wraps,
-/// so that a rollback can treat every entry alike. Returns the sum, and the cell, amount and
-/// balance of an overflow.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn credit_cells(
-    column: &mut [u64],
-    cells: &[u32],
-    sent_lanes: &[u64],
-    applied_lanes: &[u64],
-    record: &mut Vec<u8>,
-) -> (u128, Option<(u32, u64, u64)>) {
-    let (mut total, mut overflow) = (0, None);
-    encode_and_visit(
-        sent_lanes,
-        applied_lanes,
-        Encoding::Difference,
-        record,
-        |pair, amount| {
-            let balance = &mut column[cells[pair] as usize];
-            if balance.checked_add(amount).is_none() {
-                overflow = Some((cells[pair], amount, *balance));
-            }
-            *balance = balance.wrapping_add(amount);
-            total += u128::from(amount);
-        },
-    );
-    (total, overflow)
+    })
 }

@@ -13,13 +13,13 @@ mod inbound;
 use checkpoint::FieldStatus;
 
 use crate::codec::FORMAT_VERSION;
+use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::halo::HaloView;
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_item, prefetch_slice};
 use crate::record::{Event, write_event};
-use crate::state::Undo;
+use crate::state::{Link, Undo};
 use crate::{
-    LedgerConfig, LinkExchange, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate,
-    WriteError,
+    LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
 };
 
 /// What the leader knows about one border beyond the logged state.
@@ -29,6 +29,27 @@ pub(crate) struct LeaderLink {
     /// Whether the bound refused outflow in the latest tick.
     pub is_throttled: bool,
     pub halo: HaloView,
+    /// The neighbor's newest halo.
+    pub encoded_halo: Vec<u8>,
+    /// The collected transfers. They are all credited or none is, as the sequence numbers show.
+    received: ReceivedTransfers,
+    /// Why the latest attempt to credit them failed.
+    pub credit_refusal: Option<Box<Refusal>>,
+    acknowledgement: Acknowledgement,
+}
+
+impl LeaderLink {
+    fn new(link: &Link) -> Self {
+        Self {
+            has_sent: false,
+            is_throttled: false,
+            halo: HaloView::new(link),
+            encoded_halo: Vec::new(),
+            received: ReceivedTransfers::default(),
+            credit_refusal: None,
+            acknowledgement: Acknowledgement::default(),
+        }
+    }
 }
 
 /// A position to which the open record and the speculative state can be rolled back.
@@ -54,6 +75,8 @@ pub struct RegionLeader {
     border_line_cells: Vec<u32>,
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
+    /// Whether the open record has no command or event, and releases no parcel.
+    pub(crate) is_record_deferrable: bool,
     pub(crate) undo_log: Vec<Undo>,
 }
 
@@ -70,19 +93,15 @@ impl RegionLeader {
             .collect();
         border_line_cells.sort_unstable();
         border_line_cells.dedup_by_key(|cell| *cell as usize * size_of::<u64>() / CACHE_LINE_BYTES);
-        let links = state.links.iter().map(|link| LeaderLink {
-            has_sent: false,
-            is_throttled: false,
-            halo: HaloView::new(link),
-        });
         Self {
             config,
             logged,
             live_columns: state.copy_columns(),
             fields: vec![FieldStatus::default(); state.quantities.len()],
-            links: links.collect(),
+            links: state.links.iter().map(LeaderLink::new).collect(),
             border_line_cells,
             record: vec![FORMAT_VERSION],
+            is_record_deferrable: true,
             undo_log: Vec::new(),
         }
     }
@@ -118,11 +137,8 @@ impl RegionLeader {
     }
 
     /// Prefetches the counters and border cells that a tick writes.
-    pub(crate) fn prefetch_tick_state(&self, exchange: &LinkExchange) {
+    pub(crate) fn prefetch_tick_state(&self) {
         const MAX_BORDER_LINE_COUNT: usize = 4096;
-        prefetch_slice(&self.logged.links);
-        prefetch_slice(&exchange.links);
-        prefetch_slice(&self.links);
         prefetch_slice(&self.fields);
         if self.live_columns.len() * self.border_line_cells.len() <= MAX_BORDER_LINE_COUNT {
             for column in &self.live_columns {
@@ -131,10 +147,10 @@ impl RegionLeader {
                 }
             }
         }
-        for (link, session) in self.logged.links.iter().zip(&exchange.links) {
+        for (link, leader_link) in self.logged.links.iter().zip(&self.links) {
             prefetch_slice(&link.local_cells);
             link.prefetch_counters();
-            session.prefetch_inbound();
+            prefetch_slice(leader_link.received.lanes.as_section());
         }
     }
 
@@ -142,6 +158,7 @@ impl RegionLeader {
         self.checkpoint_wrapped_fields();
         self.logged.keys.evict_keys();
         self.undo_log.clear();
+        self.is_record_deferrable = true;
         let mut record = std::mem::replace(&mut self.record, vec![FORMAT_VERSION]);
         record.shrink_to_fit();
         record
@@ -149,14 +166,22 @@ impl RegionLeader {
 
     /// Appends the entries that `write` encodes, and applies them to the logged state.
     #[inline]
-    pub(crate) fn append_entries(&mut self, write: impl FnOnce(&RegionState, &mut Vec<u8>)) {
+    pub(crate) fn append_entries(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.record.len();
-        write(&self.logged, &mut self.record);
+        write(&mut self.record);
         self.logged.apply_own_entries(&self.record[start..]);
     }
 
     pub(crate) fn append_event(&mut self, event: &Event) {
-        self.append_entries(|_, record| write_event(event, record));
+        let start = self.record.len();
+        self.write_event(event);
+        self.logged.apply_own_entries(&self.record[start..]);
+    }
+
+    /// Appends `event` without applying it.
+    fn write_event(&mut self, event: &Event) {
+        self.is_record_deferrable = false;
+        write_event(event, &mut self.record);
     }
 
     pub(crate) fn create_savepoint(&self) -> Savepoint {

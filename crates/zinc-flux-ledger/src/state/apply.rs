@@ -143,7 +143,7 @@ impl RegionState {
             write.direction,
             write.quantity,
             #[inline(always)]
-            |lanes| write.amounts.update_targets(Update::Add, lanes).sum,
+            |lanes, _| write.amounts.update_targets(Update::Add, lanes).sum,
         );
     }
 

@@ -120,6 +120,19 @@ impl LinkCounters {
     }
 }
 
+/// The dimensions of a link's lanes.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneShape {
+    pub quantity_count: usize,
+    pub pair_count: usize,
+}
+
+impl LaneShape {
+    pub fn count_lanes(self) -> usize {
+        self.quantity_count * self.pair_count
+    }
+}
+
 /// Adjusts modulo 2^128, which keeps every balance equation exact.
 #[inline]
 pub(crate) fn adjust_total(total: &mut u128, sign: Sign, amount: u128) {
@@ -182,6 +195,14 @@ impl Link {
         self.local_cells.len()
     }
 
+    #[inline]
+    pub fn get_shape(&self) -> LaneShape {
+        LaneShape {
+            quantity_count: self.bounds.len(),
+            pair_count: self.get_pair_count(),
+        }
+    }
+
     /// Returns the indexes of the lanes of `quantity`.
     #[inline]
     pub fn get_lane_range(&self, quantity: usize) -> Range<usize> {
@@ -203,20 +224,24 @@ impl Link {
         }
     }
 
-    /// Lets `increase` add to the lanes of `quantity` at one end. It returns the sum that it added.
+    /// Lets `increase(lanes, local_cells)` add to the lanes of `quantity` at one end. It returns the
+    /// sum that it added.
     #[inline(always)]
     pub fn increase_lanes(
         &mut self,
         direction: Direction,
         quantity: usize,
-        increase: impl FnOnce(&mut [u64]) -> u128,
+        increase: impl FnOnce(&mut [u64], &[u32]) -> u128,
     ) {
         if direction == Direction::Outbound {
             self.bounds_at_send[quantity] = self.bounds[quantity];
         }
         let lane_range = self.get_lane_range(quantity);
-        let counters = &mut self.get_end_mut(direction).counters;
-        let total = increase(&mut counters.lanes[lane_range]);
+        let counters = match direction {
+            Direction::Outbound => &mut self.outbound.counters,
+            Direction::Inbound => &mut self.inbound.counters,
+        };
+        let total = increase(&mut counters.lanes[lane_range], &self.local_cells);
         adjust_total(&mut counters.lane_totals[quantity], Sign::Credit, total);
     }
 
@@ -290,6 +315,11 @@ impl Link {
         sent.count_parcel(&parcel, Sign::Debit);
         self.parcel_bytes -= measure_parcel(&parcel.account);
         parcel
+    }
+
+    /// Returns whether an acknowledgement of `sequence` would release a parcel.
+    pub fn has_parcel_up_to(&self, sequence: u64) -> bool {
+        (self.parcels.front()).is_some_and(|parcel| parcel.sequence <= sequence)
     }
 
     /// Records that the receiver has applied `sequence`, and releases the parcels up to it.

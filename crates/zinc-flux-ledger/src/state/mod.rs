@@ -29,7 +29,7 @@ pub(crate) use columns::{find_wrap_bit, sum_values};
 pub use cut::{Cut, CutError, CutMarker};
 pub(crate) use execution::Execution;
 pub use link::{Direction, HaltCause, LinkCounters};
-pub(crate) use link::{Link, Parcel};
+pub(crate) use link::{LaneShape, Link, Parcel};
 pub use logged_column::LoggedColumn;
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
 use serde::{Deserialize, Serialize};

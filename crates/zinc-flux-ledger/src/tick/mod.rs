@@ -4,6 +4,7 @@
 //! leader, so physics runs on any thread without a lock.
 
 mod interior;
+mod output;
 mod reads;
 mod send;
 mod sources;
@@ -12,9 +13,10 @@ use std::time::Duration;
 
 pub use interior::Flux;
 use interior::InteriorLog;
+use output::LoggedSend;
 pub use send::SendSummary;
 
-use crate::halo::encode_halo;
+use crate::exchange::TickOutput;
 use crate::leader::Savepoint;
 use crate::record::write_tick;
 use crate::{
@@ -24,6 +26,7 @@ use crate::{
 
 /// The record capacity that a tick reserves, so that a typical tick allocates once.
 const INITIAL_RECORD_BYTES: usize = 8 << 10;
+const INITIAL_SEND_COUNT: usize = 64;
 
 /// A tick in progress. End it with [`seal`](Self::seal) or [`roll_back`](Self::roll_back).
 pub struct OpenTick {
@@ -31,6 +34,7 @@ pub struct OpenTick {
     start_time: Duration,
     savepoint: Savepoint,
     interior_log: InteriorLog,
+    sends: Vec<LoggedSend>,
     halo_quantities: Vec<usize>,
     has_changed_rate: bool,
 }
@@ -40,8 +44,8 @@ pub struct SealedTick {
     leader: Box<RegionLeader>,
     start_time: Duration,
     record: Vec<u8>,
-    /// One encoded halo per link, or none at all.
-    halos: Vec<Vec<u8>>,
+    output: TickOutput,
+    is_deferrable: bool,
 }
 
 impl OpenTick {
@@ -51,25 +55,31 @@ impl OpenTick {
         exchange: &mut LinkExchange,
         now: Duration,
     ) -> Self {
-        leader.prefetch_tick_state(exchange);
+        leader.collect_input(exchange);
+        Self::begin_with_collected_input(leader, now)
+    }
+
+    /// The part of [`begin`](Self::begin) after [`RegionLeader::collect_input`]. It does nearly all
+    /// the work, and needs no access to the exchange.
+    pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Self {
+        leader.prefetch_tick_state();
         leader.record.reserve(INITIAL_RECORD_BYTES);
-        leader.apply_control_input(exchange);
+        leader.apply_control_input();
         let savepoint = leader.create_savepoint();
-        leader.append_entries(|_, record| write_tick(record));
+        leader.append_entries(write_tick);
         for index in 0..leader.links.len() {
-            leader.credit_link(index, exchange);
+            leader.credit_link(index);
             let link = &mut leader.links[index];
             (link.has_sent, link.is_throttled) = (false, false);
-            link.halo.refresh(
-                &leader.logged.links[index],
-                &exchange.links[index].inbound_halo,
-            );
+            link.halo
+                .refresh(&leader.logged.links[index], &link.encoded_halo);
         }
         Self {
             leader,
             start_time: now,
             savepoint,
             interior_log: InteriorLog::acquire(),
+            sends: Vec::with_capacity(INITIAL_SEND_COUNT),
             halo_quantities: Vec::new(),
             has_changed_rate: false,
         }
@@ -110,7 +120,8 @@ impl OpenTick {
     }
 
     /// Adds the field checkpoints that are due, checks the balance and encodes the record.
-    pub fn seal(self) -> SealedTick {
+    pub fn seal(mut self) -> SealedTick {
+        let output = self.encode_output();
         let mut leader = self.leader;
         self.interior_log.release();
         if self.has_changed_rate {
@@ -118,16 +129,15 @@ impl OpenTick {
         } else {
             leader.checkpoint_due_fields();
         }
-        let halos = (leader.logged.links.iter())
-            .filter(|_| !self.halo_quantities.is_empty())
-            .map(|link| encode_halo(link, &self.halo_quantities, &leader.live_columns))
-            .collect();
+        // Full frames are built from the committed state.
+        let is_deferrable = leader.is_record_deferrable && leader.config.delta_frames;
         let record = leader.seal_record();
         SealedTick {
             leader,
             start_time: self.start_time,
             record,
-            halos,
+            output,
+            is_deferrable,
         }
     }
 
@@ -146,9 +156,16 @@ impl SealedTick {
         self.leader.get_id()
     }
 
+    /// Returns whether the record changes only cells, lanes and the totals of sources and sinks, so
+    /// that its frames can leave before the leader's [`RegionState`](crate::RegionState) applies it.
+    /// See [`LinkExchange::commit_deferred_tick`].
+    pub fn is_deferrable(&self) -> bool {
+        self.is_deferrable
+    }
+
     /// Returns the leader and the record to propose.
     pub fn finish(self, exchange: &mut LinkExchange) -> (Box<RegionLeader>, Vec<u8>) {
-        exchange.handle_sealed_tick(&self.leader, self.start_time, self.halos);
+        exchange.handle_sealed_tick(&self.leader, self.start_time, self.output);
         (self.leader, self.record)
     }
 }

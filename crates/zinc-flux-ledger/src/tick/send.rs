@@ -4,7 +4,7 @@
 
 use multiversion::multiversion;
 
-use super::OpenTick;
+use super::{LoggedSend, OpenTick};
 use crate::codec::{Encoding, encode_and_visit, for_each_nonzero, mix_bits};
 use crate::record::{write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
@@ -114,11 +114,21 @@ impl OpenTick {
             quantity,
             &mut leader.record,
         );
-        leader.logged.links[link_index].increase_lanes(Direction::Outbound, quantity, |lanes| {
-            log_sends(amounts, lanes, &mut leader.record);
-            total
-        });
+        let start = leader.record.len();
+        leader.logged.links[link_index].increase_lanes(
+            Direction::Outbound,
+            quantity,
+            |lanes, _| {
+                log_sends(amounts, lanes, &mut leader.record);
+                total
+            },
+        );
         leader.fields[quantity].count_logged_units(total);
+        self.sends.push(LoggedSend {
+            link: link_index as u16,
+            quantity: quantity as u16,
+            amounts: start..leader.record.len(),
+        });
     }
 }
 

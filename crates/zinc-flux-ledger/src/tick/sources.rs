@@ -67,7 +67,7 @@ impl OpenTick {
                 .into());
         }
         self.leader.fields[index].count_logged_units(sum_values(amounts));
-        self.leader.append_entries(|_, record| {
+        self.leader.append_entries(|record| {
             write_reason_header(sign, index, reason, cells, record);
             encode_vector(amounts, record);
         });

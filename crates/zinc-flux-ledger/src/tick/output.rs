@@ -1,0 +1,59 @@
+//! Collects a tick's sends, acknowledgements and halos for its frames.
+//!
+//! Invariant: a frame carries the very bytes that the record logs, so each amount is encoded once.
+
+use std::ops::Range;
+
+use super::OpenTick;
+use crate::codec::write_index;
+use crate::exchange::{LinkOutput, TickOutput, compute_checksum, encode_totals};
+use crate::halo::encode_halo;
+
+/// An estimate of a link's output besides its lanes and halo.
+const LINK_OVERHEAD_BYTES: usize = 64;
+
+/// One accepted send of the open tick.
+pub(super) struct LoggedSend {
+    pub link: u16,
+    pub quantity: u16,
+    /// The position of its packed amounts in the record.
+    pub amounts: Range<usize>,
+}
+
+impl OpenTick {
+    pub(super) fn encode_output(&mut self) -> TickOutput {
+        let leader = &*self.leader;
+        self.sends.sort_by_key(|send| send.link);
+        let lane_bytes: usize = self.sends.iter().map(|send| send.amounts.len() + 2).sum();
+        let capacity_bytes = lane_bytes + leader.links.len() * LINK_OVERHEAD_BYTES;
+        let mut output = TickOutput::with_capacity(leader.logged.tick, capacity_bytes);
+        let mut buffer = Vec::with_capacity(capacity_bytes);
+        let mut sends = self.sends.iter().peekable();
+        for (index, link) in (0..).zip(&leader.logged.links) {
+            buffer.clear();
+            while let Some(send) = sends.next_if(|send| send.link == index) {
+                write_index(send.quantity.into(), &mut buffer);
+                buffer.extend_from_slice(&leader.record[send.amounts.clone()]);
+            }
+            let lanes_end = buffer.len();
+            encode_totals(&link.inbound.counters, &mut buffer);
+            let totals_end = buffer.len();
+            encode_halo(
+                link,
+                &self.halo_quantities,
+                &leader.live_columns,
+                &mut buffer,
+            );
+            let lanes = &buffer[..lanes_end];
+            output.push_link(&LinkOutput {
+                sent_sequence: link.outbound.counters.sequence,
+                applied_sequence: link.inbound.counters.sequence,
+                applied_totals: &buffer[lanes_end..totals_end],
+                lanes,
+                lane_checksum: compute_checksum(lanes, link.get_pair_count()),
+                halo: &buffer[totals_end..],
+            });
+        }
+        output
+    }
+}
