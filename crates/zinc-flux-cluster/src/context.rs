@@ -93,7 +93,7 @@ impl Context {
 }
 
 /// Returns whether `packet` holds only link frames, which no commit or response waits for.
-pub fn has_only_frames(packet: &bytes::Bytes) -> bool {
-    zinc_flux_replication::split_packet(packet.clone())
+pub fn has_only_frames(packet: &[u8]) -> bool {
+    zinc_flux_replication::split_packet(packet)
         .all(|message| message.is_ok_and(|(channel, _)| channel == Channel::Frame as u8))
 }

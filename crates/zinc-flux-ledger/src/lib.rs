@@ -22,7 +22,6 @@ mod halo;
 mod ids;
 mod leader;
 pub mod limits;
-mod prefetch;
 mod record;
 mod state;
 mod tick;
@@ -36,7 +35,6 @@ pub use error::WriteError;
 pub use exchange::{FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame};
 pub use ids::*;
 pub use leader::RegionLeader;
-pub use prefetch::prefetch_slice;
 pub use state::{
     AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, LinkCounters,
     LoggedColumn, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,

@@ -75,6 +75,14 @@ pub(crate) enum NodeMessage {
     },
 }
 
+/// Returns the group of an encoded [`NodeMessage::Group`], without decoding the rest.
+pub(crate) fn peek_group(payload: &[u8]) -> Option<GroupId> {
+    const GROUP_VARIANT_INDEX: u32 = 3;
+    let (variant_index, _session, group): (u32, [u8; 8], GroupId) =
+        postcard::from_bytes(payload).ok()?;
+    (variant_index == GROUP_VARIANT_INDEX).then_some(group)
+}
+
 /// One step of the challenge-response handshake that starts a session.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -319,4 +327,30 @@ pub(crate) fn build_snapshot(id: LogId, membership: &Membership, data: Bytes) ->
     (metadata.term, metadata.index) = (id.term, id.index);
     metadata.set_conf_state(membership.to_conf_state());
     snapshot
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peeks_only_at_group_messages() {
+        let (session, group) = (u64::MAX, GroupId(300));
+        let message = GroupMessage::Probe { round: 1 };
+        assert_eq!(
+            peek_group(&encode_value(&NodeMessage::Group {
+                session,
+                group,
+                message
+            })),
+            Some(group)
+        );
+        assert_eq!(
+            peek_group(&encode_value(&NodeMessage::Heartbeat {
+                session,
+                is_reply: true
+            })),
+            None
+        );
+    }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use rustc_hash::FxHashMap;
 
 use crate::{MessageError, NodeId};
@@ -19,6 +19,9 @@ pub const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES - 2 * FULL_PACKET_BYTES;
 /// A packet of at least this size takes no further message.
 const FULL_PACKET_BYTES: usize = 1 << 20;
 const INITIAL_PACKET_CAPACITY: usize = 1000;
+/// A packet that passes the first size grows to the second at once, instead of being copied on each doubling.
+const MIN_BURST_BYTES: usize = 12 << 10;
+const BURST_PACKET_CAPACITY: usize = 256 << 10;
 const HEADER_BYTES: usize = 5;
 
 /// Outbound packets, in the order of their first message.
@@ -39,6 +42,9 @@ impl Outbox {
             self.popped_count + self.packets.len() - 1
         });
         let packet = &mut self.packets[number - self.popped_count].1;
+        if (MIN_BURST_BYTES..BURST_PACKET_CAPACITY / 2).contains(&packet.len()) {
+            packet.reserve_exact(BURST_PACKET_CAPACITY - packet.len());
+        }
         packet.extend_from_slice(&[channel, 0, 0, 0, 0]);
         let start = packet.len();
         encode(packet);
@@ -61,16 +67,18 @@ impl Outbox {
 }
 
 /// Iterates over the `(channel, payload)` pairs of `packet`, ending at the first error.
-pub fn split_packet(mut packet: Bytes) -> impl Iterator<Item = Result<(u8, Bytes), MessageError>> {
+pub fn split_packet(
+    mut packet: &[u8],
+) -> impl Iterator<Item = Result<(u8, &[u8]), MessageError>> + Clone {
     std::iter::from_fn(move || {
         let remaining_bytes = packet.len();
         let channel = packet.try_get_u8().ok()?;
         match packet.try_get_u32_le() {
             Ok(length) if length as usize <= remaining_bytes - HEADER_BYTES => {
-                Some(Ok((channel, packet.split_to(length as usize))))
+                Some(Ok((channel, packet.split_off(..length as usize)?)))
             }
             _ => {
-                packet.clear();
+                packet = &[];
                 Some(Err(MessageError::TruncatedPacket { remaining_bytes }))
             }
         }
@@ -83,7 +91,7 @@ mod tests {
 
     fn pop_messages(outbox: &mut Outbox) -> (u32, Vec<(u8, usize)>) {
         let (peer, packet) = outbox.pop().unwrap();
-        let messages = split_packet(packet.into()).map(Result::unwrap);
+        let messages = split_packet(&packet).map(Result::unwrap);
         (
             peer.0,
             messages
@@ -113,9 +121,9 @@ mod tests {
 
     #[test]
     fn rejects_every_truncation() {
-        let packet = Bytes::from_static(&[1, 2, 0, 0, 0, 8, 9]);
+        let packet = [1, 2, 0, 0, 0, 8, 9];
         for length in 1..packet.len() {
-            let results: Vec<_> = split_packet(packet.slice(..length)).collect();
+            let results: Vec<_> = split_packet(&packet[..length]).collect();
             assert!(matches!(results[..], [Err(_)]), "length {length}");
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use crate::batch::{BatchHeader, HEADER_BYTES};
 use crate::file_system::AlignedBuffer;
@@ -45,7 +46,7 @@ impl GroupLog {
 /// Where the records that recovery needs are.
 #[derive(Default)]
 pub(crate) struct LiveRecords {
-    pub groups: BTreeMap<u32, GroupLog>,
+    pub groups: FxHashMap<u32, GroupLog>,
     pub node_values: BTreeMap<u32, StoredValue>,
 }
 

@@ -143,10 +143,10 @@ impl Conditions {
             return;
         }
         let mut outbox = Outbox::default();
-        for (channel, payload) in split_packet(packet.clone().into()).flatten() {
+        for (channel, payload) in split_packet(packet).flatten() {
             if channel == FRAME_CHANNEL {
                 outbox.push(NodeId(destination), channel, |buffer| {
-                    buffer.extend_from_slice(&payload)
+                    buffer.extend_from_slice(payload)
                 });
             }
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use multiversion::multiversion;
 use zinc_flux_ledger::{Flux, OpenTick, QuantityId, WriteError};
+use zinc_flux_prefetch::prefetch_slice;
 
 use crate::frame_loop::DueTick;
 use crate::history::{LaneDigest, TickObservation, to_microseconds};
@@ -181,23 +182,30 @@ impl TickGenerator {
         let pair_count = self.plan.workload.world.cells_per_border as usize;
         let tiers = self.plan.schedule.get_stage(observation.frame).link_tiers
             [observation.region.0 as usize];
-        let mut offset = 0;
-        for ((link, tier), end) in tick.list_links().zip(tiers).zip(&mut observation.links) {
-            for (quantity, index) in self.list_quantities() {
+        let quantity_count = self.plan.world.quantities.len();
+        let mut windows = Vec::with_capacity(LINK_COUNT * quantity_count);
+        for tier in tiers {
+            for index in 0..quantity_count {
                 let pool =
                     &self.pools.border_amounts[self.plan.get_group_index(index)][usize::from(tier)];
-                let accepted_amounts = &mut self.accepted_amounts[offset..][..pair_count];
-                let summary = tick.send(
-                    link,
-                    quantity,
-                    pool.draw_window(pair_count, rng),
-                    accepted_amounts,
-                )?;
+                let window = pool.draw_window(pair_count, rng);
+                // Real physics has just computed its amounts, so they are in the cache.
+                prefetch_slice(window);
+                windows.push(window);
+            }
+        }
+        let mut sends = windows
+            .into_iter()
+            .zip(self.accepted_amounts.chunks_mut(pair_count));
+        for (link, end) in tick.list_links().zip(&mut observation.links) {
+            for (quantity, (amounts, accepted_amounts)) in
+                (0..quantity_count as u16).map(QuantityId).zip(&mut sends)
+            {
+                let summary = tick.send(link, quantity, amounts, accepted_amounts)?;
                 end.transfer_count += summary.transfer_count;
                 end.refused_units = end
                     .refused_units
                     .saturating_add(summary.refused_total.try_into().unwrap_or(u64::MAX));
-                offset += pair_count;
             }
             end.sent_sequence = tick.get_outbound_sequence(link);
         }
@@ -213,10 +221,7 @@ impl TickGenerator {
         let destinations = &other_cells[rng.usize(..=cell_count - 2 * flux_count)..];
         let amounts = self.pools.interior_amounts[self.plan.get_group_index(quantity_index)]
             .draw_window(flux_count, rng);
-        let triples = sources.iter().zip(destinations).zip(amounts);
-        self.fluxes.clear();
-        self.fluxes
-            .extend(triples.map(|((&from, &to), &amount)| Flux { from, to, amount }));
+        fill_fluxes(&mut self.fluxes, sources, destinations, amounts);
     }
 
     fn digest_accepted_amounts(&self, observation: &mut TickObservation) {
@@ -249,6 +254,13 @@ impl TickGenerator {
 fn get_mean_flux_count(plan: &Plan) -> f64 {
     let world = &plan.workload.world;
     world.interior_change_fraction * f64::from(world.cells_per_region) / 2.0
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn fill_fluxes(fluxes: &mut Vec<Flux>, sources: &[u32], destinations: &[u32], amounts: &[u64]) {
+    let triples = sources.iter().zip(destinations).zip(amounts);
+    fluxes.clear();
+    fluxes.extend(triples.map(|((&from, &to), &amount)| Flux { from, to, amount }));
 }
 
 #[multiversion(targets("x86_64+avx2"))]

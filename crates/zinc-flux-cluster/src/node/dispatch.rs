@@ -28,6 +28,9 @@ impl NodeCore {
     }
 
     fn dispatch_group_events(&mut self) -> Result<bool, FatalError> {
+        let groups = self.context.replication.list_committed_groups();
+        self.regions
+            .prefetch_regions(groups.map(|group| RegionId(group.0)));
         let mut has_progress = false;
         while let Some(event) = self.context.replication.poll_event() {
             has_progress = true;

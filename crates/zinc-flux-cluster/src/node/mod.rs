@@ -86,24 +86,22 @@ impl NodeCore {
         }
         self.handle_peer_activity(now, from);
         let context = &mut self.context;
-        for message in split_packet(packet) {
+        context.replication.prefetch_receivers(&packet);
+        for message in split_packet(&packet) {
             let (channel, payload) = message?;
             match Channel::try_from(channel)? {
                 Channel::Replication => {
                     context
                         .replication
-                        .handle_message(now.monotonic, from, &payload)?
+                        .handle_message(now.monotonic, from, payload)?
                 }
-                Channel::Frame => self.regions.handle_frame(context, from, &payload)?,
-                Channel::Request => context.handle_request_message(from, &payload)?,
-                Channel::Route => context.handle_route_message(from, &payload)?,
-                Channel::PhysicsFailure => {
-                    self.regions.handle_failure_message(context, &payload)?
-                }
+                Channel::Frame => self.regions.handle_frame(context, from, payload)?,
+                Channel::Request => context.handle_request_message(from, payload)?,
+                Channel::Route => context.handle_route_message(from, payload)?,
+                Channel::PhysicsFailure => self.regions.handle_failure_message(context, payload)?,
                 Channel::Access => {
                     // A probe starts no further probe, so two idle nodes fall silent.
-                    self.control
-                        .handle_access_message(context, from, &payload)?;
+                    self.control.handle_access_message(context, from, payload)?;
                     continue;
                 }
             }

@@ -11,7 +11,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{AppliedRecord, RegionId, RegionState, prefetch_slice};
+use zinc_flux_ledger::{AppliedRecord, RegionId, RegionState};
+use zinc_flux_prefetch::{prefetch_slice, prefetch_spare_capacity};
 use zinc_flux_replication::LogId;
 
 use super::RegionHost;
@@ -35,6 +36,12 @@ pub(super) struct Backlog {
     records: Vec<(LogId, Bytes)>,
     byte_count: usize,
     due_time: Duration,
+}
+
+impl Backlog {
+    pub fn prefetch_end(&self) {
+        prefetch_spare_capacity(&self.records, 1);
+    }
 }
 
 /// The regions that have a backlog, in order of due time.

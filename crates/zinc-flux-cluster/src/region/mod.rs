@@ -10,6 +10,7 @@ mod failure;
 mod frames;
 mod handover;
 mod leadership;
+mod prefetch;
 mod reads;
 mod reconcile;
 mod replica;

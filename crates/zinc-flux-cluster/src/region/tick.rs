@@ -8,6 +8,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use zinc_flux_ledger::{OpenTick, RegionId, RegionLeader, RegionState, SealedTick};
+use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::Replication;
 
 use super::failure::TickFailure;
@@ -141,6 +142,9 @@ impl Leadership {
         context: &mut Context,
         state: &RegionState,
     ) -> Result<Box<RegionLeader>, TickError> {
+        prefetch_struct(self);
+        self.leader.as_deref().map(prefetch_struct);
+        self.exchange.prefetch_sessions();
         let (region, now) = (self.region, context.now.monotonic);
         if self.pause_deadline.is_some() {
             return Err(TickError::Paused { region });
@@ -182,6 +186,8 @@ impl RegionHost {
         region: RegionId,
     ) -> Result<RegionCheckout, TickError> {
         let replica = self.replicas.by_region.get_mut(&region).map(Box::as_mut);
+        replica.as_deref().map(prefetch_struct);
+        context.replication.prefetch_group(get_group_id(region));
         let Some(Replica {
             leadership: Some(leadership),
             state,

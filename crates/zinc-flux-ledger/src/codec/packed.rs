@@ -4,13 +4,13 @@
 //! each with its own bit width, in which a zero costs one bit.
 
 use multiversion::multiversion;
+use zinc_flux_prefetch::prefetch_slice;
 
 use super::block::{
     BLOCK_LENGTH, BlockLayout, Encoding, MAX_UNALIGNED_WIDTH, Update, UpdateTotals, encode_block,
     for_each_set_bit, scan_block,
 };
 use super::{DecodeError, Reader, check_field};
-use crate::prefetch::prefetch_slice;
 
 /// How many values ahead a long vector is prefetched.
 const PREFETCH_DISTANCE: usize = 6 * BLOCK_LENGTH;

@@ -5,6 +5,7 @@
 //! neither end of a link needs a copy of the counters to build, verify or retain one.
 
 use multiversion::multiversion;
+use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_spare_capacity};
 
 use crate::codec::{
     BLOCK_LENGTH, DecodeError, Update, encode_vector, mix_bits, read_quantity_vectors, write_index,
@@ -87,6 +88,10 @@ pub(crate) struct LaneAmounts {
 impl LaneAmounts {
     pub fn as_section(&self) -> &[u8] {
         &self.section
+    }
+
+    pub fn prefetch_end(&self) {
+        prefetch_spare_capacity(&self.section, 2 * CACHE_LINE_BYTES);
     }
 
     pub fn clear(&mut self) {

@@ -25,8 +25,8 @@ use session::LinkSession;
 use smallvec::SmallVec;
 pub(crate) use tick_output::{LinkOutput, TickOutput};
 pub use transmit::OutgoingFrame;
+use zinc_flux_prefetch::{prefetch_slice, prefetch_struct};
 
-use crate::prefetch::prefetch_slice;
 use crate::{
     CutMarker, HaltCause, LedgerConfig, LinkId, QuantityDefinition, Refusal, RegionId,
     RegionLeader, RegionState, TickRate,
@@ -145,6 +145,24 @@ impl LinkExchange {
             && self.links.iter().any(|session| session.is_full_frame_due)
     }
 
+    /// Prefetches the state of the links into the CPU cache. It has no observable effect.
+    pub fn prefetch_sessions(&self) {
+        prefetch_slice(&self.links);
+        self.uncommitted_ticks.front().map(prefetch_struct);
+    }
+
+    /// After [`prefetch_sessions`](Self::prefetch_sessions), prefetches the buffers that the next
+    /// commit and the next frames use.
+    pub fn prefetch_buffers(&self) {
+        if let Some(output) = self.uncommitted_ticks.front() {
+            prefetch_slice(&output.bytes);
+        }
+        for session in &self.links {
+            session.untransmitted_lanes.prefetch_end();
+            session.received.lanes.prefetch_end();
+        }
+    }
+
     /// Transmits a full frame on `link` at the next poll, because the peer has a new leader.
     pub fn handle_peer_changed(&mut self, link: LinkId) {
         if let Some(session) = self.links.get_mut(usize::from(link.0)) {
@@ -254,8 +272,6 @@ impl LinkExchange {
     }
 
     fn follow_committed_tick(&mut self, state: &RegionState, output: &TickOutput) {
-        prefetch_slice(&self.links);
-        prefetch_slice(&output.bytes);
         (self.committed_tick, self.idle_until) = (output.tick, None);
         for (session, link_output) in self.links.iter_mut().zip(output.iter_links()) {
             session.follow_committed_tick(&link_output, state.quantities.len());

@@ -16,6 +16,10 @@ const MAX_UNSETTLED_UNITS: i128 = 1 << 61;
 pub(crate) struct FieldStatus {
     /// Whether the live column may hold interior flow that is not logged.
     pub has_deferred_flow: bool,
+    /// Whether the latest tick wrote most cache lines of the live column.
+    pub has_dense_writes: bool,
+    /// Whether the open tick has loaded the whole live column into the cache.
+    pub is_cached: bool,
     /// The units that logged writes may still move before a logged border cell could wrap. While it
     /// is not negative, the column need not be settled.
     border_margin: i128,
@@ -83,7 +87,7 @@ impl RegionLeader {
         for (quantity, field) in self.fields.iter_mut().enumerate() {
             if field.has_deferred_flow && is_selected(logged.quantities[quantity].checkpoint_group)
             {
-                *field = FieldStatus::default();
+                (field.has_deferred_flow, field.border_margin) = (false, 0);
                 let start = self.record.len();
                 write_checkpoint_header(quantity, &mut self.record);
                 let logged_values = logged.columns.get_settled_values(quantity, &logged.links);

@@ -4,12 +4,12 @@
 //! of the send order. The marker of a higher epoch precedes every use of the frame that carried it.
 
 use multiversion::multiversion;
+use zinc_flux_prefetch::prefetch_slice;
 
 use super::{FieldStatus, RegionLeader};
 use crate::codec::{encode_vector, read_quantity_vectors};
 use crate::exchange::ReceivedTransfers;
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::prefetch::prefetch_slice;
 use crate::record::{Event, write_acknowledge_header, write_advance, write_lanes_header};
 use crate::state::Link;
 use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
@@ -54,7 +54,8 @@ impl RegionLeader {
     /// Takes what `exchange` has received, for the next tick. The epoch, new quantities and halts
     /// are logged at once.
     pub fn collect_input(&mut self, exchange: &mut LinkExchange) {
-        prefetch_slice(&exchange.links);
+        prefetch_slice(&self.live_columns);
+        prefetch_slice(&self.fields);
         prefetch_slice(&self.links);
         prefetch_slice(&self.logged.links);
         self.append_marker(exchange.marker);

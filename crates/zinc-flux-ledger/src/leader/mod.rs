@@ -9,13 +9,14 @@ mod administration;
 mod checkpoint;
 mod commands;
 mod inbound;
+mod prefetch;
 
 use checkpoint::FieldStatus;
+use zinc_flux_prefetch::CACHE_LINE_BYTES;
 
 use crate::codec::FORMAT_VERSION;
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::halo::HaloView;
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_item, prefetch_slice};
 use crate::record::{Event, write_event};
 use crate::state::{Link, Undo};
 use crate::{
@@ -134,24 +135,6 @@ impl RegionLeader {
     /// Seals and returns the open record, unless it is empty.
     pub fn take_record(&mut self) -> Option<Vec<u8>> {
         (self.get_open_record_bytes() > 0).then(|| self.seal_record())
-    }
-
-    /// Prefetches the counters and border cells that a tick writes.
-    pub(crate) fn prefetch_tick_state(&self) {
-        const MAX_BORDER_LINE_COUNT: usize = 4096;
-        prefetch_slice(&self.fields);
-        if self.live_columns.len() * self.border_line_cells.len() <= MAX_BORDER_LINE_COUNT {
-            for column in &self.live_columns {
-                for &cell in &self.border_line_cells {
-                    prefetch_item(&column[cell as usize]);
-                }
-            }
-        }
-        for (link, leader_link) in self.logged.links.iter().zip(&self.links) {
-            prefetch_slice(&link.local_cells);
-            link.prefetch_counters();
-            prefetch_slice(leader_link.received.lanes.as_section());
-        }
     }
 
     pub(crate) fn seal_record(&mut self) -> Vec<u8> {

@@ -5,12 +5,12 @@
 
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
+use zinc_flux_prefetch::prefetch_slice;
 
 use super::link::adjust_total;
 use super::{Execution, Link, RegionState};
 use crate::codec::{DecodeError, PackedVector, Reader, Update, check_field};
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::prefetch::prefetch_slice;
 use crate::record::{Entry, Event, LaneWrite, ReasonWrite, Sign};
 use crate::{
     AccountId, CommandKey, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId,

@@ -12,11 +12,11 @@
 use std::collections::BTreeMap;
 
 use multiversion::multiversion;
+use zinc_flux_prefetch::{prefetch_item, prefetch_slice};
 
 use super::parallel::map_columns;
 use super::{Link, LoggedColumn};
 use crate::codec::{PackedVector, Update};
-use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::record::Sign;
 use crate::{QuantityId, RecordError};
 

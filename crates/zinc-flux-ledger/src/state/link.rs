@@ -7,13 +7,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_prefetch::{load_values, prefetch_slice};
 
 use super::execution::measure_state;
 use crate::codec::mix_bits;
 use crate::limits::{MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
-use crate::prefetch::prefetch_slice;
 use crate::record::Sign;
 use crate::{Account, AccountId, LinkDefinition, RegionId};
+
+/// A tick is unlikely to write most cache lines of a longer vector of counters.
+const MAX_LOADED_LANE_COUNT: usize = 1024;
 
 /// One of the two links of a border, as a region sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -270,7 +273,9 @@ impl Link {
         }
         for end in [&self.inbound, &self.outbound] {
             prefetch_slice(&end.counters.lane_totals);
-            prefetch_slice(&end.counters.lanes);
+            if end.counters.lanes.len() <= MAX_LOADED_LANE_COUNT {
+                load_values(&end.counters.lanes);
+            }
         }
     }
 

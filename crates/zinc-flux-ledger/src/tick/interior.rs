@@ -7,15 +7,19 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use multiversion::multiversion;
+use zinc_flux_prefetch::{load_values, prefetch_item};
 
 use super::OpenTick;
-use crate::prefetch::prefetch_item;
 use crate::record::Sign;
 use crate::state::find_wrap_bit;
 use crate::{Location, QuantityId, Refusal, WriteError};
 
 /// How many fluxes ahead their cells are prefetched.
 const PREFETCH_DISTANCE: usize = 24;
+/// With one flux per this many cells, loading the whole column is faster than prefetching each cell.
+const MAX_CELLS_PER_DENSE_FLUX: usize = 32;
+/// A larger column would leave the cache before its fluxes are applied.
+const MAX_LOADED_CELL_COUNT: usize = 1 << 16;
 
 /// A move between two cells.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -96,8 +100,8 @@ impl OpenTick {
         fluxes: &[Flux],
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
-        let column = self.leader.live_columns[index].as_mut_slice();
-        let failed_index = move_until_failure(column, fluxes, 0);
+        let (column, is_cached) = self.prepare_column(index, fluxes.len());
+        let failed_index = move_until_failure(column, is_cached, fluxes, 0);
         self.finish_fluxes(quantity, fluxes, failed_index)
     }
 
@@ -109,10 +113,11 @@ impl OpenTick {
         fluxes: &mut [Flux],
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
-        let column = self.leader.live_columns[index].as_mut_slice();
+        let (column, is_cached) = self.prepare_column(index, fluxes.len());
         let mut next_index = 0;
         let failed_index = loop {
-            let Some(failed_index) = move_until_failure(column, fluxes, next_index) else {
+            let Some(failed_index) = move_until_failure(column, is_cached, fluxes, next_index)
+            else {
                 break None;
             };
             let flux = &mut fluxes[failed_index];
@@ -157,8 +162,25 @@ impl OpenTick {
             first_cell: cells.start,
             range,
         });
-        self.leader.fields[index].has_deferred_flow = true;
+        let field = &mut self.leader.fields[index];
+        field.has_deferred_flow = true;
+        field.has_dense_writes |= 2 * deltas.len() >= self.leader.live_columns[index].len();
         Ok(())
+    }
+
+    /// Returns the live column of `quantity`, and whether all of it is in the cache.
+    fn prepare_column(&mut self, quantity: usize, flux_count: usize) -> (&mut [u64], bool) {
+        let (column, field) = (
+            &mut self.leader.live_columns[quantity],
+            &mut self.leader.fields[quantity],
+        );
+        if column.len() <= MAX_LOADED_CELL_COUNT.min(flux_count * MAX_CELLS_PER_DENSE_FLUX) {
+            field.has_dense_writes = true;
+            if !std::mem::replace(&mut field.is_cached, true) {
+                load_values(column);
+            }
+        }
+        (column, field.is_cached)
     }
 
     pub(super) fn check_cell_range(
@@ -217,7 +239,18 @@ fn append_range<T: Copy>(log: &mut Vec<T>, items: &[T]) -> Range<usize> {
 }
 
 /// Applies the fluxes from `first_index` on. Returns the index of the first that is impossible.
-fn move_until_failure(column: &mut [u64], fluxes: &[Flux], first_index: usize) -> Option<usize> {
+fn move_until_failure(
+    column: &mut [u64],
+    is_cached: bool,
+    fluxes: &[Flux],
+    first_index: usize,
+) -> Option<usize> {
+    if is_cached {
+        let offset = fluxes[first_index..]
+            .iter()
+            .position(|&flux| move_units(column, flux).is_none());
+        return offset.map(|offset| first_index + offset);
+    }
     (first_index..fluxes.len()).find(|&index| {
         if let Some(later_flux) = fluxes.get(index + PREFETCH_DISTANCE) {
             for cell in [later_flux.from, later_flux.to] {

@@ -12,6 +12,7 @@ mod lazy;
 mod leadership;
 mod lifecycle;
 mod persist;
+mod prefetch;
 mod reconfigure;
 mod rejoin;
 mod snapshot;

@@ -7,12 +7,23 @@ use std::time::Duration;
 
 use super::{INCARNATION_HISTORY_KEY, Replication};
 use crate::membership::{Member, Membership, collect_nodes};
-use crate::message::{GroupMessage, NodeMessage, ReplicaMessage, encode_value};
+use crate::message::{GroupMessage, NodeMessage, ReplicaMessage, encode_value, peek_group};
 use crate::peers::PeerChange;
 use crate::replica::Replica;
-use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId};
+use crate::{
+    GroupEvent, GroupId, LogId, MessageError, NodeId, REPLICATION_CHANNEL, ReplicaId, split_packet,
+};
 
 impl Replication {
+    /// Prefetches the replicas that the messages of `packet` address. It has no observable effect.
+    pub fn prefetch_receivers(&self, packet: &[u8]) {
+        let messages = split_packet(packet)
+            .flatten()
+            .filter(|&(channel, _)| channel == REPLICATION_CHANNEL);
+        self.groups
+            .prefetch_replicas(messages.filter_map(|(_, payload)| peek_group(payload)));
+    }
+
     /// Processes one payload of [`REPLICATION_CHANNEL`](crate::REPLICATION_CHANNEL) from `peer`.
     pub fn handle_message(
         &mut self,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_storage::{Recovered, RecoveredGroup, Wal, WriteBatch};
 
 pub use self::operations::GroupError;
@@ -24,6 +25,8 @@ use crate::{
 
 /// The key of the node value that holds the peers' incarnations. Callers use other keys.
 const INCARNATION_HISTORY_KEY: u32 = u32::MAX;
+/// Further replicas would evict the first ones from the CPU cache before their use.
+const MAX_PREFETCHED_GROUP_COUNT: usize = 128;
 
 /// Stored replication state that passed its checksum but cannot be decoded.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +61,15 @@ impl ReplicaSet {
             self.dirty_groups.push(group);
         }
         Some(replica)
+    }
+
+    /// Prefetches the replicas of `groups` in two passes, so that their cache misses overlap.
+    fn prefetch_replicas(&self, groups: impl Iterator<Item = GroupId> + Clone) {
+        let replicas = groups
+            .take(MAX_PREFETCHED_GROUP_COUNT)
+            .filter_map(|group| self.replicas.get(&group).map(Box::as_ref));
+        replicas.clone().for_each(prefetch_struct);
+        replicas.for_each(Replica::prefetch_contents);
     }
 
     fn insert(&mut self, group: GroupId, replica: Replica) {
@@ -174,6 +186,8 @@ impl Replication {
     pub fn handle_batch_synced(&mut self, now: Duration, batch: WriteBatch) {
         self.set_time(now);
         let waiters = self.context.disk.finish_batch(batch);
+        self.groups
+            .prefetch_replicas(waiters.writes.iter().map(|write| write.group));
         for write in &waiters.writes {
             if let Some(replica) = self.groups.mark_dirty(write.group) {
                 replica.handle_write_synced(write);
@@ -187,6 +201,27 @@ impl Replication {
     /// Threads read the clock before they take the node's lock, so `now` may step back slightly.
     fn set_time(&mut self, now: Duration) {
         self.context.now = self.context.now.max(now);
+    }
+
+    /// Lists the groups that have queued `Committed` events, once per consecutive run.
+    pub fn list_committed_groups(&self) -> impl Iterator<Item = GroupId> {
+        let mut previous_group = None;
+        self.context
+            .events
+            .iter()
+            .filter_map(move |event| match *event {
+                GroupEvent::Committed { group, .. }
+                    if previous_group.replace(group) != Some(group) =>
+                {
+                    Some(group)
+                }
+                _ => None,
+            })
+    }
+
+    /// Prefetches the replica of `group` into the CPU cache. It has no observable effect.
+    pub fn prefetch_group(&self, group: GroupId) {
+        self.groups.prefetch_replicas(std::iter::once(group));
     }
 
     /// Removes the next event.

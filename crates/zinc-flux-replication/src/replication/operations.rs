@@ -103,6 +103,8 @@ impl Replication {
 
     /// Makes the next `process` write and send every staged entry.
     pub fn flush_staged_entries(&mut self) {
+        self.groups
+            .prefetch_replicas(self.staged_groups.iter().copied());
         for group in self.staged_groups.drain(..) {
             self.groups.mark_dirty(group);
         }

@@ -259,8 +259,9 @@ impl Cluster {
         }
         while let Some((receiver, packet)) = process.replication.poll_transmit() {
             if self.get_machine(node).blocked_receivers & (1 << receiver.0) == 0 {
-                split_packet(packet.into())
-                    .for_each(|message| self.send_message(node, receiver, message.unwrap().1));
+                split_packet(&packet).for_each(|message| {
+                    self.send_message(node, receiver, message.unwrap().1.to_vec().into())
+                });
             }
         }
     }

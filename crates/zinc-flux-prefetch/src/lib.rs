@@ -1,0 +1,66 @@
+//! Cache prefetch hints.
+//!
+//! A node cycles through far more region state than its caches hold, so each tick finds its
+//! counters in main memory. Requesting them together overlaps misses that would otherwise be serial.
+
+/// The size of a cache line.
+pub const CACHE_LINE_BYTES: usize = 64;
+/// The hardware prefetcher handles the remainder of a longer slice, if it is used at all.
+const MAX_PREFETCH_BYTES: usize = 4 << 10;
+
+/// Starts loading `item` into the cache. It has no observable effect.
+#[inline(always)]
+pub fn prefetch_item(item: &u64) {
+    prefetch_line(std::ptr::from_ref(item).cast());
+}
+
+/// Loads all of `values` into the cache. Sequential loads engage the hardware prefetcher, which
+/// costs less per cache line than hints do.
+#[inline]
+pub fn load_values(values: &[u64]) {
+    let (lines, _) = values.as_chunks::<{ CACHE_LINE_BYTES / size_of::<u64>() }>();
+    std::hint::black_box(lines.iter().fold(0, |bits, line| bits | line[0]));
+}
+
+/// Starts loading the fields of `value`, but not what they point to. It has no observable effect.
+#[inline(always)]
+pub fn prefetch_struct<T>(value: &T) {
+    prefetch_slice(std::slice::from_ref(value));
+}
+
+/// Starts loading the memory of the next `count` items that `items` will hold without growing.
+#[inline(always)]
+pub fn prefetch_spare_capacity<T>(items: &Vec<T>, count: usize) {
+    let count = count.min(items.capacity() - items.len());
+    prefetch_bytes(items.as_ptr_range().end.cast(), count * size_of::<T>());
+}
+
+/// Starts loading the beginning of `items` into the cache. It has no observable effect.
+#[inline(always)]
+pub fn prefetch_slice<T>(items: &[T]) {
+    prefetch_bytes(items.as_ptr().cast(), size_of_val(items));
+}
+
+#[inline(always)]
+fn prefetch_bytes(start: *const i8, byte_count: usize) {
+    // An empty vector has an unmapped address, whose page table walk is never cached.
+    if byte_count == 0 {
+        return;
+    }
+    let misalignment = start.addr() % CACHE_LINE_BYTES;
+    let byte_count = misalignment + byte_count.min(MAX_PREFETCH_BYTES);
+    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has SSE, and a prefetch never faults, whatever the address.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_address: *const i8) {}
