@@ -27,8 +27,8 @@ pub use node::NodeCore;
 pub use region::{
     CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy,
     MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, ReconcileReply, ReconcileStep, ReconciliationReport, RegionCheckout, RegionRequest,
-    RegionResponse, RegionStatus, RegionTick, SealedRegionTick, TickError,
+    MAX_SNAPSHOT_PART_BYTES, ReconcileReply, ReconcileStep, ReconciliationReport, RegionCheckout,
+    RegionRequest, RegionResponse, RegionStatus, RegionTick, SealedRegionTick, TickError,
 };
 pub use request::{
     MAX_PENDING_REQUEST_COUNT, Request, RequestError, RequestId, RequestResult, Response,

@@ -16,6 +16,7 @@ use zinc_flux_prefetch::{prefetch_slice, prefetch_spare_capacity};
 use zinc_flux_replication::LogId;
 
 use super::RegionHost;
+use super::takeover::is_large_region;
 use crate::FatalError;
 use crate::context::Context;
 
@@ -185,9 +186,9 @@ impl RegionHost {
             .get_mut(&region)
             .expect("the caller found the replica");
         // A follower's snapshot only lets an export survive a failover.
-let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);
-replica.state.set_omits_cut_snapshots(omits_snapshots);
-let applied = (replica.state.apply_record(id.index, record)).map_err(|source| {
+        let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);
+        replica.state.set_omits_cut_snapshots(omits_snapshots);
+        let applied = (replica.state.apply_record(id.index, record)).map_err(|source| {
             FatalError::InvalidRecord {
                 region,
                 index: id.index,

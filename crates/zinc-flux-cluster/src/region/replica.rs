@@ -13,7 +13,7 @@ use super::backlog::Backlog;
 use super::failure::FailureHistory;
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
-use super::takeover::{TakeoverBudget, is_large_region};
+use super::takeover::TakeoverBudget;
 use super::{NodeCondition, get_group_id};
 use crate::context::Context;
 use crate::{CommitId, CommitOutcome, HostEventKind};
