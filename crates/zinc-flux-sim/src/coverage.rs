@@ -45,6 +45,8 @@ pub enum FaultPath {
     StaleTickRefused,
     /// A proposed tick was overwritten by a later leader.
     TickDiscarded,
+    /// A snapshot or a removal replaced the log of a leader that had unresolved ticks.
+    TickOutcomeUnknown,
     /// A region was paused after repeated physics failures.
     RegionPaused,
     /// An escrow bound refused outflow.

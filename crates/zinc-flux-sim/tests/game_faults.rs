@@ -64,11 +64,12 @@ fn owner_that_stalls_for_ten_seconds_cannot_write_after_its_replacement() {
         (create_action_scenario(hang), FaultPath::StaleTickRefused),
         (
             create_scenario(&[(1.0, pause), (1.0, isolate_first_leader(10.2))]),
-            FaultPath::LeaderChanged,
+            // The owner ticks after the pause, and its successor's snapshot replaces those ticks.
+            FaultPath::TickOutcomeUnknown,
         ),
     ] {
         scenario.workload.run.duration_s = 12.0;
-        check_scenario(scenario, &[expected_path]);
+        check_scenario(scenario, &[FaultPath::LeaderChanged, expected_path]);
     }
 }
 

@@ -75,6 +75,10 @@ impl Host {
                 outcome: CommitOutcome::Discarded,
                 ..
             } => context.coverage.mark_path(FaultPath::TickDiscarded),
+            HostEventKind::CommitResolved {
+                outcome: CommitOutcome::Unknown,
+                ..
+            } => context.coverage.mark_path(FaultPath::TickOutcomeUnknown),
             _ => {}
         }
         if let Some(event) = RegionEvent::from_host_event(event.kind) {
