@@ -32,7 +32,9 @@ pub use command::*;
 pub use config::LedgerConfig;
 pub use definition::*;
 pub use error::WriteError;
-pub use exchange::{FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame};
+pub use exchange::{
+    DeferrableRecord, FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame,
+};
 pub use ids::*;
 pub use leader::RegionLeader;
 pub use state::{

@@ -13,6 +13,9 @@ use crate::{FatalError, RegionRequest, Request, RequestId, RequestResult};
 impl NodeCore {
     pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
         self.context.run_request_timers();
+        self.context
+            .replication
+            .set_checkpoints_paused(!self.is_between_frames());
         self.regions.run_timers(&mut self.context)?;
         loop {
             self.context.replication.process(self.context.now.monotonic);

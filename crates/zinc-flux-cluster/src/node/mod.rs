@@ -146,12 +146,24 @@ impl NodeCore {
     /// Uses an idle period for work that would otherwise delay a later commit. A driver may call it
     /// when the outputs are sent and no write is in flight. If it returns true, call `process`.
     pub fn process_idle_work(&mut self) -> bool {
-        if self.fatal_error.is_some() || self.regions.is_tick_in_progress() {
+        if self.fatal_error.is_some()
+            || !self.is_between_frames()
+            || self.regions.is_tick_in_progress()
+        {
             return false;
         }
-        self.fatal_error = self.regions.apply_due_backlogs(&mut self.context).err();
-        self.context.replication.expedite_lazy_followers()
+        let result = self.regions.apply_due_backlogs(&mut self.context);
+        let has_applied = result.unwrap_or_else(|error| {
+            self.fatal_error = Some(error);
+            true
+        });
+        has_applied
+            | self.context.replication.expedite_lazy_followers()
             | self.control.expedite_report(&self.context, &self.regions)
+    }
+
+    fn is_between_frames(&self) -> bool {
+        (self.regions.frame_clock).is_between_frames(self.context.now.monotonic)
     }
 
     /// Returns the monotonic time at which [`process`](Self::process) must run even without input.
@@ -160,6 +172,7 @@ impl NodeCore {
             Some(self.context.replication.get_next_timeout()),
             self.context.outbound_requests.get_next_timeout(),
             self.regions.get_next_timeout(),
+            self.regions.frame_clock.get_next_timeout(),
             self.control.get_next_timeout(),
         ];
         timeouts

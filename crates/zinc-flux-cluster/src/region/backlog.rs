@@ -25,11 +25,13 @@ const BACKLOG_DELAY_MS: Range<u64> = 1000..3000;
 /// A backlog of this size is due at once, which bounds the work of a failover.
 const DUE_BACKLOG_BYTES: usize = 96 << 10;
 /// A backlog that is overdue by this much is applied even if the node is never idle.
-const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(100);
+const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(250);
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// One idle period starts no further backlog after this much, so that new input waits briefly.
-const IDLE_BUDGET_BYTES: usize = 192 << 10;
+const IDLE_BUDGET_BYTES: usize = 512 << 10;
+/// What loading a region into the CPU cache counts against that budget.
+const REGION_COST_BYTES: usize = 16 << 10;
 
 /// The committed records that one replica has not applied.
 #[derive(Default)]
@@ -68,7 +70,13 @@ impl BacklogQueue {
         self.byte_count += record.len();
         backlog.byte_count += record.len();
         backlog.records.push((id, record));
-        if backlog.byte_count >= DUE_BACKLOG_BYTES && backlog.due_time > now {
+        if backlog.byte_count >= DUE_BACKLOG_BYTES {
+            self.expedite_backlog(now, region, backlog);
+        }
+    }
+
+    fn expedite_backlog(&mut self, now: Duration, region: RegionId, backlog: &mut Backlog) {
+        if backlog.due_time > now {
             self.regions
                 .remove(&(std::mem::replace(&mut backlog.due_time, now), region));
             self.regions.insert((now, region));
@@ -95,17 +103,25 @@ impl RegionHost {
             return Ok(());
         };
         replica.resolve_commits(context, id);
+        let is_busy = self.frame_clock.is_busy(context.now.monotonic);
         let is_deferred = self.backlogs.byte_count <= MAX_BACKLOG_BYTES
             && match &mut replica.leadership {
                 Some(leadership) => {
-                    leadership.commit_deferred_tick(context, &replica.state, id.index)
+                    leadership.commit_deferred_record(context, &replica.state, id.index, is_busy)
                 }
                 None => replica.elected_term.is_none(),
             };
         if is_deferred {
             self.backlogs
                 .push_record(context, region, &mut replica.backlog, (id, record));
-            if replica.leadership.is_some() {
+            if let Some(leadership) = &replica.leadership {
+                if !leadership.committed_responses.is_empty() {
+                    self.backlogs.expedite_backlog(
+                        context.now.monotonic,
+                        region,
+                        &mut replica.backlog,
+                    );
+                }
                 self.replicas.mark_dirty(region);
             }
             return Ok(());
@@ -148,6 +164,11 @@ impl RegionHost {
             }
             self.apply_record(context, region, *id, record)?;
         }
+        if let Some(replica) = self.replicas.by_region.get_mut(&region)
+            && let Some(leadership) = &mut replica.leadership
+        {
+            leadership.send_committed_responses(context, &replica.state);
+        }
         Ok(())
     }
 
@@ -162,15 +183,19 @@ impl RegionHost {
         Ok(())
     }
 
-    /// Applies some of the due backlogs.
-    pub(crate) fn apply_due_backlogs(&mut self, context: &mut Context) -> Result<(), FatalError> {
-        let target_bytes = self.backlogs.byte_count.saturating_sub(IDLE_BUDGET_BYTES);
-        while self.backlogs.byte_count > target_bytes
-            && let Some(region) = self.backlogs.find_due_region(context.now.monotonic)
-        {
+    /// Applies some of the due backlogs, and returns whether there were any.
+    pub(crate) fn apply_due_backlogs(&mut self, context: &mut Context) -> Result<bool, FatalError> {
+        let (now, mut cost_bytes) = (context.now.monotonic, 0);
+        while let Some(region) = self.backlogs.find_due_region(now) {
+            if cost_bytes >= IDLE_BUDGET_BYTES {
+                self.frame_clock.request_wake(now);
+                break;
+            }
+            let previous_bytes = self.backlogs.byte_count;
             self.apply_backlog(context, region)?;
+            cost_bytes += REGION_COST_BYTES + previous_bytes - self.backlogs.byte_count;
         }
-        Ok(())
+        Ok(cost_bytes > 0)
     }
 
     fn apply_record(

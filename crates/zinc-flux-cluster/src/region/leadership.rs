@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{
-    AppliedRecord, Arrival, LedgerConfig, LinkExchange, RegionId, RegionLeader, RegionState,
-    TickRate,
+    AppliedRecord, Arrival, DeferrableRecord, LedgerConfig, LinkExchange, RegionId, RegionLeader,
+    RegionState, TickRate,
 };
 use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
@@ -36,7 +36,7 @@ pub(super) enum DeferredResponse {
 pub(super) struct ProposedRecord {
     index: u64,
     byte_count: usize,
-    is_deferrable: bool,
+    deferrable: Option<DeferrableRecord>,
     pub responses: Vec<(ReplyTo, DeferredResponse)>,
 }
 
@@ -60,6 +60,8 @@ pub(super) struct Leadership {
     pub fold_deadline: Option<Duration>,
     pub proposed_records: VecDeque<ProposedRecord>,
     pub proposed_bytes: usize,
+    /// The responses whose record has committed and waits in the backlog.
+    pub committed_responses: Vec<(ReplyTo, DeferredResponse)>,
     pub pending_reads: VecDeque<PendingRead>,
     pub read_count: u64,
     pub change_tracker: Option<Box<ChangeTracker>>,
@@ -90,6 +92,7 @@ impl Leadership {
             fold_deadline: None,
             proposed_records: VecDeque::new(),
             proposed_bytes: 0,
+            committed_responses: Vec::new(),
             pending_reads: VecDeque::new(),
             read_count: 0,
             change_tracker: None,
@@ -159,7 +162,7 @@ impl Leadership {
         &mut self,
         context: &mut Context,
         record: Vec<u8>,
-        is_deferrable: bool,
+        deferrable: Option<DeferrableRecord>,
         propose: ProposeFunction,
     ) -> Option<LogId> {
         let (group, byte_count) = (get_group_id(self.region), record.len());
@@ -174,7 +177,7 @@ impl Leadership {
                 self.proposed_records.push_back(ProposedRecord {
                     index: id.index,
                     byte_count,
-                    is_deferrable,
+                    deferrable,
                     responses,
                 });
                 self.proposed_bytes += byte_count;
@@ -191,26 +194,44 @@ impl Leadership {
         }
     }
 
-    /// Releases the frames of the tick at `index`, if nothing waits for `state` to include its
-    /// record. Returns whether it did.
-    pub fn commit_deferred_tick(
+    /// Releases the frames of the record at `index`, if `state` may apply it later. Returns whether
+    /// it did. Responses wait for that only if the node `is_busy`.
+    pub fn commit_deferred_record(
         &mut self,
         context: &mut Context,
         state: &RegionState,
         index: u64,
+        is_busy: bool,
     ) -> bool {
-        let Some(record) = self.proposed_records.pop_front_if(|record| {
+        let Some(ProposedRecord {
+            deferrable: Some(deferrable),
+            byte_count,
+            mut responses,
+            ..
+        }) = self.proposed_records.pop_front_if(|record| {
             record.index == index
-                && record.is_deferrable
-                && record.responses.is_empty()
+                && record.deferrable.is_some()
+                && (is_busy || record.responses.is_empty())
                 && self.change_tracker.is_none()
-        }) else {
+        })
+        else {
             return false;
         };
-        self.proposed_bytes -= record.byte_count;
-        context.metrics.committed_tick_count += 1;
-        self.exchange.commit_deferred_tick(state, index);
+        self.proposed_bytes -= byte_count;
+        self.committed_responses.append(&mut responses);
+        let previous_tick = self.exchange.get_committed_tick(state);
+        self.exchange
+            .commit_deferred_record(state, index, deferrable);
+        context.metrics.committed_tick_count +=
+            self.exchange.get_committed_tick(state) - previous_tick;
         true
+    }
+
+    /// Sends the responses of deferred records, which `state` now includes.
+    pub fn send_committed_responses(&mut self, context: &mut Context, state: &RegionState) {
+        for (reply_to, response) in std::mem::take(&mut self.committed_responses) {
+            self.send_response(context, state, reply_to, response);
+        }
     }
 
     /// Releases what waited for the record at `index`, which `state` now includes.
@@ -272,6 +293,7 @@ impl Leadership {
             .flat_map(|record| record.responses);
         let writers = proposed_responses
             .chain(self.open_responses)
+            .chain(self.committed_responses)
             .map(|(reply_to, _)| reply_to);
         let origins = writers
             .chain(self.write_queue.into_origins())

@@ -7,6 +7,7 @@ mod backlog;
 mod changes;
 mod cuts;
 mod failure;
+mod frame_clock;
 mod frames;
 mod handover;
 mod leadership;
@@ -32,6 +33,7 @@ use self::backlog::BacklogQueue;
 pub use self::changes::{ChangeCursor, ChangeSet};
 use self::cuts::CutRetention;
 use self::failure::FailureHistory;
+use self::frame_clock::FrameClock;
 use self::frames::FrameRouter;
 pub(crate) use self::reconcile::Reconciler;
 pub use self::reconcile::{LinkDiscrepancy, ReconcileReply, ReconcileStep, ReconciliationReport};
@@ -96,6 +98,7 @@ pub(crate) struct RegionHost {
     condition: NodeCondition,
     backlogs: BacklogQueue,
     checkouts: Checkouts,
+    pub(crate) frame_clock: FrameClock,
     frame_router: FrameRouter,
     cut_retention: CutRetention,
     takeover_budget: takeover::TakeoverBudget,
@@ -217,6 +220,7 @@ impl RegionHost {
                 replica.timer.take_if(|timer| *timer == time);
             }
         }
+        self.frame_clock.expire_timer(context.now.monotonic);
         self.detect_hung_ticks(context);
         self.release_expired_cuts(context);
         self.apply_overdue_backlogs(context)

@@ -201,6 +201,10 @@ impl RegionHost {
             .now
             .monotonic
             .saturating_add(context.config.open_tick_timeout);
+        if let Some(time) = leadership.next_tick_time {
+            self.frame_clock
+                .record_tick(context.now.monotonic, time - context.now.monotonic);
+        }
         self.checkouts.last_id += 1;
         self.checkouts.last_region = region;
         let checkout_id = self.checkouts.last_id;
@@ -242,7 +246,7 @@ impl RegionHost {
         else {
             return Err(TickError::NotLeader { region });
         };
-        let is_deferrable = tick.is_deferrable();
+        let deferrable = tick.get_deferrable_record();
         let (leader, record) = tick.finish(&mut leadership.exchange);
         leadership.leader = Some(leader);
         leadership.pause_deadline = None;
@@ -254,7 +258,7 @@ impl RegionHost {
         leadership.tick_cost =
             previous_cost - previous_cost / COST_SMOOTHING_DIVISOR + cost / COST_SMOOTHING_DIVISOR;
         let id = leadership
-            .propose_record(context, record, is_deferrable, Replication::stage_entry)
+            .propose_record(context, record, deferrable, Replication::stage_entry)
             .ok_or(TickError::NotLeader { region })?;
         let commit_id = CommitId {
             region,

@@ -113,8 +113,9 @@ impl Leadership {
         let Some(leader) = &mut self.leader else {
             return;
         };
+        let deferrable = leader.get_deferrable_record();
         if let Some(record) = leader.take_record() {
-            self.propose_record(context, record, false, Replication::propose);
+            self.propose_record(context, record, deferrable, Replication::propose);
         } else if let Some(previous_record) = self.proposed_records.back_mut() {
             previous_record.responses.append(&mut self.open_responses);
         } else {

@@ -61,6 +61,15 @@ pub struct LinkStatus {
     pub credit_refusal: Option<Refusal>,
 }
 
+/// Proof that a record has no command, parcel or event other than a marker. Its frames can leave
+/// before the leader's [`RegionState`] applies it, because they need nothing else from that state.
+#[derive(Clone, Copy, Debug)]
+pub struct DeferrableRecord {
+    /// The tick number and the marker after the record.
+    pub(crate) tick: u64,
+    pub(crate) marker: CutMarker,
+}
+
 /// The volatile link state of one region's leader. Create and drop it with the [`RegionLeader`].
 ///
 /// Call [`poll_frame`](Self::poll_frame) until it returns `None` after creation, after applying
@@ -75,10 +84,11 @@ pub struct LinkExchange {
     pub(crate) marker: CutMarker,
     /// The longest quantity registry that a neighbor has sent, with its bounds, if it exceeded ours.
     pub(crate) peer_registry: Vec<(QuantityDefinition, u64)>,
-    /// The log index and tick number of the latest committed record. They are ahead of the
+    /// The log index, tick number and marker of the latest committed record. They are ahead of the
     /// [`RegionState`] while that lacks deferred records.
     committed_index: u64,
     committed_tick: u64,
+    committed_marker: CutMarker,
     tick_rate: TickRate,
     schedule: TickSchedule,
     last_tick_time: Option<Duration>,
@@ -104,6 +114,7 @@ impl LinkExchange {
             peer_registry: Vec::new(),
             committed_index: state.applied_index,
             committed_tick: state.tick,
+            committed_marker: state.marker,
             tick_rate: state.tick_rate,
             schedule: TickSchedule {
                 period: config.get_tick_period(state.tick_rate),
@@ -127,15 +138,19 @@ impl LinkExchange {
         self.committed_tick.max(state.tick)
     }
 
-    /// Releases the frames of the oldest uncommitted tick, which has committed at log index `index`.
+    /// Releases the frames of the oldest uncommitted `record`, which has committed at log index `index`.
     ///
-    /// The tick must be [deferrable](crate::SealedTick::is_deferrable). `state` then need not apply
-    /// its record before [`needs_current_state`](Self::needs_current_state) says so.
-    pub fn commit_deferred_tick(&mut self, state: &RegionState, index: u64) {
+    /// `state` need not apply it before [`needs_current_state`](Self::needs_current_state) says so.
+    pub fn commit_deferred_record(
+        &mut self,
+        state: &RegionState,
+        index: u64,
+        record: DeferrableRecord,
+    ) {
         self.follow_committed_state(state);
-        let output = self.uncommitted_ticks.pop_front();
-        self.follow_committed_tick(state, &output.expect("the tick was sealed by this leader"));
-        self.committed_index = index;
+        self.follow_committed_ticks(state, record.tick);
+        (self.committed_index, self.committed_marker) = (index, record.marker);
+        self.update_urgency();
     }
 
     /// Returns whether a full frame waits for `state` to apply its deferred records.
@@ -246,7 +261,8 @@ impl LinkExchange {
     }
 
     fn follow_applied_records(&mut self, state: &RegionState) {
-        (self.committed_index, self.idle_until) = (state.applied_index, None);
+        (self.committed_index, self.committed_marker) = (state.applied_index, state.marker);
+        self.idle_until = None;
         if state.tick_rate != self.tick_rate {
             self.tick_rate = state.tick_rate;
             self.schedule = TickSchedule {
@@ -258,24 +274,29 @@ impl LinkExchange {
                 .iter_mut()
                 .for_each(|session| session.is_reply_due = true);
         }
-        while let Some(output) = self
-            .uncommitted_ticks
-            .pop_front_if(|output| output.tick <= state.tick)
-        {
-            self.follow_committed_tick(state, &output);
-        }
+        self.follow_committed_ticks(state, state.tick);
         for (session, link) in self.links.iter_mut().zip(&state.links) {
             session.follow_committed_link(link);
         }
-        self.may_have_urgent_input &= self.marker.epoch > state.marker.epoch
-            || self.links.iter().any(LinkSession::may_have_urgent_input);
+        self.update_urgency();
     }
 
-    fn follow_committed_tick(&mut self, state: &RegionState, output: &TickOutput) {
-        (self.committed_tick, self.idle_until) = (output.tick, None);
-        for (session, link_output) in self.links.iter_mut().zip(output.iter_links()) {
-            session.follow_committed_tick(&link_output, state.quantities.len());
-            session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
+    fn follow_committed_ticks(&mut self, state: &RegionState, last_tick: u64) {
+        while let Some(output) = self
+            .uncommitted_ticks
+            .pop_front_if(|output| output.tick <= last_tick)
+        {
+            (self.committed_tick, self.idle_until) = (output.tick, None);
+            for (session, link_output) in self.links.iter_mut().zip(output.iter_links()) {
+                session.follow_committed_tick(&link_output, state.quantities.len());
+                session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
+            }
         }
+    }
+
+    fn update_urgency(&mut self) {
+        self.may_have_urgent_input = self.may_have_urgent_input
+            && (self.marker.epoch > self.committed_marker.epoch
+                || self.links.iter().any(LinkSession::may_have_urgent_input));
     }
 }

@@ -124,7 +124,7 @@ impl LinkExchange {
             .and_then(|time| time.checked_sub(now));
         let frame = Frame {
             log_index: self.committed_index,
-            marker: state.marker,
+            marker: self.committed_marker,
             requests_full_frame: session.needs_full_frame,
             requests_reply: is_probe,
             tick_period_us: self.schedule.period.as_micros() as u64,

@@ -20,7 +20,8 @@ use crate::halo::HaloView;
 use crate::record::{Event, write_event};
 use crate::state::{Link, Undo};
 use crate::{
-    LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate, WriteError,
+    DeferrableRecord, LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate,
+    WriteError,
 };
 
 /// What the leader knows about one border beyond the logged state.
@@ -76,8 +77,8 @@ pub struct RegionLeader {
     border_line_cells: Vec<u32>,
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
-    /// Whether the open record has no command or event, and releases no parcel.
-    pub(crate) is_record_deferrable: bool,
+    /// Whether the open record qualifies as a [`DeferrableRecord`].
+    is_record_deferrable: bool,
     pub(crate) undo_log: Vec<Undo>,
 }
 
@@ -132,6 +133,15 @@ impl RegionLeader {
         self.record.len() - size_of_val(&FORMAT_VERSION)
     }
 
+    /// Returns the proof that the open record is deferrable, if it is.
+    pub fn get_deferrable_record(&self) -> Option<DeferrableRecord> {
+        // Full frames are built from the committed state.
+        (self.is_record_deferrable && self.config.delta_frames).then_some(DeferrableRecord {
+            tick: self.logged.tick,
+            marker: self.logged.marker,
+        })
+    }
+
     /// Seals and returns the open record, unless it is empty.
     pub fn take_record(&mut self) -> Option<Vec<u8>> {
         (self.get_open_record_bytes() > 0).then(|| self.seal_record())
@@ -163,7 +173,7 @@ impl RegionLeader {
 
     /// Appends `event` without applying it.
     fn write_event(&mut self, event: &Event) {
-        self.is_record_deferrable = false;
+        self.is_record_deferrable &= matches!(event, Event::Marker(_));
         write_event(event, &mut self.record);
     }
 

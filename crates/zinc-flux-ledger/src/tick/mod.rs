@@ -20,8 +20,8 @@ use crate::exchange::TickOutput;
 use crate::leader::Savepoint;
 use crate::record::write_tick;
 use crate::{
-    Command, CommandError, CommandReply, LinkExchange, LinkId, QuantityId, RegionLeader, TickRate,
-    WriteError,
+    Command, CommandError, CommandReply, DeferrableRecord, LinkExchange, LinkId, QuantityId,
+    RegionLeader, TickRate, WriteError,
 };
 
 /// The record capacity that a tick reserves, so that a typical tick allocates once.
@@ -45,7 +45,7 @@ pub struct SealedTick {
     start_time: Duration,
     record: Vec<u8>,
     output: TickOutput,
-    is_deferrable: bool,
+    deferrable_record: Option<DeferrableRecord>,
 }
 
 impl OpenTick {
@@ -129,15 +129,14 @@ impl OpenTick {
         } else {
             leader.checkpoint_due_fields();
         }
-        // Full frames are built from the committed state.
-        let is_deferrable = leader.is_record_deferrable && leader.config.delta_frames;
+        let deferrable_record = leader.get_deferrable_record();
         let record = leader.seal_record();
         SealedTick {
             leader,
             start_time: self.start_time,
             record,
             output,
-            is_deferrable,
+            deferrable_record,
         }
     }
 
@@ -156,11 +155,9 @@ impl SealedTick {
         self.leader.get_id()
     }
 
-    /// Returns whether the record changes only cells, lanes and the totals of sources and sinks, so
-    /// that its frames can leave before the leader's [`RegionState`](crate::RegionState) applies it.
-    /// See [`LinkExchange::commit_deferred_tick`].
-    pub fn is_deferrable(&self) -> bool {
-        self.is_deferrable
+    /// Returns the proof that the record is deferrable, if it is.
+    pub fn get_deferrable_record(&self) -> Option<DeferrableRecord> {
+        self.deferrable_record
     }
 
     /// Returns the leader and the record to propose.

@@ -28,7 +28,12 @@ impl Replication {
         self.apply_peer_changes();
         if is_heartbeat_due {
             self.next_heartbeat_at = now + interval;
-            self.flush_staged_entries();
+            if std::mem::replace(
+                &mut self.has_old_staged_groups,
+                !self.staged_groups.is_empty(),
+            ) {
+                self.flush_staged_entries();
+            }
             self.run_periodic_checks();
         }
         self.advance_dirty_replicas();
@@ -46,6 +51,11 @@ impl Replication {
         let context = &mut self.context;
         let deadline = context.now + context.config.lazy_follower_delay / 5;
         context.lazy_scheduler.expedite_large_flushes(deadline)
+    }
+
+    /// Sets whether the snapshots that compact the log are postponed. The log grows meanwhile.
+    pub fn set_checkpoints_paused(&mut self, is_paused: bool) {
+        self.are_checkpoints_paused = is_paused;
     }
 
     /// Lengthens `peer_timeout` and `sync_timeout` by `extension`.
@@ -177,7 +187,9 @@ impl Replication {
 
     fn start_snapshots(&mut self) {
         let context = &mut self.context;
-        while let Some(key) = context.disk.wal.poll_checkpoint_request() {
+        while !self.are_checkpoints_paused
+            && let Some(key) = context.disk.wal.poll_checkpoint_request()
+        {
             if let Some(replica) = self.groups.replicas.get_mut(&crate::GroupId(key)) {
                 replica.start_checkpoint(context);
             }

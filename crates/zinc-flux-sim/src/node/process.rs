@@ -220,6 +220,9 @@ impl Process {
             }
         }
         self.core.process(now);
+        if self.pending_write.is_none() && self.core.process_idle_work() {
+            self.core.process(now);
+        }
         if let Some(error) = self.core.get_fatal_error() {
             if !(matches!(error, FatalError::IdentitySuperseded { .. })
                 && environment.duplicated_nodes.contains(&context.id))
