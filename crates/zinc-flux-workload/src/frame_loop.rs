@@ -65,6 +65,12 @@ impl FrameLoop {
             .map(|&(frame, _)| self.timing.get_frame_time(frame))
     }
 
+    /// Returns the number of regions that have a tick due at run time `now`.
+    pub fn count_due_ticks(&self, now: Duration) -> usize {
+        let is_due = |&&(frame, _): &&(u64, RegionId)| self.timing.get_frame_time(frame) <= now;
+        self.queue.iter().take_while(is_due).count()
+    }
+
     /// Returns the next tick that is due at run time `now`.
     pub fn poll_tick(&mut self, now: Duration) -> Option<DueTick> {
         loop {

@@ -9,6 +9,7 @@ mod environment;
 mod host_loop;
 pub mod restore_point;
 mod sampler;
+mod tick_threads;
 
 use std::io::{self, BufRead};
 use std::path::PathBuf;
@@ -27,6 +28,8 @@ use crate::clock::RunClock;
 use disk::FaultyDisk;
 use environment::{FaultyNetwork, NodeConditions, SkewedClock};
 use host_loop::HostLoop;
+
+const MAX_TICK_THREAD_COUNT: usize = 4;
 
 /// The first line of a node's input.
 #[derive(Clone, Serialize, Deserialize)]
@@ -101,8 +104,19 @@ pub fn run_node() -> anyhow::Result<()> {
     if settings.clock.is_none() {
         creation::create_local_regions(&node, &plan)?;
     }
-    HostLoop::new(&node, plan, &node_clock)?.run_frames(&run_clock)?;
+    let thread_count = count_tick_threads(&plan, node_index, settings.host_count)?;
+    HostLoop::new(&node, plan, &node_clock, thread_count)?.run_frames(&run_clock)?;
     Ok(node.shut_down()?)
+}
+
+/// Gives each node of a host an equal share of its cores, less one for the runtime's own threads.
+fn count_tick_threads(plan: &Plan, node_index: u32, host_count: u32) -> io::Result<usize> {
+    let host_index = plan.get_host_index(node_index, host_count);
+    let local_node_count = (0..plan.workload.deployment.node_count)
+        .filter(|&node| plan.get_host_index(node, host_count) == host_index)
+        .count();
+    let core_count = thread::available_parallelism()?.get() / local_node_count;
+    Ok(core_count.saturating_sub(1).clamp(1, MAX_TICK_THREAD_COUNT))
 }
 
 fn apply_updates(

@@ -15,25 +15,21 @@ const TIMED_TICK_INTERVAL: u32 = 16;
 
 pub struct Sampler {
     process_id: u64,
-    generator_time: Duration,
-    is_tick_timed: bool,
 }
 
 impl Sampler {
     pub fn new() -> Self {
         Self {
             process_id: to_microseconds(get_unix_time()),
-            generator_time: Duration::ZERO,
-            is_tick_timed: false,
         }
     }
 
-    /// Decides whether to time the generator in the next tick.
-    pub fn begin_tick(&mut self) {
-        self.is_tick_timed = fastrand::u32(..TIMED_TICK_INTERVAL) == 0;
-    }
-
-    pub fn take_sample(&self, node: &NodeHandle, now: Duration) -> ResourceSample {
+    pub fn take_sample(
+        &self,
+        node: &NodeHandle,
+        now: Duration,
+        generator_time: Duration,
+    ) -> ResourceSample {
         let cpu_us = to_microseconds(get_process_cpu_time());
         let metrics = node.get_io_metrics();
         let data_directory = &node.get_config().data_dir;
@@ -42,7 +38,7 @@ impl Sampler {
             process_id: self.process_id,
             time_us: to_microseconds(now),
             cpu_us,
-            generator_cpu_us: to_microseconds(self.generator_time),
+            generator_cpu_us: to_microseconds(generator_time),
             disk_bytes: metrics.disk_byte_count,
             sync_count: metrics.sync_count,
             network_bytes: metrics.sent_byte_count,
@@ -57,12 +53,26 @@ impl Sampler {
     }
 }
 
-impl GeneratorTimer for Sampler {
+/// Estimates the time that one thread spends in the generator.
+#[derive(Default)]
+pub struct SampledTimer {
+    pub total_time: Duration,
+    is_tick_timed: bool,
+}
+
+impl SampledTimer {
+    /// Decides whether to time the generator in the next tick.
+    pub fn begin_tick(&mut self) {
+        self.is_tick_timed = fastrand::u32(..TIMED_TICK_INTERVAL) == 0;
+    }
+}
+
+impl GeneratorTimer for SampledTimer {
     fn measure_work<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let start_time = self.is_tick_timed.then(Instant::now);
         let result = work();
         if let Some(start_time) = start_time {
-            self.generator_time += start_time.elapsed() * TIMED_TICK_INTERVAL;
+            self.total_time += start_time.elapsed() * TIMED_TICK_INTERVAL;
         }
         result
     }

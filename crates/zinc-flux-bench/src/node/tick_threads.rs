@@ -1,0 +1,174 @@
+//! Runs the due ticks of a benchmark node, on several threads if a frame has many.
+//!
+//! Invariant: a tick's observation is in the parent's pipe before the tick is committed, so a kill
+//! cannot hide a tick that took effect.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use zinc_flux::{Batch, NodeHandle, SchedulerOptions, Tick};
+use zinc_flux_workload::{DueTick, FrameLoop, GeneratorTimer, Observation, Plan, TickGenerator};
+
+use super::sampler::SampledTimer;
+use crate::clock::RunClock;
+use crate::framing::encode_message;
+
+/// Fewer ticks take less time than waking a thread for them is worth.
+const MIN_TICKS_PER_THREAD: usize = 16;
+
+/// What all threads of a node share.
+struct SharedState {
+    frame_loop: Mutex<FrameLoop>,
+    /// Standard output without its line buffer.
+    output: Mutex<File>,
+}
+
+impl SharedState {
+    fn lock_frame_loop(&self) -> MutexGuard<'_, FrameLoop> {
+        self.frame_loop.lock().expect("no tick thread has panicked")
+    }
+
+    fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut output = self.output.lock().expect("no tick thread has panicked");
+        output.write_all(bytes)
+    }
+}
+
+/// One batch of ticks. The last thread that drops it starts the replication.
+struct Job {
+    batch: Batch,
+    clock: RunClock,
+    end_time: Duration,
+}
+
+/// The time that a thread spent in the generator.
+type JobResult = anyhow::Result<Duration>;
+
+#[derive(Clone)]
+struct Worker {
+    shared: Arc<SharedState>,
+    generator: TickGenerator,
+    output_buffer: Vec<u8>,
+}
+
+impl Worker {
+    fn run_job(&mut self, job: Arc<Job>) -> JobResult {
+        let mut timer = SampledTimer::default();
+        while let Some(due) = self.poll_tick(&job) {
+            // Backpressure or a lost leadership skips the tick, which the report counts as late.
+            if let Ok(tick) = job.batch.begin_tick(due.region) {
+                self.run_tick(tick, due, &mut timer)?;
+            }
+        }
+        Ok(timer.total_time)
+    }
+
+    fn poll_tick(&self, job: &Job) -> Option<DueTick> {
+        let now = Some(job.clock.get_time()).filter(|&now| now <= job.end_time)?;
+        self.shared.lock_frame_loop().poll_tick(now)
+    }
+
+    fn run_tick(
+        &mut self,
+        mut tick: Tick,
+        due: DueTick,
+        timer: &mut SampledTimer,
+    ) -> anyhow::Result<()> {
+        let term = tick.get_term();
+        timer.begin_tick();
+        let observation = self.generator.run_tick(&mut tick, term, due, timer)?;
+        timer.measure_work(|| {
+            self.output_buffer.clear();
+            encode_message(&Observation::Tick(observation), &mut self.output_buffer);
+            self.shared.write_output(&self.output_buffer)
+        })?;
+        if let Err(error) = tick.commit() {
+            tracing::info!(%error, "a tick was not proposed");
+        }
+        Ok(())
+    }
+}
+
+/// The calling thread and its background threads, which exit when this is dropped.
+pub struct TickThreads {
+    worker: Worker,
+    channels: Vec<(Sender<Arc<Job>>, Receiver<JobResult>)>,
+    /// The number of background threads whose latest job has not been joined.
+    active_count: usize,
+    pub generator_time: Duration,
+}
+
+impl TickThreads {
+    pub fn new(plan: Arc<Plan>, node_index: u32, thread_count: usize) -> io::Result<Self> {
+        let shared = SharedState {
+            frame_loop: Mutex::new(FrameLoop::new(plan.clone(), node_index)),
+            output: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
+        };
+        let worker = Worker {
+            shared: Arc::new(shared),
+            generator: TickGenerator::new(plan),
+            output_buffer: Vec::new(),
+        };
+        let mut channels = Vec::new();
+        for _ in 1..thread_count {
+            let ((job_sender, jobs), (result_sender, results)) = (mpsc::channel(), mpsc::channel());
+            let mut worker = worker.clone();
+            std::thread::Builder::new()
+                .name("tick-worker".into())
+                .spawn(move || {
+                    jobs.iter()
+                        .try_for_each(|job| result_sender.send(worker.run_job(job)))
+                })?;
+            channels.push((job_sender, results));
+        }
+        Ok(Self {
+            worker,
+            channels,
+            active_count: 0,
+            generator_time: Duration::ZERO,
+        })
+    }
+
+    pub fn lock_frame_loop(&self) -> MutexGuard<'_, FrameLoop> {
+        self.worker.shared.lock_frame_loop()
+    }
+
+    pub fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+        self.worker.shared.write_output(bytes)
+    }
+
+    /// Runs due ticks for at most as long as the runtime's own scheduler keeps a batch open.
+    /// Background threads may still be in their last tick on return.
+    pub fn run_batch(&mut self, node: &NodeHandle, clock: RunClock) -> anyhow::Result<()> {
+        let now = clock.get_time();
+        let due_count = self.lock_frame_loop().count_due_ticks(now);
+        if due_count == 0 {
+            return Ok(());
+        }
+        let job = Arc::new(Job {
+            batch: node.begin_batch(),
+            clock,
+            end_time: now + SchedulerOptions::default().max_batch_duration,
+        });
+        self.active_count = (due_count / MIN_TICKS_PER_THREAD)
+            .saturating_sub(1)
+            .min(self.channels.len());
+        for (job_sender, _) in &self.channels[..self.active_count] {
+            job_sender.send(job.clone())?;
+        }
+        self.generator_time += self.worker.run_job(job)?;
+        Ok(())
+    }
+
+    /// Waits until the background threads have finished the latest batch.
+    pub fn join_batch(&mut self) -> anyhow::Result<()> {
+        for (_, results) in &self.channels[..std::mem::take(&mut self.active_count)] {
+            self.generator_time += results.recv()??;
+        }
+        Ok(())
+    }
+}
