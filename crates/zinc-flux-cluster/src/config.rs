@@ -90,6 +90,9 @@ pub struct Tuning {
     /// How long the driver of a busy node leaves inbound frames unread, so that they share a
     /// wake-up; 0 wakes for each packet. `journal/wake-ups.md` has the trade-off.
     pub frame_poll_interval_ms: u64,
+    /// The ticks per frame from which a node postpones background work to the middle of the frame.
+    /// That costs one wake-up per frame.
+    pub busy_tick_count: u32,
 }
 
 impl Default for Tuning {
@@ -101,6 +104,7 @@ impl Default for Tuning {
             fold_commands: true,
             rate_matching: true,
             frame_poll_interval_ms: 8,
+            busy_tick_count: 8,
         }
     }
 }

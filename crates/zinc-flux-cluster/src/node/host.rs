@@ -46,7 +46,7 @@ impl NodeCore {
     }
 
     /// Like [`commit_tick`](Self::commit_tick), but replication waits for
-    /// [`flush_ticks`](Self::flush_ticks), or at most for two heartbeat intervals. Input that arrives
+    /// [`flush_ticks`](Self::flush_ticks), or at most for one heartbeat interval. Input that arrives
     /// in the middle of a host's frame then does not split the frame into several syncs.
     pub fn stage_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
         self.context.set_time(now);

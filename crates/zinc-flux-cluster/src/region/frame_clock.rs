@@ -7,31 +7,31 @@ use std::time::Duration;
 
 /// Slower ticks do not define a frame.
 const MAX_FRAME_PERIOD: Duration = Duration::from_millis(100);
-/// A node with fewer ticks per frame has too little background work to spend a wake-up on.
-const MIN_BUSY_TICK_COUNT: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct FrameClock {
     start_time: Duration,
     period: Duration,
     tick_count: u32,
-    previous_tick_count: u32,
+    is_busy: bool,
+    was_busy: bool,
     wake_time: Option<Duration>,
 }
 
 impl FrameClock {
     /// Records the start of a tick of a region that ticks once per `period`.
-    pub fn record_tick(&mut self, now: Duration, period: Duration) {
+    pub fn record_tick(&mut self, now: Duration, period: Duration, busy_tick_count: u32) {
         if period > MAX_FRAME_PERIOD {
             return;
         }
         if now >= self.get_idle_end() {
             (self.start_time, self.period) = (now, period);
-            self.previous_tick_count = std::mem::take(&mut self.tick_count);
+            (self.tick_count, self.was_busy) = (0, self.is_busy);
         }
         self.period = self.period.min(period);
         self.tick_count += 1;
-        if self.tick_count >= MIN_BUSY_TICK_COUNT {
+        self.is_busy = self.tick_count >= busy_tick_count;
+        if self.is_busy {
             self.wake_time = Some(self.get_idle_start());
         }
     }
@@ -45,8 +45,7 @@ impl FrameClock {
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.tick_count.max(self.previous_tick_count) >= MIN_BUSY_TICK_COUNT
-            && now < self.start_time + self.period
+        (self.is_busy || self.was_busy) && now < self.start_time + self.period
     }
 
     /// Returns whether background work that starts at `now` is unlikely to delay a frame.
@@ -76,7 +75,7 @@ mod tests {
 
     fn list_idle_milliseconds(tick_count: u32) -> (Vec<u64>, Option<Duration>) {
         let mut clock = FrameClock::default();
-        (0..tick_count).for_each(|_| clock.record_tick(Duration::ZERO, PERIOD));
+        (0..tick_count).for_each(|_| clock.record_tick(Duration::ZERO, PERIOD, 8));
         let times =
             (0..14).filter(|&time_ms| clock.is_between_frames(Duration::from_millis(time_ms)));
         (times.collect(), clock.get_next_timeout())

@@ -202,8 +202,11 @@ impl RegionHost {
             .monotonic
             .saturating_add(context.config.open_tick_timeout);
         if let Some(time) = leadership.next_tick_time {
-            self.frame_clock
-                .record_tick(context.now.monotonic, time - context.now.monotonic);
+            self.frame_clock.record_tick(
+                context.now.monotonic,
+                time - context.now.monotonic,
+                context.config.tuning.busy_tick_count,
+            );
         }
         self.checkouts.last_id += 1;
         self.checkouts.last_region = region;

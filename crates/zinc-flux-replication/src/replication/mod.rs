@@ -84,8 +84,6 @@ pub struct Replication {
     groups: ReplicaSet,
     /// Leaders with entries that wait for `flush_staged_entries`.
     staged_groups: Vec<GroupId>,
-    /// Whether they have already waited through one heartbeat.
-    has_old_staged_groups: bool,
     are_checkpoints_paused: bool,
     /// Leaders that wait for a reply.
     retransmit_groups: Vec<GroupId>,
@@ -126,7 +124,7 @@ impl Replication {
             context,
             groups: ReplicaSet::default(),
             staged_groups: Vec::new(),
-            has_old_staged_groups: false,
+
             are_checkpoints_paused: false,
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),

@@ -90,7 +90,7 @@ impl Replication {
     }
 
     /// Like [`propose`](Self::propose), but the entry causes no write and no packet by itself until
-    /// [`flush_staged_entries`](Self::flush_staged_entries) or the second heartbeat from now.
+    /// [`flush_staged_entries`](Self::flush_staged_entries) or the next heartbeat.
     pub fn stage_entry(&mut self, group: GroupId, data: Bytes) -> Result<LogId, GroupError> {
         check_size(&data)?;
         let replica = self.groups.replicas.get_mut(&group);
@@ -103,7 +103,6 @@ impl Replication {
 
     /// Makes the next `process` write and send every staged entry.
     pub fn flush_staged_entries(&mut self) {
-        self.has_old_staged_groups = false;
         self.groups
             .prefetch_replicas(self.staged_groups.iter().copied());
         for group in self.staged_groups.drain(..) {

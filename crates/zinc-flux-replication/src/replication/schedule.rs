@@ -28,12 +28,7 @@ impl Replication {
         self.apply_peer_changes();
         if is_heartbeat_due {
             self.next_heartbeat_at = now + interval;
-            if std::mem::replace(
-                &mut self.has_old_staged_groups,
-                !self.staged_groups.is_empty(),
-            ) {
-                self.flush_staged_entries();
-            }
+            self.flush_staged_entries();
             self.run_periodic_checks();
         }
         self.advance_dirty_replicas();

@@ -92,6 +92,7 @@ fn randomize_options(options: &mut SimulationOptions, rng: &mut Rng) {
         lazy_follower_delay_ms: choose_value(rng, &[0, 20, 100, 250]),
         fold_commands: rng.u8(..4) > 0,
         rate_matching: rng.u8(..4) > 0,
+        busy_tick_count: choose_value(rng, &[1, 1, 8]),
         ..Tuning::default()
     };
     if rng.u8(..3) > 0 {
