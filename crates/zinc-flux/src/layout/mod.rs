@@ -10,17 +10,19 @@
 //! Invariant: `DIR/config` appears atomically and is never overwritten, because a world's data is
 //! unusable without its identity. Its files are readable only by their owner.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream};
-use std::ops::Range;
-use std::path::{Path, PathBuf};
+mod files;
+mod ports;
 
-use socket2::{Domain, Socket, Type};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
 use uuid::Uuid;
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
+use self::files::{annotate_error, create_directory_atomically, sync_path, write_private_files};
+use self::ports::{LOOPBACK_PORTS, find_free_ports};
 use crate::environment::generate_seed;
 use crate::{
     CertificateAuthority, CertificateError, ConfigError, HttpConfig, NodeConfig, PeerConfig,
@@ -35,9 +37,6 @@ const LAST_NODE_ID_FILE: &str = "last-node-id";
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const PRIVATE_KEY_FILE: &str = "private-key.pem";
 const SEED_COUNT: usize = 3;
-/// Below the ephemeral range, so that no outbound connection takes a stopped node's port.
-const LOOPBACK_PORTS: Range<u16> = 16_384..32_768;
-
 /// Why a cluster's files cannot be written.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
@@ -195,18 +194,7 @@ impl ClusterLayout {
 impl NodeLayout {
     /// Returns `node_count` layouts with distinct loopback ports that are free now.
     pub fn find_loopback_layouts(node_count: usize) -> Result<Vec<Self>, LayoutError> {
-        let port_count = node_count.saturating_mul(2);
-        let mut candidates: Vec<u16> = LOOPBACK_PORTS.collect();
-        fastrand::Rng::with_seed(generate_seed()).shuffle(&mut candidates);
-        let is_free = |port: &u16| reserve_loopback_port(*port).is_ok();
-        let ports: Vec<u16> = candidates
-            .into_iter()
-            .filter(is_free)
-            .take(port_count)
-            .collect();
-        if ports.len() < port_count {
-            return Err(LayoutError::NoFreePorts(port_count));
-        }
+        let ports = find_free_ports(node_count.saturating_mul(2))?;
         let build_node = |ports: &[u16]| NodeLayout {
             host: Ipv4Addr::LOCALHOST.to_string(),
             peer_port: ports[0],
@@ -338,25 +326,6 @@ fn allocate_node_id(
     Ok(NodeId(id))
 }
 
-/// Creates `parent/name` with the contents of `write_files`, which returns the paths to sync.
-fn create_directory_atomically(
-    parent: &Path,
-    name: &str,
-    write_files: impl FnOnce(&Path) -> Result<Vec<PathBuf>, LayoutError>,
-) -> Result<(), LayoutError> {
-    let path = parent.join(name);
-    if path.exists() {
-        return Err(LayoutError::AlreadyExists(path));
-    }
-    annotate_error(parent, fs::create_dir_all(parent))?;
-    let staging_directory = annotate_error(parent, tempfile::tempdir_in(parent))?;
-    write_files(staging_directory.path())?
-        .iter()
-        .try_for_each(|path| sync_path(path))?;
-    annotate_error(&path, fs::rename(staging_directory.path(), &path))?;
-    sync_path(parent)
-}
-
 fn write_node_files(
     directory: &Path,
     config: &NodeConfig,
@@ -376,18 +345,6 @@ fn write_node_files(
     )
 }
 
-/// Leaves the free `port` in TCP's TIME_WAIT state. For about a minute a node can bind it, because
-/// it sets `SO_REUSEADDR`, while a concurrent layout cannot select it.
-fn reserve_loopback_port(port: u16) -> io::Result<()> {
-    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-    let listener = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    listener.bind(&address.into())?;
-    listener.set_reuse_address(true)?;
-    listener.listen(1)?;
-    let _client = TcpStream::connect(address)?;
-    listener.accept().map(drop)
-}
-
 fn format_node_directory(node_id: NodeId) -> String {
     format!("node-{node_id}")
 }
@@ -399,43 +356,4 @@ fn format_config(config: &NodeConfig) -> Result<String, toml::ser::Error> {
         table.remove("tuning");
     }
     toml::to_string(&table)
-}
-
-/// Creates `directory` and `files` in it, and returns the paths to sync.
-fn write_private_files(
-    directory: &Path,
-    files: &[(&str, &String)],
-) -> Result<Vec<PathBuf>, LayoutError> {
-    annotate_error(directory, fs::create_dir_all(directory))?;
-    let mut options = File::options();
-    options.write(true).create_new(true);
-    #[cfg(unix)]
-    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    let mut paths = vec![directory.to_owned()];
-    for (name, contents) in files {
-        let path = directory.join(name);
-        annotate_error(
-            &path,
-            options
-                .open(&path)
-                .and_then(|mut file| file.write_all(contents.as_bytes())),
-        )?;
-        paths.push(path);
-    }
-    Ok(paths)
-}
-
-fn sync_path(path: &Path) -> Result<(), LayoutError> {
-    // Other systems cannot sync through a read-only handle.
-    if cfg!(unix) {
-        annotate_error(path, File::open(path).and_then(|file| file.sync_all()))?;
-    }
-    Ok(())
-}
-
-fn annotate_error<T>(path: &Path, result: io::Result<T>) -> Result<T, LayoutError> {
-    result.map_err(|cause| LayoutError::Write {
-        path: path.to_owned(),
-        cause,
-    })
 }
