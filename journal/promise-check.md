@@ -37,3 +37,10 @@ at once. Signals cannot make a partition, so that bug remains the simulator's to
 
 A wrong guess: audits were expected to be needlessly `incomplete` during moves and failovers. All 520 audits and exports during
 40 moves, 8 kills, 3 pauses and a drain were balanced.
+
+## A listed node that is gone
+
+Each request to a lost machine waited for its whole 7 s timeout, and the final probes send hundreds in sequence. A
+connection now has 1 s, and a node is then skipped for five times as long as the attempt took. A refused connection takes
+no time, so restarted nodes still get requests at once, which is when stale answers are most likely. With one silent
+address among six and 20 s of load, the check took 34 s; before, it was stopped after 7 minutes.

@@ -54,9 +54,37 @@ node. That outlasted the 350 ms peer timeout, so the other survivor took over an
 
 Pacing alone did not help at the limit of 2^24 values, where a single region outlasts the timeout. Neither run passed; in
 the one that was examined, the final export timed out. The longer timeout delays the detection of a power loss by up to
-3 s, but only on nodes with such a region. It is computed when a replica loads, so added quantities count after a restart.
+3 s, but only on nodes with such a region. It is computed when a replica loads or takes a snapshot, and counts accounts too.
 
-Not tried: copying outside the lock, which would also shorten the remaining pause.
+## The remaining pause was mostly not the takeover
+
+The 4.4 s of `largest_regions` had been attributed to the new leader's copy. A log of every lock hold above 40 ms showed
+that leader changes took about 1 s. The longest pause came later, when the killed node's catch-up met the final export.
+In the profile, page faults dominated every copy.
+
+| Finding | Change | Effect |
+|---|---|---|
+| A takeover copied 256 MB on one core, for about 200 ms | Copy-on-write logged columns, and live columns copied in 8 MB steps | Not kept: the first settlement copied all columns under the lock, for 92-117 ms, and the total was unchanged |
+| | One thread per column, up to eight | 55-78 ms per region. It gains nothing on one core |
+| A forwarded snapshot was one 58 MB packet, which each retransmitted request encoded again | HTTP streams it in 512 KiB parts | Repeated lock holds of about 1 s disappeared |
+| Followers encoded cut snapshots that they released at once | Followers of large regions skip them | A node encodes the 3-5 regions that it leads, not 9 |
+| A restart took over 5 s, so leaders dropped their entries and sent nine snapshots | Retention lasts four peer timeouts | The node caught up from the log |
+| A read of one cell, and each map sample, copied whole columns | Reads add the unsettled border flow to the requested range | One cell: 75-117 ms, then 3-4 ms. A map of three regions: 231-376 ms, then 2 ms |
+| An export allocated a string per cell, for 16 regions at once | No strings, and three such regions at once | The command's RSS: 4.2-5.4 GB, then 1.3-1.4 GB |
+
+All changes together, in three alternating runs on 16 shared vCPUs:
+
+| Figure | Before | After |
+|---|---|---|
+| `largest_regions`, pause in ms | 3,145, 2,427, 4,056 | 606, 514, 783; an instrumented run had 2,325 |
+| `largest_regions`, p99 of leader changes in ms | 1,068, 941, 1,044 | 606, 514, 845 |
+| `largest_regions`, RSS in MB | 4,265, 3,914, 3,730 | 3,725, 3,423, 3,406 |
+| `huge_regions`, pause in ms | 1,161, 296, 345 | 274, 244, 271 |
+| Backup of nine regions at the limit, s | 8.0, 7.2, 7.6 | 3.1, 4.6, 5.4 |
+| Restart of that world, s | 7.2, 7.8, 7.5 | 3.8, 4.2, 4.9 |
+
+Most of the RSS is inherent: nine replicas and five leaders hold 19 copies of 134 MB. Snapshots are still encoded under
+the lock. Moving that out needs copy-on-write at a finer grain than a column, and a field checkpoint writes every page.
 
 ## Exports lost their cut
 

@@ -77,3 +77,17 @@ impl ProgressTimer {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_region_limits_concurrent_transfers() {
+        let world = zinc_flux_planet::World::parse(zinc_flux_planet::BUILT_IN_WORLDS[0].1).unwrap();
+        let mut definition = world.get_definition().clone();
+        assert_eq!(choose_transfer_count(&definition), CONCURRENT_REQUEST_COUNT);
+        definition.regions[7].cell_count = 1 << 22;
+        assert_eq!(choose_transfer_count(&definition), 4);
+    }
+}

@@ -16,6 +16,20 @@ fn get_access_status(cluster: &mut TestCluster, node: u32) -> AccessStatus {
     cluster.get_core(node).get_access_status(now)
 }
 
+fn remove_node(cluster: &mut TestCluster, node: u32) {
+    let (node, state) = (NodeId(node), MemberState::Removed);
+    cluster.wait_until(30, |cluster| {
+        let response = cluster.execute_control(0, ControlRequest::SetMemberState { node, state });
+        matches!(
+            response,
+            Ok(ControlResponse::Member {
+                state: MemberState::Removed,
+                ..
+            })
+        )
+    });
+}
+
 #[test]
 fn revocation_spreads_from_the_leader_that_an_isolated_node_forwards_to() {
     let mut cluster = start_world(24, 24);
@@ -74,20 +88,27 @@ fn requests_of_a_removed_node_are_not_served() {
     let mut cluster = start_world(4, 4);
     let request = Request::Region(RegionId(0), RegionRequest::GetStatus);
     cluster.execute_request(3, request.clone()).unwrap();
-    let (node, state) = (NodeId(3), MemberState::Removed);
-    cluster.wait_until(15, |cluster| {
-        let response = cluster.execute_control(0, ControlRequest::SetMemberState { node, state });
-        matches!(
-            response,
-            Ok(ControlResponse::Member {
-                state: MemberState::Removed,
-                ..
-            })
-        )
-    });
+    remove_node(&mut cluster, 3);
     cluster.run_for(Duration::from_secs(2));
     assert_eq!(
         cluster.execute_request(3, request).err(),
         Some(RequestError::Timeout)
     );
+}
+
+#[test]
+fn partner_that_missed_a_removal_rejoins_without_the_removed_node() {
+    let mut cluster = start_world(6, 6);
+    cluster.kill_process(4);
+    remove_node(&mut cluster, 5);
+    cluster.kill_process(5);
+    cluster.start_node(4);
+    cluster.wait_until(30, |cluster| {
+        cluster
+            .list_blockers(4, ControlRequest::CheckReadiness)
+            .is_empty()
+    });
+    cluster.wait_for_full_replication(0, 30);
+    assert_eq!(cluster.get_core(4).get_removed_nodes(), [NodeId(5)]);
+    cluster.assert_balanced(4);
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, Violation};
-use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_ledger::{AccountId, RegionContents, RegionId, RegionState};
 
 use crate::harness::TestCluster;
 use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan, build_snapshots, start_world};
@@ -168,4 +168,32 @@ fn fails_for_a_sender_that_is_restored_from_an_older_backup() {
         }
     )));
     assert!(result.quantities[0].drift > Some(0));
+}
+
+#[test]
+fn only_the_leader_of_a_large_region_encodes_its_cut() {
+    let (mut cluster, plan) = (TestCluster::new(3, |_| {}), build_plan(3, 2, 1.0));
+    let mut snapshots = build_snapshots(&plan);
+    let accounts = (0..140_000).map(|id| (AccountId(id), Default::default()));
+    let contents = RegionContents {
+        columns: vec![vec![INITIAL_CELL_VALUE; CELL_COUNT as usize]],
+        accounts: accounts.collect(),
+        ..Default::default()
+    };
+    let definition = plan.definition.get_region_definition(RegionId(0)).unwrap();
+    snapshots[0] = RegionState::new(&definition, contents)
+        .unwrap()
+        .encode_snapshot()
+        .into();
+    cluster.create_world(&plan, &snapshots);
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    cluster.run_for(Duration::from_secs(2));
+    for (region, expected_count) in [(0, 1), (1, 3)] {
+        assert!(download_region(&mut cluster, region, epoch).is_some());
+        let holders = (0..3).filter(|&node| {
+            let state = cluster.get_core(node).get_region_state(RegionId(region));
+            state.unwrap().get_cut_snapshot_bytes() > 0
+        });
+        assert_eq!(holders.count(), expected_count);
+    }
 }

@@ -230,3 +230,20 @@ fn rejects_or_ignores_random_payloads() {
     assert!(error_count > 0);
     cluster.wait_for_commits(10);
 }
+
+#[test]
+fn extended_timeouts_let_a_slow_restart_catch_up_from_the_log() {
+    for (extension_s, expected_snapshot_count) in [(0, 1), (3, 0)] {
+        let mut cluster = Cluster::start(1, 3, 1, LAZY_DELAY);
+        cluster.proposal_probability = 0.01;
+        cluster
+            .get_replication(NODES[0])
+            .extend_timeouts(Duration::from_secs(extension_s));
+        cluster.stop_node(NODES[2], true);
+        cluster.run_for(8000);
+        cluster.start_node(NODES[2]);
+        cluster.wait_until(Cluster::is_healthy);
+        let counters = cluster.get_replication(NODES[2]).get_counters();
+        assert_eq!(counters.installed_snapshot_count, expected_snapshot_count);
+    }
+}
