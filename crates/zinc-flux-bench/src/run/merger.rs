@@ -109,12 +109,12 @@ impl<'a> Merger<'a> {
                     format!("--start-time {start_time} passed before the world was running")
                 })?,
         };
-        eprintln!("the world started in {:.1} s", elapsed.as_secs_f64());
         self.state.record_observations([Observation::Started {
             duration_us: to_microseconds(elapsed),
         }]);
         let origin_us = get_host_time_us().saturating_add_unsigned(to_microseconds(delay));
         self.state.lock_progress().clock = Some(RunClock { origin_us });
+        eprintln!("the world started in {:.1} s", elapsed.as_secs_f64());
         Ok(())
     }
 

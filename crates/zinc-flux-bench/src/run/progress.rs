@@ -65,6 +65,10 @@ impl RunState {
         })
     }
 
+    pub fn is_local_node(&self, node: u32) -> bool {
+        self.plan.get_host_index(node, self.host_count) == self.host_index
+    }
+
     pub fn lock_progress(&self) -> MutexGuard<'_, Progress> {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
     }

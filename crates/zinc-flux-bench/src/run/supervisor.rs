@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use zinc_flux::NodeConfig;
-use zinc_flux_workload::history::FaultObservation;
+use zinc_flux_workload::history::{FaultObservation, MAX_INJECTION_DELAY_US, to_microseconds};
 use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
 
 use super::clients::start_clients;
@@ -34,12 +34,7 @@ pub fn supervise_nodes(
     configs: &[NodeConfig],
     mut update_progress: impl FnMut() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let is_local = |config: &&NodeConfig| {
-        state
-            .plan
-            .get_host_index(config.node_id.0, state.host_count)
-            == state.host_index
-    };
+    let is_local = |config: &&NodeConfig| state.is_local_node(config.node_id.0);
     let local_configs: Vec<_> = configs.iter().filter(is_local).cloned().collect();
     // A clock exists at this point only if the host has restarted during the run.
     let initial_clock = state.lock_progress().clock;
@@ -97,6 +92,22 @@ impl FaultInjector<'_> {
             && !self.is_catching_up
         {
             observer.observe_fault(&fault, clock)?;
+        }
+        let now_us = to_microseconds(clock.get_time());
+        if self.is_enabled
+            && !self.is_catching_up
+            && now_us > fault.start_us + MAX_INJECTION_DELAY_US
+            && fault
+                .nodes
+                .iter()
+                .any(|&node| self.state.is_local_node(node))
+        {
+            self.state
+                .record_observations([Observation::Outage(FaultObservation {
+                    start_us: now_us,
+                    end_us: now_us.max(fault.end_us),
+                    ..fault.clone()
+                })]);
         }
         if self.state.host_index == 0 {
             self.state.record_observations([Observation::Fault(fault)]);

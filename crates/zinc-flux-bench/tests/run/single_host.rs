@@ -106,3 +106,17 @@ fn bundled_workloads_offer_their_nominal_transfer_rate() {
     }
     assert!(checked_count >= 6);
 }
+
+#[test]
+fn late_fault_counts_from_its_injection() {
+    let directory = create_directory();
+    let fault = "--set=faults=[{at_s=3, kind='machine_loss', node_index=1}]";
+    let mut bench = Bench::spawn_run(&directory, &["--set=run.duration_s=8", fault]);
+    bench.wait_until_started();
+    kill_process(Pid::from_child(&bench.child), Signal::STOP).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    kill_process(Pid::from_child(&bench.child), Signal::CONT).unwrap();
+    let report = bench.wait_for_exit().expect_report(0);
+    let [start_s, _] = report.faults[0].observed_s.unwrap();
+    assert!(start_s > 4.0, "start_s is {start_s}");
+}

@@ -15,6 +15,9 @@ use crate::plan::Plan;
 pub use cut::{CutLink, CutObservation, ExportError};
 pub use observation::*;
 
+/// A fault takes effect up to this long after its recorded start, so a commit may follow that start.
+pub const MAX_INJECTION_DELAY_US: u64 = 50_000;
+
 /// Converts a run time to the unit of observations.
 pub fn to_microseconds(time: Duration) -> u64 {
     time.as_micros() as u64
@@ -73,11 +76,12 @@ impl History {
             Observation::Fault(fault) => {
                 self.faults.entry(fault.fault_index).or_insert(fault);
             }
+            // The earliest times give upper bounds on the pause and the catch-up.
             Observation::Outage(mut outage) => {
                 if !self.observed_faults.insert(outage.fault_index) {
                     let previous = &self.faults[&outage.fault_index];
                     outage.start_us = outage.start_us.min(previous.start_us);
-                    outage.end_us = outage.end_us.max(previous.end_us);
+                    outage.end_us = outage.end_us.min(previous.end_us);
                 }
                 self.faults.insert(outage.fault_index, outage);
             }

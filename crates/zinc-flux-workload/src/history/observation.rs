@@ -55,7 +55,7 @@ pub enum Observation {
     },
     /// A failure of the run, such as a node that exited without an injected fault.
     Error(String),
-    /// An external fault, with the start and end that one host observed.
+    /// An external or late fault, with the start and end that one host observed.
     Outage(FaultObservation),
 }
 

@@ -30,7 +30,7 @@ pub struct FaultReport {
     pub kind: FaultKind,
     /// The scheduled start, in seconds after warm-up.
     pub at_s: f64,
-    /// The observed start and end of an external fault, from which the times below then count.
+    /// The observed start and end of an external or late fault; the times below count from them.
     pub observed_s: Option<[f64; 2]>,
     /// The resolved target.
     pub nodes: Vec<u32>,
@@ -129,7 +129,8 @@ impl<'a> FaultMeter<'a> {
             max_region_pause_ms: to_milliseconds(self.max_pause_us),
             catch_up_ms: to_milliseconds(self.catch_up_us),
             replica_restoration_ms: restoration_us
-                .map(|time_us| to_milliseconds(time_us.saturating_sub(self.fault.start_us))),
+                .and_then(|time_us| time_us.checked_sub(self.fault.start_us))
+                .map(to_milliseconds),
             unaffected_border_latency_ms: self.unaffected_latency.calculate_percentiles(),
         })
     }

@@ -8,10 +8,8 @@ use zinc_flux_ledger::RegionId;
 
 use crate::check::timeline::Timelines;
 use crate::file::FaultKind;
-use crate::history::{RegionEvent, to_microseconds};
+use crate::history::{MAX_INJECTION_DELAY_US, RegionEvent, to_microseconds};
 
-/// A fault takes effect slightly after its scheduled start, so a commit may follow that start.
-const MAX_INJECTION_DELAY_US: u64 = 50_000;
 /// Hosts stop their nodes up to this long before the last event of the run.
 const MAX_STOP_SKEW_US: u64 = 2_000_000;
 

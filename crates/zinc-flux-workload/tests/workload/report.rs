@@ -174,7 +174,7 @@ fn pause_counts_from_the_earliest_observation_of_an_external_fault() {
         run.observations.insert(index, Observation::Outage(outage));
     }
     let fault = &run.build_report().faults[0];
-    assert_eq!(fault.observed_s, Some([1.0, 1.25]));
+    assert_eq!(fault.observed_s, Some([1.0, 1.0]));
     assert_close(fault.max_region_pause_ms, 280.0, 0.001);
 }
 

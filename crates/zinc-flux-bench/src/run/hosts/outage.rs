@@ -27,7 +27,7 @@ const MIN_OUTAGE_US: u64 = 300_000;
 /// The silence that proves a fault without an end.
 const PERMANENT_OUTAGE_US: u64 = 2_000_000;
 /// Probing stops this long after the scheduled end of a fault.
-const MAX_INJECTION_DELAY_US: u64 = 15_000_000;
+const PROBE_TIMEOUT_US: u64 = 15_000_000;
 
 /// Answers the other hosts' probes, and probes the targets of faults.
 pub struct OutageObserver {
@@ -129,7 +129,7 @@ impl Prober {
         let mut probes = Vec::new();
         loop {
             let send_us = to_microseconds(self.clock.get_time());
-            if send_us > fault.end_us + MAX_INJECTION_DELAY_US {
+            if send_us > fault.end_us + PROBE_TIMEOUT_US {
                 return Ok(None);
             }
             probes.push((send_us, false));
