@@ -4,7 +4,7 @@
 //! keeps it paused, so faults may overlap in any order. A fault whose `at_s` is after the end of
 //! the load does not start.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -209,6 +209,26 @@ impl FaultSchedule {
                 }
             }
         }
+    }
+
+    /// Lists the nodes that a fault may restart, whichever nodes lead its target region.
+    pub fn list_restartable_nodes(&self) -> BTreeSet<u32> {
+        let faults = self.plan.workload.faults.iter().enumerate();
+        let restarts = faults.filter(|(_, fault)| {
+            matches!(
+                fault.kind,
+                FaultKind::ProcessKill { .. }
+                    | FaultKind::PowerLoss { .. }
+                    | FaultKind::DiskRollback { .. }
+                    | FaultKind::DiskWipe { .. }
+                    | FaultKind::DiskCorruption { .. }
+                    | FaultKind::DiskFull { .. }
+                    | FaultKind::RollingRestart { .. }
+            )
+        });
+        restarts
+            .flat_map(|(index, _)| self.resolve_nodes(index, |_| None))
+            .collect()
     }
 
     /// Lists the target nodes in ascending order. While the leader of a target region is unknown

@@ -46,7 +46,14 @@ pub fn simulate_workload(
             options.storage.snapshot_size_multiple,
         ) = (4 << 20, 2);
     }
+    let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
     let cluster = start_cluster(plan, options, 0);
+    for node in cluster.get_nodes() {
+        // A node reads its log only when it starts.
+        if !restartable_nodes.contains(&node.context.id.0) {
+            node.disk.set_write_only();
+        }
+    }
     let main_task = async |simulation: Simulation| {
         if start_load(&simulation, tasks::create_world(&simulation).await) {
             let deadline = FaultSchedule::calculate_drain_deadline(&simulation.plan);

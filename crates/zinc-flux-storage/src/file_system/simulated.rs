@@ -36,6 +36,7 @@ struct Disk {
     image: DiskImage,
     lock: Weak<()>,
     is_full: bool,
+    is_write_only: bool,
     remaining_sync_count: Option<u32>,
 }
 
@@ -91,6 +92,11 @@ impl SimulatedFileSystem {
     /// Copies the current contents.
     pub fn capture_image(&self) -> DiskImage {
         self.get_disk().image.clone()
+    }
+
+    /// Saves memory by storing only the size of later writes. Every later read fails.
+    pub fn set_write_only(&self) {
+        self.get_disk().is_write_only = true;
     }
 
     /// Makes writes fail with `StorageFull` while `is_full` is set.
@@ -173,7 +179,11 @@ impl FileSystem for SimulatedFileSystem {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        let image = &self.get_disk().image;
+        let disk = self.get_disk();
+        if disk.is_write_only {
+            return Err(io::Error::other("the simulated disk is write-only"));
+        }
+        let image = &disk.image;
         let inode_number = image.names.get(name).ok_or(io::ErrorKind::NotFound)?;
         let sectors: Vec<_> = image.inodes[inode_number]
             .sectors
@@ -249,6 +259,7 @@ impl WritableFile for SimulatedFile {
         if disk.is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        let is_write_only = disk.is_write_only;
         let inode = disk
             .image
             .inodes
@@ -257,7 +268,7 @@ impl WritableFile for SimulatedFile {
         let sector_count = inode.sectors.len().max((offset + length) / SECTOR_BYTES);
         inode.sectors.resize(sector_count, Bytes::new());
         for (index, contents) in (offset / SECTOR_BYTES..).zip(data.chunks(SECTOR_BYTES)) {
-            let sector = if contents == ZERO_SECTOR {
+            let sector = if is_write_only || contents == ZERO_SECTOR {
                 Bytes::new()
             } else {
                 Bytes::copy_from_slice(contents)

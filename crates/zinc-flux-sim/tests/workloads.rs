@@ -1,0 +1,27 @@
+//! Workload files in virtual time.
+
+use std::sync::Arc;
+
+use zinc_flux_cluster::Tuning;
+use zinc_flux_sim::simulate_workload;
+use zinc_flux_workload::{FaultSchedule, History, Plan, Workload, build_report};
+
+#[test]
+fn only_nodes_that_restart_retain_their_disks() {
+    let faults = "faults=[
+        {at_s=0.5, kind='disk_full', node_index=1, duration_s=1},
+        {at_s=0.5, kind='power_loss', node_index=4, restart_after_s=1},
+        {at_s=0.5, kind='machine_loss', node_index=7}]";
+    let overrides = ["deployment.node_count=9", "run.duration_s=3", faults].map(String::from);
+    let workload = Workload::parse(include_str!("../src/scenario/small_world.toml"), &overrides);
+    let plan = Arc::new(Plan::new(workload.unwrap()).unwrap());
+    let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
+    assert_eq!(restartable_nodes, [1, 4].into());
+    let mut history = History::default();
+    simulate_workload(plan.clone(), Tuning::default(), |observation| {
+        history.record(observation)
+    });
+    let report = build_report(&plan, &history);
+    assert_eq!(report.failures, [""; 0]);
+    assert_eq!(report.faults.len(), 3);
+}
