@@ -23,9 +23,11 @@ The thresholds leave `zirconia.toml` alone on purpose: its fast regions use a fe
    registration entries. A profile of the seeds showed 88% of their time in P-384 arithmetic, the
    default of both `rcgen` (keys) and `rustls` with `ring` (key exchange). P-256 keys alone left P-384
    at over 60%. The slow seeds also missed pings, so their peers dialed again, and each retransmitted
-   report was answered with the whole view. Handshakes now use X25519, and whole views go through a
-   paced queue and are never retransmitted. Those two changes were measured only together: the start
-   takes 8.3, 9.4 and 12.9 s on an otherwise idle 32-vCPU host.
+   report was answered with the whole view. Whole views now go through a paced queue and are never
+   retransmitted, and the start took 8.3, 9.4 and 12.9 s on an otherwise idle 32-vCPU host. Listing X25519
+   first, in the same change, did nothing: `rustls` ranks the groups itself, so it only added a
+   HelloRetryRequest. On an overloaded host, P-384 again took 60% of the directory's leader. It is now
+   removed, and a test checks the negotiated group.
 2. **A healed partition fragmented the placement.** In virtual time, cutting off 200 of 1,000 nodes
    for 40 s left 523 replica sets instead of 334. The probable cause: a returning leader reports before
    its partners, which still count as dead. A replica is now replaced only if its own leader cannot
@@ -56,6 +58,31 @@ Median memory first grew by 22% (33.0 to 40.2 MB, one run each), because every n
 every region and copied the view on each update. With routes created on first use and updates in
 place it grows by 16%; other commits lie between the two measurements. The view itself, and the
 benchmark's own copy of the world, still grow with the number of regions.
+
+## The directory's leader
+
+It held two decoded audit reports per region, by calculation about 50 MB for 6,000 regions, and checked them
+all in one step under the node's lock. It now checks each report on arrival, retains only link ends whose other
+end is outstanding, and stores the previous reports encoded. In `thousand_nodes.toml` at `1b73b02` it used
+85-92 MB under load and 119 MB while the world was created, against 50 MB for the median node and 207 MB for
+the largest. Its 0.17 cores in `equal_load.toml` serve 1,000 reports per second. A tree of
+relays would remove most of that and of its connections; it was not built, because it would put a second node's
+failure into the detection of each.
+
+## Replicas after repeated outages
+
+After 18 minutes of `soak.toml`, the live nodes held between 5 and 33 replicas, and logs of 29 to 215 MiB. A
+substitute keeps the dead node's replicas. When that node returned, its new set retained two nodes of the first
+region that it received, usually the fullest ones, and every further region went to them too. With 100 random
+outages of 12 nodes and 20 seeds, where the mean is 15 replicas:
+
+| Partners of a moved region's new leader | Fullest node, average | Worst | Replica sets at the end |
+|---|---|---|---|
+| The region's replicas | 23-26 | 38 | 10-19 |
+| The least used nodes (chosen) | 20-22 | 33 | 7-13 |
+
+The cost is up to two more snapshots for the first region of a new set. Moving followers for their own sake was not
+built: it splits replica sets.
 
 ## Without the directory
 
