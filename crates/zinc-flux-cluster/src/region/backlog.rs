@@ -21,7 +21,7 @@ use crate::FatalError;
 use crate::context::Context;
 
 /// The age at which a backlog is due. It is random, so that a node's backlogs do not coincide.
-const BACKLOG_DELAY_MS: Range<u64> = 1000..3000;
+const BACKLOG_DELAY_MS: Range<u64> = 2000..6000;
 /// A backlog of this size is due at once, which bounds the work of a failover.
 const DUE_BACKLOG_BYTES: usize = 96 << 10;
 /// A backlog that is overdue by this much is applied even if the node is never idle.
@@ -158,8 +158,22 @@ impl RegionHost {
         let backlog = std::mem::take(&mut replica.backlog);
         self.backlogs.regions.remove(&(backlog.due_time, region));
         self.backlogs.byte_count -= backlog.byte_count;
-        for (index, (id, record)) in backlog.records.iter().enumerate() {
-            if let Some((_, next_record)) = backlog.records.get(index + 1) {
+        let is_copied = replica.leadership.as_ref().is_some_and(|leadership| {
+            (leadership.leader.as_ref()).is_some_and(|leader| {
+                leader.copy_committed_state(
+                    &leadership.exchange,
+                    &mut replica.state,
+                    backlog.byte_count,
+                )
+            })
+        });
+        let records = if is_copied {
+            &[]
+        } else {
+            backlog.records.as_slice()
+        };
+        for (index, (id, record)) in records.iter().enumerate() {
+            if let Some((_, next_record)) = records.get(index + 1) {
                 prefetch_slice(next_record);
             }
             self.apply_record(context, region, *id, record)?;

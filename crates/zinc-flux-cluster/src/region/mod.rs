@@ -193,7 +193,10 @@ impl RegionHost {
         region: RegionId,
         request: RegionRequest,
     ) -> Result<(), FatalError> {
-        self.apply_backlog(context, region)?;
+        // An audit reaches all regions at once. Its cut is read only after the marker is applied.
+        if !matches!(request, RegionRequest::TakeCut { .. }) {
+            self.apply_backlog(context, region)?;
+        }
         match self.replicas.mark_dirty(region) {
             Some(Replica {
                 leadership: Some(leadership),

@@ -23,7 +23,13 @@ impl Replication {
             self.next_heartbeat_at = now + interval;
             return;
         }
-        let is_heartbeat_due = now + interval / 5 >= self.next_heartbeat_at;
+        // A heartbeat flushes the staged entries, which would split the host's batch into two syncs.
+        let max_advance = if self.staged_groups.is_empty() {
+            interval / 5
+        } else {
+            Duration::ZERO
+        };
+        let is_heartbeat_due = now + max_advance >= self.next_heartbeat_at;
         self.detect_silent_peers();
         self.apply_peer_changes();
         if is_heartbeat_due {

@@ -79,7 +79,7 @@ impl Default for SchedulerOptions {
         Self {
             thread_count: 1,
             frame_origin: None,
-            max_batch_duration: Duration::from_millis(3),
+            max_batch_duration: Duration::from_millis(5),
             max_event_delay: Duration::from_secs(1),
         }
     }
