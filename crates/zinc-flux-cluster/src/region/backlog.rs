@@ -103,6 +103,9 @@ impl RegionHost {
             return Ok(());
         };
         replica.resolve_commits(context, id);
+        // A follower's snapshot only lets an export survive a failover.
+        let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);
+        replica.state.set_omits_cut_snapshots(omits_snapshots);
         let is_busy = self.frame_clock.is_busy(context.now.monotonic);
         let is_deferred = self.backlogs.byte_count <= MAX_BACKLOG_BYTES
             && match &mut replica.leadership {
@@ -224,9 +227,6 @@ impl RegionHost {
             .by_region
             .get_mut(&region)
             .expect("the caller found the replica");
-        // A follower's snapshot only lets an export survive a failover.
-        let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);
-        replica.state.set_omits_cut_snapshots(omits_snapshots);
         let applied = (replica.state.apply_record(id.index, record)).map_err(|source| {
             FatalError::InvalidRecord {
                 region,
