@@ -30,7 +30,14 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--binary", default="target/release/zinc-flux", help="default: %(default)s")
     run.add_argument("--seed", type=int, default=random.getrandbits(32), help="default: random")
     run.add_argument("--duration-s", type=float, default=60, help="default: %(default)s")
-    run.add_argument(
+    source = run.add_mutually_exclusive_group()
+    source.add_argument(
+        "--upgrade-from",
+        metavar="BINARY",
+        help="create the cluster with this earlier binary, and restart one more node with --binary "
+        "before each round of faults",
+    )
+    source.add_argument(
         "--cluster",
         type=Path,
         help="use the running cluster of this cluster.json and inject no faults; "
@@ -44,22 +51,29 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def find_executable(option: str, name: str) -> str:
+    """Returns the absolute path of `name`, which is the value of `option`."""
+    if (path := shutil.which(name)) is None:
+        raise ValueError(f"{option} {name} is not an executable file")
+    return str(Path(path).absolute())
+
+
 def record_history(arguments: argparse.Namespace) -> None:
     """Records one run in `arguments.directory`. A timeout becomes a `failure` event."""
-    if (binary := shutil.which(arguments.binary)) is None:
-        raise ValueError(f"--binary {arguments.binary} is not an executable file")
+    binary = find_executable("--binary", arguments.binary)
+    initial_binary = find_executable("--upgrade-from", arguments.upgrade_from or binary)
     directory: Path = arguments.directory.absolute()
     directory.mkdir(parents=True)
     history, cluster = HistoryWriter(directory), None
     try:
         if (cluster_path := arguments.cluster) is None:
             options = [f"--nodes={arguments.nodes}", f"--clock-rate={arguments.clock_rate}"]
-            command = [binary, "up", arguments.world, *options]
+            command = [initial_binary, "up", arguments.world, *options]
             cluster = LocalCluster(command, directory / "cluster", history)
             cluster.start_nodes()
             cluster_path = cluster.cluster_path
         print(f"Seed: {arguments.seed}", flush=True)
-        session = Session(Path(binary).absolute(), cluster_path, history)
+        session = Session(Path(binary), cluster_path, history)
         record_run(session, cluster, directory, arguments.seed, arguments.duration_s)
     except TimeoutError as error:
         history.append_event("failure", message=str(error))

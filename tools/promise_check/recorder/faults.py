@@ -58,7 +58,18 @@ class FaultInjector:
         faults = list(map(self._generate_fault, names))
         with ThreadPoolExecutor(len(faults)) as executor:
             list(executor.map(self._inject_fault, faults))
-        has_disk_fault = names[-1] in DISK_FAULTS
+        self._wait_for_health(has_disk_fault=names[-1] in DISK_FAULTS)
+
+    def upgrade_node(self, node: LocalNode) -> None:
+        """Restarts `node` with the session's binary, and waits until the cluster has healed."""
+        start = time.monotonic()
+        node.replace_binary(str(self._session.binary))
+        self._session.history.append_event(
+            "fault", start=start, name="upgrade", nodes=[node.node_id]
+        )
+        self._wait_for_health(has_disk_fault=False)
+
+    def _wait_for_health(self, has_disk_fault: bool) -> None:
         time.sleep(STATUS_LAG_S)
         start = time.monotonic()
         wait_until(lambda: self._check_health(start, has_disk_fault), "the cluster to heal", 0.5)

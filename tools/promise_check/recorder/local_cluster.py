@@ -65,6 +65,13 @@ class LocalNode:
                 self._child = spawn_process(self._command, self._log_path)
                 self._process_id = self._child.pid
 
+    def replace_binary(self, binary: str) -> None:
+        """Stops the node as an operator would, and restarts it with `binary`."""
+        with self._lock:
+            self.stop_process(signal.SIGTERM)
+            self._command[0] = binary
+            self.start_process()
+
     def modify_disk(self, modify: Callable[[], object]) -> None:
         """Kills the node, so that `modify` has exclusive access to its data directory."""
         with self._lock:
@@ -125,6 +132,11 @@ class LocalCluster:
             raise ChildProcessError(f"up exited with {process.returncode}: {log_path.read_text()}")
         entries = json.loads(self.cluster_path.read_text(encoding="utf-8"))["nodes"]
         self.nodes = [LocalNode(entry, self._history) for entry in entries]
+
+    def begin_upgrade(self, binary: str) -> list[LocalNode]:
+        """Makes `start_nodes` use `binary`. Returns the nodes that run a different one."""
+        previous_binary, self._command[0] = self._command[0], binary
+        return [] if previous_binary == binary else list(self.nodes)
 
     def stop_nodes(self) -> None:
         """Kills every node and stops `up`."""

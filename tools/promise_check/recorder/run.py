@@ -45,6 +45,9 @@ def record_run(
         else:
             rng, deadline = random.Random(seed), time.monotonic() + duration_s
             injector = FaultInjector(session, cluster, list(workload.neighbors), rng)
+            for node in cluster.begin_upgrade(str(session.binary)):
+                injector.upgrade_node(node)
+                injector.run_round()
             while time.monotonic() < deadline:
                 injector.run_round()
     finally:
