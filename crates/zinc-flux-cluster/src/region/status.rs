@@ -52,7 +52,7 @@ impl RegionStatus {
     pub(super) fn new(state: &RegionState, leadership: Option<&Leadership>) -> Self {
         let link_ids = (0..state.list_neighbors().len() as u16).map(LinkId);
         let links: Vec<LinkStatus> = link_ids
-            .filter_map(|link| Some(leadership?.exchange.get_link_status(state, link)))
+            .filter_map(|link| Some(leadership?.get_link_status(state, link)))
             .collect();
         Self {
             is_leader: leadership.is_some(),
@@ -73,6 +73,18 @@ impl RegionStatus {
                 .filter_map(DegradedLink::from_status)
                 .collect(),
         }
+    }
+}
+
+impl Leadership {
+    fn get_link_status(&self, state: &RegionState, link: LinkId) -> LinkStatus {
+        let mut status = self.exchange.get_link_status(state, link);
+        if let Some(leader) = &self.leader
+            && self.exchange.get_committed_tick(state) > state.get_tick()
+        {
+            status.escrow = self.exchange.compute_latest_escrow(leader, link);
+        }
+        status
     }
 }
 

@@ -14,3 +14,4 @@ mod player;
 mod reads;
 mod reconciliation;
 mod recovery;
+mod status;

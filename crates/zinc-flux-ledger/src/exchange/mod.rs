@@ -238,6 +238,11 @@ impl LinkExchange {
         }
     }
 
+    /// Returns [`LinkStatus::escrow`] as of the latest sealed tick, which a deferring state lacks.
+    pub fn compute_latest_escrow(&self, leader: &RegionLeader, link: LinkId) -> Vec<u64> {
+        self.get_link_status(&leader.logged, link).escrow
+    }
+
     pub(crate) fn handle_sealed_tick(
         &mut self,
         leader: &RegionLeader,

@@ -78,7 +78,7 @@ pub struct RegionLeader {
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
     /// Whether the open record qualifies as a [`DeferrableRecord`].
-    is_record_deferrable: bool,
+    pub(crate) is_record_deferrable: bool,
     sealed_record_count: u64,
     pub(crate) undo_log: Vec<Undo>,
 }

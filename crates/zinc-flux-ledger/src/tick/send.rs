@@ -77,6 +77,8 @@ impl OpenTick {
                 transfer_count += u32::from(share != 0);
             }
             leader.links[link_index].is_throttled = true;
+            // The link's status names the throttled quantities from the committed escrow.
+            leader.is_record_deferrable = false;
         }
         let accepted_total = (total - refused_total) as u64;
         if accepted_total > 0 {

@@ -102,6 +102,10 @@ pub struct Region {
     pub state: RegionState,
     pub exchange: LinkExchange,
     pub uncommitted_records: VecDeque<Vec<u8>>,
+    /// One element per uncommitted record.
+    deferrable_records: VecDeque<Option<DeferrableRecord>>,
+    /// The committed records that `state` lacks.
+    pub backlog: Vec<Vec<u8>>,
     leader: Option<Box<RegionLeader>>,
     config: LedgerConfig,
     command_count: u64,
@@ -114,6 +118,8 @@ impl Region {
             exchange: LinkExchange::new(&state, config, 1),
             leader: Some(Box::new(RegionLeader::new(&state, config))),
             uncommitted_records: VecDeque::new(),
+            deferrable_records: VecDeque::new(),
+            backlog: Vec::new(),
             state,
             config,
             command_count: 0,
@@ -128,7 +134,10 @@ impl Region {
     pub fn run_tick<T>(&mut self, physics: impl FnOnce(&mut OpenTick) -> T) -> T {
         let mut tick = OpenTick::begin(self.leader.take().unwrap(), &mut self.exchange, self.now);
         let result = physics(&mut tick);
-        let (leader, record) = tick.seal().finish(&mut self.exchange);
+        let tick = tick.seal();
+        self.deferrable_records
+            .push_back(tick.get_deferrable_record());
+        let (leader, record) = tick.finish(&mut self.exchange);
         self.leader = Some(leader);
         self.uncommitted_records.push_back(record);
         result
@@ -179,16 +188,44 @@ impl Region {
                 "urgent input was not consumed"
             );
         }
-        self.uncommitted_records.extend(leader.take_record());
+        let deferrable_record = leader.get_deferrable_record();
+        if let Some(record) = leader.take_record() {
+            self.uncommitted_records.push_back(record);
+            self.deferrable_records.push_back(deferrable_record);
+        }
     }
 
     pub fn commit_record(&mut self) -> Option<AppliedRecord> {
         let record = self.uncommitted_records.pop_front()?;
-        Some(
-            self.state
-                .apply_record(self.state.get_applied_index() + 1, &record)
-                .unwrap(),
-        )
+        self.deferrable_records.pop_front();
+        self.apply_backlog();
+        Some(self.apply_record(&record))
+    }
+
+    /// Commits the oldest record without applying it, if it is deferrable. Returns whether it is.
+    pub fn defer_record(&mut self) -> bool {
+        let Some(Some(record)) = self
+            .deferrable_records
+            .pop_front_if(|record| record.is_some())
+        else {
+            return false;
+        };
+        self.backlog.extend(self.uncommitted_records.pop_front());
+        let index = self.state.get_applied_index() + self.backlog.len() as u64;
+        self.exchange
+            .commit_deferred_record(&self.state, index, record);
+        true
+    }
+
+    pub fn apply_backlog(&mut self) {
+        for record in std::mem::take(&mut self.backlog) {
+            self.apply_record(&record);
+        }
+    }
+
+    fn apply_record(&mut self, record: &[u8]) -> AppliedRecord {
+        let index = self.state.get_applied_index() + 1;
+        self.state.apply_record(index, record).unwrap()
     }
 
     pub fn commit_all(&mut self) {
@@ -198,6 +235,7 @@ impl Region {
 
     /// Discards everything uncommitted and elects a replica that starts from a snapshot.
     pub fn fail_over(&mut self) {
+        self.apply_backlog();
         self.restore_snapshot(&self.state.encode_snapshot());
     }
 
@@ -226,7 +264,7 @@ impl Region {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Packet {
     pub from: usize,
     pub to: usize,

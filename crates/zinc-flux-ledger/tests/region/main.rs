@@ -4,6 +4,7 @@ mod checkpoints;
 mod commands;
 mod cuts;
 mod decoders;
+mod deferred_records;
 mod harness;
 mod links;
 mod parcels;

@@ -21,6 +21,9 @@ type Sends = Vec<(usize, u64, [u64; 4])>;
 struct Schedule {
     seed: u64,
     random: Rng,
+    /// Each tick whose number is a multiple of this executes a command, and so is not deferrable.
+    command_interval_ticks: u64,
+    defers_records: bool,
     world: World,
     network: Vec<Packet>,
     uncommitted_sends: [VecDeque<Sends>; REGION_COUNT],
@@ -80,7 +83,7 @@ fn draw_command(random: &mut Rng) -> Command {
     build_command(number, &operations.collect::<Vec<_>>())
 }
 
-fn run_physics(tick: &mut OpenTick, random: &mut Rng) -> Sends {
+fn run_physics(tick: &mut OpenTick, random: &mut Rng, command_interval_ticks: u64) -> Sends {
     let quantity = QuantityId(random.u16(..tick.get_quantities().len() as u16));
     let mut fluxes = [(); 4].map(|()| Flux {
         from: random.u32(..8),
@@ -108,8 +111,10 @@ fn run_physics(tick: &mut OpenTick, random: &mut Rng) -> Sends {
             }
         }
     }
-    tick.execute_command(&draw_command(random), UNIX_TIME_MS)
-        .unwrap();
+    if tick.get_tick().is_multiple_of(command_interval_ticks) {
+        tick.execute_command(&draw_command(random), UNIX_TIME_MS)
+            .unwrap();
+    }
     sends
 }
 
@@ -125,6 +130,8 @@ impl Schedule {
         Self {
             seed,
             random,
+            command_interval_ticks: 1,
+            defers_records: false,
             world: World::new(REGION_COUNT, config),
             network: Vec::new(),
             uncommitted_sends: Default::default(),
@@ -142,10 +149,13 @@ impl Schedule {
             .advance_time(Duration::from_millis(self.random.u64(..20)));
         let index = self.random.usize(..REGION_COUNT);
         let (region, random) = (&mut self.world.regions[index], &mut self.random);
+        let interval_ticks = self.command_interval_ticks;
         match random.u8(..100) {
             0..15 => self.uncommitted_sends[index]
-                .push_back(region.run_tick(|tick| run_physics(tick, random))),
-            15..19 => drop(region.run_and_roll_back_tick(|tick| run_physics(tick, random))),
+                .push_back(region.run_tick(|tick| run_physics(tick, random, interval_ticks))),
+            15..19 => drop(
+                region.run_and_roll_back_tick(|tick| run_physics(tick, random, interval_ticks)),
+            ),
             19..25 => drop(
                 region
                     .get_leader()
@@ -154,7 +164,7 @@ impl Schedule {
             ),
             25..30 => region.propose_record(),
             30..52 => self.commit_record(index),
-            52..64 => self.network.extend(self.world.poll_frames(index)),
+            52..64 => self.transmit_frames(index),
             64 => {
                 region.fail_over();
                 self.uncommitted_sends[index].clear();
@@ -178,13 +188,30 @@ impl Schedule {
         }
     }
 
+    /// An exchange resets its prediction of the next tick when it notices a new rate. Polling at once,
+    /// as a node does, makes that moment independent of how later records commit.
+    fn run_step_and_announce_rates(&mut self) {
+        let get_rate = |world: &World, index: usize| world.regions[index].state.get_tick_rate();
+        let rates: [_; REGION_COUNT] = std::array::from_fn(|index| get_rate(&self.world, index));
+        self.run_step();
+        for (index, previous_rate) in rates.into_iter().enumerate() {
+            if get_rate(&self.world, index) != previous_rate {
+                self.transmit_frames(index);
+            }
+        }
+    }
+
     fn commit_record(&mut self, index: usize) {
-        let Some(summary) = self.world.regions[index].commit_record() else {
-            return;
-        };
-        if summary.tick.is_some() {
+        let region = &mut self.world.regions[index];
+        let previous_tick = region.exchange.get_committed_tick(&region.state);
+        let is_deferred = self.defers_records && region.defer_record();
+        let summary = (!is_deferred).then(|| region.commit_record()).flatten();
+        if region.exchange.get_committed_tick(&region.state) > previous_tick {
             self.committed_sends[index].extend(self.uncommitted_sends[index].pop_front().unwrap());
         }
+        let Some(summary) = summary else {
+            return self.count_event("deferred record", is_deferred.into());
+        };
         let ore = self.world.regions[index].get_ore();
         assert!(
             ore.iter().all(|&balance| balance < 1 << 32),
@@ -196,6 +223,15 @@ impl Schedule {
             "throttled tick",
             self.world.regions[index].get_status().is_throttled.into(),
         );
+    }
+
+    fn transmit_frames(&mut self, index: usize) {
+        let region = &mut self.world.regions[index];
+        if region.exchange.needs_current_state(&region.state) {
+            region.apply_backlog();
+            self.count_event("full frame after a backlog", 1);
+        }
+        self.network.extend(self.world.poll_frames(index));
     }
 
     fn deliver_random_frame(&mut self) {
@@ -310,18 +346,55 @@ fn transfers_apply_exactly_once_under_faults() {
         schedule.check_convergence();
         event_counts = schedule.event_counts;
     }
-    for event in [
-        "arrival",
-        "balanced cut",
-        "lost frame",
-        "retransmission",
-        "throttled tick",
-    ] {
+    check_coverage(
+        &event_counts,
+        &[
+            "arrival",
+            "balanced cut",
+            "lost frame",
+            "retransmission",
+            "throttled tick",
+        ],
+    );
+}
+
+fn check_coverage(event_counts: &BTreeMap<&str, usize>, events: &[&str]) {
+    for event in events {
         assert!(
             event_counts.get(event) > Some(&100),
             "too few of {event:?}: {event_counts:?}"
         );
     }
+}
+
+#[test]
+fn deferring_records_changes_no_frame_and_no_state() {
+    let mut event_counts = BTreeMap::new();
+    for seed in list_seeds() {
+        let [mut eager, mut deferred] = [false, true].map(|defers_records| Schedule {
+            command_interval_ticks: 8,
+            defers_records,
+            ..Schedule::new(seed)
+        });
+        deferred.event_counts = event_counts;
+        for step in 0..1000 {
+            eager.run_step_and_announce_rates();
+            deferred.run_step_and_announce_rates();
+            assert_eq!(deferred.network, eager.network, "seed {seed}, step {step}");
+        }
+        for (region, expected) in deferred.world.regions.iter_mut().zip(&eager.world.regions) {
+            region.apply_backlog();
+            assert_eq!(region.state, expected.state, "seed {seed}");
+        }
+        (0..REGION_COUNT).for_each(|receiver| deferred.check_applied_prefix(receiver));
+        assert_eq!(deferred.event_counts.get("violation"), None, "seed {seed}");
+        deferred.check_convergence();
+        event_counts = deferred.event_counts;
+    }
+    check_coverage(
+        &event_counts,
+        &["arrival", "deferred record", "full frame after a backlog"],
+    );
 }
 
 #[test]
