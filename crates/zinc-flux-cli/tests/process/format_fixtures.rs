@@ -17,8 +17,8 @@ use crate::harness::{
     list_elements, parse_amount, wait_until,
 };
 
-/// The version that this build writes.
-const FORMAT_VERSION: u32 = 1;
+/// One directory per change to what nodes write, oldest first.
+const FIXTURE_NAMES: [&str; 2] = ["format-1", "format-1-encoded-lanes"];
 const NODE_COUNTS: [usize; 2] = [1, 3];
 const WORLD_ID: WorldId = WorldId(0x5a46_0001);
 /// A data directory stores its peers' addresses. These are above Linux's ephemeral ports.
@@ -133,10 +133,9 @@ fn start_nodes(workspace: Workspace, node_count: usize) -> Cluster {
     Cluster::start_in(workspace, "--no-init")
 }
 
-fn get_archive_path(version: u32, node_count: usize) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!(
-        "tests/fixtures/format-{version}/{node_count}-node.tar.xz"
-    ))
+fn get_archive_path(name: &str, node_count: usize) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("tests/fixtures/{name}/{node_count}-node.tar.xz"))
 }
 
 fn run_tar(workspace: &Workspace, mode: &str, archive_path: &Path, members: &[String]) {
@@ -152,15 +151,10 @@ fn run_tar(workspace: &Workspace, mode: &str, archive_path: &Path, members: &[St
 
 /// Yields the node count and the extracted files of every archive.
 fn extract_fixtures() -> impl Iterator<Item = (usize, Workspace)> {
-    (1..=FORMAT_VERSION).flat_map(|version| {
+    FIXTURE_NAMES.into_iter().flat_map(|name| {
         NODE_COUNTS.map(|node_count| {
             let workspace = Workspace::new();
-            run_tar(
-                &workspace,
-                "-xJf",
-                &get_archive_path(version, node_count),
-                &[],
-            );
+            run_tar(&workspace, "-xJf", &get_archive_path(name, node_count), &[]);
             (node_count, workspace)
         })
     })
@@ -179,7 +173,7 @@ fn reset_export_epoch(workspace: &Workspace) {
 }
 
 fn write_fixture(node_count: usize) {
-    let archive_path = get_archive_path(FORMAT_VERSION, node_count);
+    let archive_path = get_archive_path(FIXTURE_NAMES.last().unwrap(), node_count);
     assert!(!archive_path.exists(), "{archive_path:?} already exists");
     let workspace = Workspace::new();
     // Regions of 4 by 4 cells keep the archive small.
