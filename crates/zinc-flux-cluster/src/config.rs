@@ -87,12 +87,29 @@ pub struct Tuning {
     pub fold_commands: bool,
     /// Whether a faster sender transmits only shortly before the receiver's next tick.
     pub rate_matching: bool,
-    /// How long the driver of a busy node leaves inbound frames unread, so that they share a
-    /// wake-up; 0 wakes for each packet. `journal/wake-ups.md` has the trade-off.
+    /// The longest time for which the driver leaves inbound frames unread, so that they share a
+    /// wake-up; 0 wakes for each packet. Slow commits shorten it. `journal/wake-ups.md` has the trade-off.
     pub frame_poll_interval_ms: u64,
     /// The ticks per frame from which a node postpones background work to the middle of the frame.
     /// That costs one wake-up per frame.
     pub busy_tick_count: u32,
+}
+
+impl Tuning {
+    /// Gives polling only the time that a commit and the frame's transit, which is assumed to take
+    /// as long, leave within the latency budget.
+    pub(crate) fn get_frame_poll_interval(&self, commit_latency: Duration) -> Duration {
+        /// What a commit and a transit may take before the interval shrinks.
+        const FREE_LATENCY: Duration = Duration::from_millis(6);
+        let max_interval = Duration::from_millis(self.frame_poll_interval_ms);
+        let excess = (2 * commit_latency).saturating_sub(FREE_LATENCY);
+        // A much shorter interval saves no wake-ups.
+        if excess <= max_interval / 4 {
+            max_interval - excess
+        } else {
+            Duration::ZERO
+        }
+    }
 }
 
 impl Default for Tuning {
@@ -106,5 +123,20 @@ impl Default for Tuning {
             frame_poll_interval_ms: 8,
             busy_tick_count: 8,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_commits_shorten_and_then_disable_frame_polling() {
+        let get_interval_ms = |latency_ms| {
+            Tuning::default()
+                .get_frame_poll_interval(Duration::from_millis(latency_ms))
+                .as_millis()
+        };
+        assert_eq!([0, 3, 4, 5].map(get_interval_ms), [8, 8, 6, 0]);
     }
 }

@@ -204,6 +204,7 @@ impl Driver {
     /// Runs the core, sends its packets, and collects its batch and its events.
     fn process_inputs(&self, state: &mut DriverState, now: Now) -> io::Result<()> {
         if let Some(transport) = &mut state.transport {
+            transport.set_frame_poll_interval(state.core.get_frame_poll_interval());
             transport.poll_connections(now.monotonic)?;
         }
         state.exchange_packets(now);

@@ -104,7 +104,7 @@ impl Node {
         if let Some((peer, credentials)) = config.peer.as_ref().zip(credentials.clone()) {
             let listener = bind_listener("peer.listen_address", peer.listen_address)?;
             let registry = poller.get_registry();
-            let transport = transport.insert(Transport::new(
+            transport = Some(Transport::new(
                 world_id,
                 node_id,
                 credentials,
@@ -112,9 +112,6 @@ impl Node {
                 registry,
                 packet_filter,
             )?);
-            transport.set_frame_poll_interval(Duration::from_millis(
-                config.tuning.frame_poll_interval_ms,
-            ));
         }
         let http_address = config.http.as_ref().map(|http| http.listen_address);
         let http_listener = http_address

@@ -182,6 +182,12 @@ impl NodeCore {
             .filter(|_| self.fatal_error.is_none())
     }
 
+    /// Returns how long the driver may leave inbound frames unread, which is zero if commits are slow.
+    pub fn get_frame_poll_interval(&self) -> Duration {
+        let latency = self.regions.commit_latency.get_upper_estimate();
+        self.context.config.tuning.get_frame_poll_interval(latency)
+    }
+
     /// Removes the next packet to send.
     pub fn poll_transmit(&mut self) -> Option<(NodeId, Vec<u8>)> {
         self.context.replication.poll_transmit()

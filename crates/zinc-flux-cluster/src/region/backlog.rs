@@ -102,6 +102,10 @@ impl RegionHost {
         let Some(replica) = self.replicas.by_region.get_mut(&region) else {
             return Ok(());
         };
+        if !replica.unresolved_commits.is_empty() {
+            self.commit_latency
+                .record_sample(context.now.monotonic - replica.unresolved_since);
+        }
         replica.resolve_commits(context, id);
         // A follower's snapshot only lets an export survive a failover.
         let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod changes;
+mod commit_latency;
 mod cuts;
 mod failure;
 mod frame_clock;
@@ -31,6 +32,7 @@ use zinc_flux_replication::{GroupEvent, GroupId};
 
 use self::backlog::BacklogQueue;
 pub use self::changes::{ChangeCursor, ChangeSet};
+use self::commit_latency::CommitLatency;
 use self::cuts::CutRetention;
 use self::failure::FailureHistory;
 use self::frame_clock::FrameClock;
@@ -98,6 +100,7 @@ pub(crate) struct RegionHost {
     condition: NodeCondition,
     backlogs: BacklogQueue,
     checkouts: Checkouts,
+    pub(crate) commit_latency: CommitLatency,
     pub(crate) frame_clock: FrameClock,
     frame_router: FrameRouter,
     cut_retention: CutRetention,

@@ -26,6 +26,8 @@ pub(super) struct Replica {
     pub leadership: Option<Box<Leadership>>,
     /// The host's ticks that have no outcome yet, oldest first.
     pub unresolved_commits: VecDeque<CommitId>,
+    /// Since when a tick has continuously been open or without an outcome.
+    pub unresolved_since: Duration,
     pub failures: FailureHistory,
     pub is_host_ready: bool,
     /// The readiness that elections currently assume.
@@ -44,6 +46,7 @@ impl Replica {
             elected_term: None,
             leadership: None,
             unresolved_commits: VecDeque::new(),
+            unresolved_since: Duration::ZERO,
             failures,
             is_host_ready,
             is_electable: is_host_ready,

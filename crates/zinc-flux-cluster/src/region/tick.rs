@@ -244,6 +244,7 @@ impl RegionHost {
         let Some(Replica {
             leadership: Some(leadership),
             unresolved_commits,
+            unresolved_since,
             ..
         }) = self.find_leader(region, term)
         else {
@@ -268,6 +269,9 @@ impl RegionHost {
             term,
             index: id.index,
         };
+        if unresolved_commits.is_empty() {
+            *unresolved_since = context.now.monotonic.saturating_sub(cost);
+        }
         unresolved_commits.push_back(commit_id);
         Ok(commit_id)
     }

@@ -86,7 +86,12 @@ impl Transport {
     /// Reads the polled connections. Call it whenever the node runs.
     pub fn poll_connections(&mut self, now: Duration) -> io::Result<()> {
         let sample_duration = now - self.polled_sockets.last_classification_time;
-        if sample_duration >= CLASSIFICATION_INTERVAL && !self.polled_sockets.interval.is_zero() {
+        let is_classification_due = if self.polled_sockets.interval.is_zero() {
+            self.polled_sockets.last_poll_time.is_some()
+        } else {
+            sample_duration >= CLASSIFICATION_INTERVAL
+        };
+        if is_classification_due {
             self.classify_connections(now, sample_duration)?;
         }
         let sockets = &mut self.polled_sockets;
@@ -120,7 +125,8 @@ impl Transport {
         let packets_per_s: f64 = samples
             .filter_map(|sample| sample.get_pollable_rate(sample_duration))
             .sum();
-        let is_busy = packets_per_s >= MIN_NODE_PACKETS_PER_S;
+        let is_busy =
+            packets_per_s >= MIN_NODE_PACKETS_PER_S && !self.polled_sockets.interval.is_zero();
         let sockets = &mut self.polled_sockets;
         sockets.last_classification_time = now;
         sockets.last_poll_time = is_busy.then(|| sockets.last_poll_time.unwrap_or(now));

@@ -352,16 +352,18 @@ fn accepts_second_process_when_first_is_silent() {
 fn polls_connection_only_while_it_carries_many_frames() {
     let mut network = Network::new();
     let interval = Duration::from_millis(5);
-    network.endpoints[1]
-        .transport
-        .set_frame_poll_interval(interval);
     let (replication_channel, frame_channel) = (0, 1);
-    for (channel, packet_count, is_polled) in [
-        (frame_channel, 50, true),
-        (replication_channel, 50, false),
-        (frame_channel, 50, true),
-        (frame_channel, 10, false),
+    for (channel, packet_count, interval, is_polled) in [
+        (frame_channel, 50, interval, true),
+        (replication_channel, 50, interval, false),
+        (frame_channel, 50, interval, true),
+        (frame_channel, 10, interval, false),
+        (frame_channel, 50, interval, true),
+        (frame_channel, 50, Duration::ZERO, false),
     ] {
+        network.endpoints[1]
+            .transport
+            .set_frame_poll_interval(interval);
         for index in 0..packet_count {
             let mut outbox = zinc_flux_replication::Outbox::default();
             outbox.push(NodeId(1), channel, |buffer| buffer.push(index));

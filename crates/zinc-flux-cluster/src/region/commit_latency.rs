@@ -1,0 +1,51 @@
+//! Estimates how long the node's ticks take to commit, as TCP estimates a round trip.
+
+use std::time::Duration;
+
+/// Each sample contributes this fraction, inverted.
+const SMOOTHING_DIVISOR: u32 = 32;
+/// A longer commit, as during a failover, counts as this long.
+const MAX_SAMPLE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct CommitLatency {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl CommitLatency {
+    pub fn record_sample(&mut self, latency: Duration) {
+        let smooth = |average: Duration, sample| {
+            average - average / SMOOTHING_DIVISOR + sample / SMOOTHING_DIVISOR
+        };
+        let latency = latency.min(MAX_SAMPLE);
+        self.deviation = smooth(self.deviation, latency.abs_diff(self.mean));
+        self.mean = smooth(self.mean, latency);
+    }
+
+    /// Returns a latency that few recent commits exceeded.
+    pub fn get_upper_estimate(&self) -> Duration {
+        self.mean + 2 * self.deviation
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn estimate_milliseconds(samples_ms: [u64; 2]) -> u128 {
+        let mut latency = CommitLatency::default();
+        for sample_ms in samples_ms.repeat(500) {
+            latency.record_sample(Duration::from_millis(sample_ms));
+        }
+        (latency.get_upper_estimate().as_micros() + 500) / 1000
+    }
+
+    #[test]
+    fn estimate_includes_jitter_and_limits_outliers() {
+        assert_eq!(
+            [[3, 3], [2, 4], [900, 900]].map(estimate_milliseconds),
+            [3, 5, 20]
+        );
+    }
+}
