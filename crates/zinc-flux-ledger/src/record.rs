@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{
     DecodeError, PackedVector, Reader, check_field, write_index, write_integer, write_value,
 };
-use crate::state::Parcel;
+use crate::state::{LaneShape, Parcel};
 use crate::{
     CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
     ReceiverState, RegionState, TickRate,
@@ -59,6 +59,34 @@ pub(crate) struct LaneWrite<'a> {
     pub direction: Direction,
     pub quantity: usize,
     pub amounts: PackedVector<'a>,
+}
+
+impl<'a> LaneWrite<'a> {
+    /// Becomes the next entry if that writes the same end of the same link. Returns whether it did.
+    #[inline(always)]
+    pub fn read_successor(
+        &mut self,
+        reader: &mut Reader<'a>,
+        shape: LaneShape,
+    ) -> Result<bool, DecodeError> {
+        // A link index of two bytes never matches, and is left to `Entry::read`.
+        if self.link >= 0x80
+            || !reader.skip_prefix([get_lanes_tag(self.direction), self.link as u8])
+        {
+            return Ok(false);
+        }
+        self.quantity = reader.read_index("quantity", shape.quantity_count)?;
+        self.amounts = PackedVector::read(reader, shape.pair_count)?;
+        Ok(true)
+    }
+}
+
+#[inline(always)]
+fn get_lanes_tag(direction: Direction) -> u8 {
+    match direction {
+        Direction::Outbound => TAG_SEND,
+        Direction::Inbound => TAG_CREDIT,
+    }
 }
 
 /// Sources (credits) or sinks (debits) on consecutive cells.
@@ -232,11 +260,7 @@ pub(crate) fn write_lanes_header(
     quantity: usize,
     record: &mut Vec<u8>,
 ) {
-    record.push(if direction == Direction::Outbound {
-        TAG_SEND
-    } else {
-        TAG_CREDIT
-    });
+    record.push(get_lanes_tag(direction));
     write_index(link, record);
     write_index(quantity, record);
 }

@@ -6,7 +6,8 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use super::block::{BlockLayout, BlockSummary, Encoding, Update, UpdateTotals};
+use super::block::{BlockSummary, Encoding};
+use super::unpack::{PackedBlock, Update, UpdateTotals};
 
 /// Proof that the processor supports the kernels.
 #[derive(Clone, Copy)]
@@ -38,18 +39,20 @@ impl Avx512 {
     #[inline(always)]
     pub fn update_targets(
         self,
-        layout: &BlockLayout,
-        bytes: &[u8],
+        block: PackedBlock,
         update: Update,
         targets: &mut [u64],
     ) -> UpdateTotals {
         let kernel = match update {
-            Update::Add => update_targets::<false, false>,
+            Update::Add | Update::AddToCounter => update_targets::<false, false>,
             Update::Subtract => update_targets::<true, false>,
             Update::AddSignedDifference => update_targets::<false, true>,
         };
+        let (bytes, width, bitmap) = block.into_parts();
         // SAFETY: `self` exists only if `detect` found the kernel's target features.
-        unsafe { kernel(layout, bytes, targets) }
+        let mut totals = unsafe { kernel(bytes, width, bitmap, targets) };
+        totals.wrap_count *= u64::from(update != Update::AddToCounter);
+        totals
     }
 }
 
@@ -122,27 +125,28 @@ fn extract_bits(bytes: __m512i, bit_offsets: __m512i) -> __m512i {
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi,bmi2,popcnt")]
 fn update_targets<const SUBTRACTS: bool, const IS_SIGNED: bool>(
-    layout: &BlockLayout,
     bytes: &[u8],
+    width: usize,
+    mut bitmap: u64,
     targets: &mut [u64],
 ) -> UpdateTotals {
     let (zero, ones) = (_mm512_setzero_si512(), _mm512_set1_epi64(-1));
     let value_offsets = _mm512_mul_epu32(
         _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7),
-        _mm512_set1_epi64(layout.width as i64),
+        _mm512_set1_epi64(width as i64),
     );
-    let value_mask = _mm512_set1_epi64(mask_prefix(layout.width).cast_signed());
+    let value_mask = _mm512_set1_epi64(mask_prefix(width).cast_signed());
     // `!(!target + value)` is `target - value`, and it carries exactly when that borrows.
     let inversion = if SUBTRACTS { ones } else { zero };
     let (mut wrapped_sums, mut high_sums, mut wrap_counts) = (zero, zero, zero);
-    let (mut bitmap, mut bit_offset) = (layout.bitmap, layout.values_offset * 8);
+    let mut bit_offset = 0;
     for group in targets.chunks_mut(8) {
         let nonzero = bitmap as u8;
         bitmap >>= 8;
         let bit_offsets =
             _mm512_add_epi64(value_offsets, _mm512_set1_epi64((bit_offset % 8) as i64));
         let packed = extract_bits(load_bytes(&bytes[bit_offset / 8..]), bit_offsets);
-        bit_offset += nonzero.count_ones() as usize * layout.width;
+        bit_offset += nonzero.count_ones() as usize * width;
         let mut values = _mm512_maskz_expand_epi64(nonzero, _mm512_and_si512(packed, value_mask));
         if IS_SIGNED {
             let signs = _mm512_srai_epi64::<63>(_mm512_slli_epi64::<63>(values));
@@ -157,7 +161,7 @@ fn update_targets<const SUBTRACTS: bool, const IS_SIGNED: bool>(
     }
     let wrap_count = _mm512_reduce_add_epi64(wrap_counts).cast_unsigned();
     let wrapped_sum = _mm512_reduce_add_epi64(wrapped_sums).cast_unsigned();
-    if layout.width < 64 && !IS_SIGNED {
+    if width < 64 && !IS_SIGNED {
         // 64 values of at most 56 bits cannot wrap their sum.
         return UpdateTotals {
             sum: wrapped_sum.into(),
@@ -169,54 +173,5 @@ fn update_targets<const SUBTRACTS: bool, const IS_SIGNED: bool>(
     UpdateTotals {
         sum: (u128::from(high_sum) << 32) + u128::from(low_sum),
         wrap_count,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::block::{encode_block, scan_block_portable};
-    use super::*;
-
-    /// Without AVX-512, every other test already runs on the portable kernels.
-    #[test]
-    fn kernels_match_the_portable_ones() {
-        let Some(kernels) = Avx512::detect() else {
-            return;
-        };
-        let mut random = fastrand::Rng::with_seed(1);
-        for _ in 0..20_000 {
-            let (length, max_value, density) = (
-                random.usize(1..=64),
-                u64::MAX >> random.u32(..64),
-                random.f64() * 1.5,
-            );
-            let mut draw_value = || {
-                if random.f64() < density {
-                    random.u64(..=max_value)
-                } else {
-                    0
-                }
-            };
-            let [values, bases]: [Vec<u64>; 2] =
-                [(); 2].map(|()| (0..length).map(|_| draw_value()).collect());
-            let encoding = [Encoding::Value, Encoding::SignedDifference][random.usize(..2)];
-            assert_eq!(
-                kernels.scan_block(&values, &bases, encoding),
-                scan_block_portable(&values, &bases, encoding)
-            );
-
-            let mut bytes = Vec::new();
-            encode_block(&values, &bases, encoding, &mut bytes, |_, _| {});
-            let layout = BlockLayout::read(&bytes, 0, length);
-            for update in [Update::Add, Update::Subtract, Update::AddSignedDifference] {
-                let (mut targets, mut expected_targets) = (bases.clone(), bases.clone());
-                let totals = kernels.update_targets(&layout, &bytes, update, &mut targets);
-                assert_eq!(
-                    totals,
-                    layout.update_targets_portable(&bytes, update, &mut expected_targets)
-                );
-                assert_eq!(targets, expected_targets);
-            }
-        }
     }
 }

@@ -17,10 +17,6 @@ pub(super) const DENSE_FLAG: u8 = 0x80;
 /// A wider value at an odd bit offset would not fit one 8-byte load, so it takes 64 bits.
 pub(super) const MAX_UNALIGNED_WIDTH: usize = 56;
 
-/// A block with fewer non-zero values is faster to apply one value at a time.
-#[cfg(target_arch = "x86_64")]
-const MIN_VECTORIZED_COUNT: u32 = 10;
-
 /// What is encoded for a value and its base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Encoding {
@@ -41,36 +37,12 @@ impl Encoding {
     }
 }
 
-/// How a packed value changes its target. All arithmetic wraps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Update {
-    Add,
-    Subtract,
-    /// Adds a signed difference, as an unsigned value in two's complement.
-    AddSignedDifference,
-}
-
-/// What an update added or subtracted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct UpdateTotals {
-    pub sum: u128,
-    pub wrap_count: u64,
-}
-
 /// Which encoded values of a block are non-zero, and how wide they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct BlockSummary {
     pub bitmap: u64,
     /// The bitwise OR of all values.
     pub all_bits: u64,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct BlockLayout {
-    pub width: usize,
-    pub bitmap: u64,
-    pub values_offset: usize,
-    pub end_offset: usize,
 }
 
 /// Appends the `encoding` of `values` and `bases`, and calls `visit(index, encoded_value)` for each
@@ -96,13 +68,23 @@ pub(super) fn encode_block(
     } else {
         (0, values.len().div_ceil(8))
     };
-    let start = output.len();
-    let end = start + 1 + bitmap_size + (value_count * width).div_ceil(8);
+    let byte_count = 1 + bitmap_size + (value_count * width).div_ceil(8);
     // Every store writes a whole word, so the last one needs 8 bytes of slack.
-    output.resize(end + 8, 0);
-    let bytes = &mut output[start..];
-    bytes[0] = width as u8 | flag;
-    bytes[1..9].copy_from_slice(&bitmap.to_le_bytes());
+    output.reserve(byte_count + 8);
+    let bytes = output.spare_capacity_mut();
+    bytes[0].write(width as u8 | flag);
+    let mut store_word = |offset: usize, word: u64| {
+        debug_assert!(offset <= byte_count);
+        // SAFETY: no store starts after the end of the block, beyond which a word is reserved.
+        unsafe {
+            bytes
+                .as_mut_ptr()
+                .add(offset)
+                .cast::<u64>()
+                .write_unaligned(word.to_le())
+        }
+    };
+    store_word(1, bitmap);
     let (mut offset, mut word, mut used_bits) = (1 + bitmap_size, 0u64, 0);
     for_each_set_bit(
         bitmap,
@@ -111,14 +93,15 @@ pub(super) fn encode_block(
             let value = encoding.encode_value(values[index], bases[index]);
             visit(index, value);
             word |= value << used_bits;
-            bytes[offset..offset + 8].copy_from_slice(&word.to_le_bytes());
+            store_word(offset, word);
             used_bits += width;
             offset += used_bits / 8;
             word = word.unbounded_shr(used_bits as u32 & !7);
             used_bits %= 8;
         },
     );
-    output.truncate(end);
+    // SAFETY: the header and the overlapping stores have initialized the whole block.
+    unsafe { output.set_len(output.len() + byte_count) }
 }
 
 #[inline(always)]
@@ -150,112 +133,5 @@ pub(super) fn for_each_set_bit(mut bitmap: u64, mut visit: impl FnMut(usize)) {
     while bitmap != 0 {
         visit(bitmap.trailing_zeros() as usize);
         bitmap &= bitmap - 1;
-    }
-}
-
-/// Reads the little-endian word at `offset`. Bytes past the end are zero.
-#[inline(always)]
-pub(super) fn load_word(bytes: &[u8], offset: usize) -> u64 {
-    match bytes.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
-        Some(word) => u64::from_le_bytes(*word),
-        None => load_partial_word(bytes, offset),
-    }
-}
-
-#[inline(always)]
-fn load_partial_word(bytes: &[u8], offset: usize) -> u64 {
-    let tail = bytes.get(offset..).unwrap_or_default();
-    match bytes.last_chunk() {
-        Some(word) => u64::from_le_bytes(*word).unbounded_shr(64 - 8 * tail.len() as u32),
-        None => load_short_word(tail),
-    }
-}
-
-#[cold]
-fn load_short_word(bytes: &[u8]) -> u64 {
-    (bytes.iter()).rfold(0, |word, &byte| word << 8 | u64::from(byte))
-}
-
-impl BlockLayout {
-    /// Reads the header and bitmap at `offset`, of a block of `length` values.
-    #[inline(always)]
-    pub fn read(bytes: &[u8], offset: usize, length: usize) -> Self {
-        let header = bytes.get(offset).copied().unwrap_or(0);
-        let (is_dense, is_sparse) = (header >= DENSE_FLAG, (1..DENSE_FLAG).contains(&header));
-        // The kind of a block is unpredictable, so it selects by masks and not by branches.
-        let stored_bitmap = load_word(bytes, offset + 1) & u64::from(is_sparse).wrapping_neg();
-        let bitmap = (stored_bitmap | u64::from(is_dense).wrapping_neg())
-            & (u64::MAX >> (BLOCK_LENGTH - length));
-        let width = usize::from(header & !DENSE_FLAG);
-        let values_offset = offset + 1 + usize::from(is_sparse) * length.div_ceil(8);
-        let end_offset = values_offset + (bitmap.count_ones() as usize * width).div_ceil(8);
-        Self {
-            width,
-            bitmap,
-            values_offset,
-            end_offset,
-        }
-    }
-
-    /// Calls `visit(index, value)` for each non-zero value of the block, which is in `bytes`.
-    #[inline(always)]
-    pub fn for_each_value(&self, bytes: &[u8], mut visit: impl FnMut(usize, u64)) {
-        let value_mask = u64::MAX.unbounded_shr(64 - self.width as u32);
-        let mut bit_offset = self.values_offset * 8;
-        for_each_set_bit(
-            self.bitmap,
-            #[inline(always)]
-            |index| {
-                visit(
-                    index,
-                    (load_word(bytes, bit_offset / 8) >> (bit_offset % 8)) & value_mask,
-                );
-                bit_offset += self.width;
-            },
-        );
-    }
-
-    /// Applies the block's values, which are in `bytes`, to `targets`.
-    #[inline(always)]
-    pub fn update_targets(
-        &self,
-        bytes: &[u8],
-        update: Update,
-        targets: &mut [u64],
-    ) -> UpdateTotals {
-        #[cfg(target_arch = "x86_64")]
-        if self.bitmap.count_ones() >= MIN_VECTORIZED_COUNT
-            && let Some(kernels) = Avx512::detect()
-        {
-            return kernels.update_targets(self, bytes, update, targets);
-        }
-        self.update_targets_portable(bytes, update, targets)
-    }
-
-    #[inline(always)]
-    pub fn update_targets_portable(
-        &self,
-        bytes: &[u8],
-        update: Update,
-        targets: &mut [u64],
-    ) -> UpdateTotals {
-        let mut totals = UpdateTotals::default();
-        self.for_each_value(
-            bytes,
-            #[inline(always)]
-            |index, mut value| {
-                if update == Update::AddSignedDifference {
-                    value = (value >> 1) ^ (value & 1).wrapping_neg();
-                }
-                let (result, has_wrapped) = match update {
-                    Update::Subtract => targets[index].overflowing_sub(value),
-                    _ => targets[index].overflowing_add(value),
-                };
-                targets[index] = result;
-                totals.sum += u128::from(value);
-                totals.wrap_count += u64::from(has_wrapped);
-            },
-        );
-        totals
     }
 }

@@ -3,15 +3,19 @@
 //! Invariant: decoding never panics, and allocates only after the input has been validated.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod block;
 mod packed;
+mod unpack;
 
-pub(crate) use block::{BLOCK_LENGTH, Encoding, Update};
+pub(crate) use block::{BLOCK_LENGTH, Encoding};
 pub(crate) use packed::{
     PackedVector, encode_and_visit, encode_signed_difference, encode_vector, for_each_nonzero,
 };
 use serde::{Deserialize, Serialize};
+pub(crate) use unpack::Update;
 
 use crate::limits::MAX_QUANTITY_COUNT;
 
@@ -85,6 +89,18 @@ impl<'a> Reader<'a> {
             .ok_or(DecodeError::Truncated)
     }
 
+    /// Skips `prefix` if the input continues with it, and returns whether it does.
+    #[inline(always)]
+    pub fn skip_prefix<const LENGTH: usize>(&mut self, prefix: [u8; LENGTH]) -> bool {
+        match self.bytes.split_first_chunk() {
+            Some((&head, rest)) if head == prefix => {
+                self.bytes = rest;
+                true
+            }
+            _ => false,
+        }
+    }
+
     /// Reads an index written by [`write_index`] and checks that it is below `count`.
     #[inline]
     pub fn read_index(&mut self, field: &'static str, count: usize) -> Result<usize, DecodeError> {
@@ -106,11 +122,11 @@ impl<'a> Reader<'a> {
             self.bytes = rest;
             return Ok(u64::from(byte >> 1));
         }
-        let word = block::load_word(self.bytes, 0);
+        let word = unpack::load_word(self.bytes, 0);
         let byte_count = (word | 0x100).trailing_zeros() + 1;
         let bytes = self.read_bytes(byte_count.into())?;
         Ok(match byte_count {
-            9 => block::load_word(bytes, 1),
+            9 => unpack::load_word(bytes, 1),
             _ => (word >> byte_count) & ((1 << (7 * byte_count)) - 1),
         })
     }

@@ -3,14 +3,14 @@
 //! Invariant: the length is known from context and is not encoded. A vector is a series of blocks,
 //! each with its own bit width, in which a zero costs one bit.
 
-use multiversion::multiversion;
-use zinc_flux_prefetch::prefetch_slice;
+use std::ops::Range;
 
-use super::block::{
-    BLOCK_LENGTH, BlockLayout, Encoding, MAX_UNALIGNED_WIDTH, Update, UpdateTotals, encode_block,
-    for_each_set_bit, scan_block,
-};
-use super::{DecodeError, Reader, check_field};
+use multiversion::multiversion;
+use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_item};
+
+use super::block::{BLOCK_LENGTH, Encoding, encode_block, for_each_set_bit, scan_block};
+use super::unpack::{PackedBlock, Update, UpdateTotals};
+use super::{DecodeError, Reader};
 
 /// How many values ahead a long vector is prefetched.
 const PREFETCH_DISTANCE: usize = 6 * BLOCK_LENGTH;
@@ -20,7 +20,10 @@ const MIN_PREFETCHED_COUNT: u32 = 3;
 #[inline(always)]
 fn prefetch_later_block(values: &[u64]) {
     if let Some(block) = values.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH) {
-        prefetch_slice(block);
+        block
+            .iter()
+            .step_by(CACHE_LINE_BYTES / size_of::<u64>())
+            .for_each(prefetch_item);
     }
 }
 
@@ -75,53 +78,32 @@ pub(crate) fn for_each_nonzero(values: &[u64], mut visit: impl FnMut(usize, u64)
 /// An encoded vector whose structure has been validated, so that reading it cannot fail.
 #[derive(Clone, Copy)]
 pub(crate) struct PackedVector<'a> {
-    /// Starts at the vector and may extend past its end.
     bytes: &'a [u8],
-    byte_count: usize,
     length: usize,
-}
-
-/// Up to [`BLOCK_LENGTH`] consecutive values of a [`PackedVector`].
-pub(crate) struct PackedBlock<'a> {
-    bytes: &'a [u8],
-    layout: BlockLayout,
-    first_index: usize,
-}
-
-impl PackedBlock<'_> {
-    /// Calls `visit(index, value)` for each non-zero value, with its index in the vector.
-    #[inline(always)]
-    pub fn for_each_value(&self, mut visit: impl FnMut(usize, u64)) {
-        self.layout.for_each_value(
-            self.bytes,
-            #[inline(always)]
-            |index, value| visit(self.first_index + index, value),
-        );
-    }
+    /// Most vectors have no other block.
+    first_block: PackedBlock<'a>,
 }
 
 impl<'a> PackedVector<'a> {
     /// Validates and skips a vector of `length` values.
     #[inline(always)]
     pub fn read(reader: &mut Reader<'a>, length: usize) -> Result<Self, DecodeError> {
-        let bytes = reader.bytes;
-        let (mut offset, mut first_index) = (0, 0);
-        while first_index < length && offset <= bytes.len() {
-            let layout = BlockLayout::read(bytes, offset, BLOCK_LENGTH.min(length - first_index));
-            let width = layout.width;
-            check_field(
-                width <= MAX_UNALIGNED_WIDTH || width == 64,
-                "bit width",
-                width,
-            )?;
-            offset = layout.end_offset;
-            first_index += BLOCK_LENGTH;
+        let (start, mut first_block) = (reader.bytes, PackedBlock::default());
+        if length > 0 {
+            first_block = PackedBlock::read(start, BLOCK_LENGTH.min(length))?;
+            reader.bytes = first_block.get_remainder();
         }
-        reader.bytes = bytes.get(offset..).ok_or(DecodeError::Truncated)?;
+        let mut index = BLOCK_LENGTH;
+        while index < length {
+            reader.bytes =
+                PackedBlock::read(reader.bytes, BLOCK_LENGTH.min(length - index))?.get_remainder();
+            index += BLOCK_LENGTH;
+        }
+        let bytes = &start[..start.len().saturating_sub(reader.bytes.len())];
         Ok(Self {
             bytes,
-            byte_count: offset,
             length,
+            first_block,
         })
     }
 
@@ -132,54 +114,33 @@ impl<'a> PackedVector<'a> {
     /// Returns the encoding.
     #[inline(always)]
     pub fn as_bytes(self) -> &'a [u8] {
-        &self.bytes[..self.byte_count]
+        self.bytes
     }
 
+    /// Calls `visit(indexes, block)` for each block.
     #[inline(always)]
-    pub fn iter_blocks(self) -> impl Iterator<Item = PackedBlock<'a>> {
-        let (mut offset, mut next_index) = (0, 0);
-        std::iter::from_fn(
-            #[inline(always)]
-            move || {
-                let first_index = next_index;
-                if first_index >= self.length {
-                    return None;
-                }
-                let layout = BlockLayout::read(
-                    self.bytes,
-                    offset,
-                    BLOCK_LENGTH.min(self.length - first_index),
-                );
-                (offset, next_index) = (layout.end_offset, first_index + BLOCK_LENGTH);
-                Some(PackedBlock {
-                    bytes: self.bytes,
-                    layout,
-                    first_index,
-                })
-            },
-        )
+    pub fn for_each_block(self, mut visit: impl FnMut(Range<usize>, PackedBlock<'a>)) {
+        let (mut start, mut block) = (0, self.first_block);
+        loop {
+            let end = self.length.min(start + BLOCK_LENGTH);
+            visit(start..end, block);
+            if end == self.length {
+                return;
+            }
+            start = end;
+            block = PackedBlock::read(block.get_remainder(), BLOCK_LENGTH.min(self.length - start))
+                .expect("the vector was validated");
+        }
     }
 
     /// Applies each value to the element of `targets` with the same index.
     #[inline(always)]
     pub fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
-        let (mut totals, mut offset) = (UpdateTotals::default(), 0);
-        let mut targets = &mut targets[..self.length];
-        while !targets.is_empty() {
-            let block;
-            (block, targets) = targets.split_at_mut(BLOCK_LENGTH.min(targets.len()));
-            let layout = BlockLayout::read(self.bytes, offset, block.len());
-            if layout.bitmap.count_ones() >= MIN_PREFETCHED_COUNT {
-                prefetch_later_block(targets);
-            }
-            if layout.bitmap != 0 {
-                let block_totals = layout.update_targets(self.bytes, update, block);
-                totals.sum += block_totals.sum;
-                totals.wrap_count += block_totals.wrap_count;
-            }
-            offset = layout.end_offset;
+        let targets = &mut targets[..self.length];
+        if self.length <= BLOCK_LENGTH {
+            return self.first_block.update_targets(update, targets);
         }
-        totals
+        update_long_targets(self.first_block, update, targets)
     }
 
     /// Replaces the contents of `values`.
@@ -194,6 +155,40 @@ impl<'a> PackedVector<'a> {
         self.copy_to(&mut values);
         values
     }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+#[inline(never)]
+fn update_long_targets(
+    first_block: PackedBlock,
+    update: Update,
+    targets: &mut [u64],
+) -> UpdateTotals {
+    let vector = PackedVector {
+        bytes: &[],
+        length: targets.len(),
+        first_block,
+    };
+    let mut totals = UpdateTotals::default();
+    vector.for_each_block(
+        #[inline(always)]
+        |indexes, block| {
+            if block.count_nonzero() >= MIN_PREFETCHED_COUNT {
+                prefetch_later_block(&targets[indexes.start..]);
+            }
+            let targets = &mut targets[indexes];
+            // A constant `update` takes its branches out of the loop of the most common case.
+            let block_totals = match update {
+                Update::AddSignedDifference => {
+                    block.update_targets(Update::AddSignedDifference, targets)
+                }
+                _ => block.update_targets(update, targets),
+            };
+            totals.sum += block_totals.sum;
+            totals.wrap_count += block_totals.wrap_count;
+        },
+    );
+    totals
 }
 
 #[cfg(test)]

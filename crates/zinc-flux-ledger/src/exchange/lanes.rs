@@ -49,14 +49,20 @@ pub(crate) fn summarize_section(
         #[inline(always)]
         |quantity, amounts| {
             summary.quantity_count = summary.quantity_count.max(quantity + 1);
-            for (block_index, block) in (0..).zip(amounts.iter_blocks()) {
-                let mut sum = 0u64;
-                block.for_each_value(|pair, amount| {
-                    sum = sum.wrapping_add(amount.wrapping_mul(PAIR_WEIGHTS[pair % BLOCK_LENGTH]));
-                });
-                let block_weight = mix_bits((quantity as u64) << 32 | block_index) | 1;
-                summary.checksum = (summary.checksum).wrapping_add(sum.wrapping_mul(block_weight));
-            }
+            amounts.for_each_block(
+                #[inline(always)]
+                |pairs, block| {
+                    let block_index = (pairs.start / BLOCK_LENGTH) as u64;
+                    let mut sum = 0u64;
+                    block.for_each_value(|pair, amount| {
+                        sum = sum
+                            .wrapping_add(amount.wrapping_mul(PAIR_WEIGHTS[pair % BLOCK_LENGTH]));
+                    });
+                    let block_weight = mix_bits((quantity as u64) << 32 | block_index) | 1;
+                    summary.checksum =
+                        (summary.checksum).wrapping_add(sum.wrapping_mul(block_weight));
+                },
+            );
         },
     )?;
     Ok(summary)
@@ -141,7 +147,10 @@ fn decode_section(section: &[u8], shape: LaneShape) -> Vec<u64> {
         shape.pair_count,
         #[inline(always)]
         |quantity, amounts| {
-            amounts.update_targets(Update::Add, &mut lanes[quantity * shape.pair_count..]);
+            amounts.update_targets(
+                Update::AddToCounter,
+                &mut lanes[quantity * shape.pair_count..],
+            );
         },
     )
     .expect("every section was validated");

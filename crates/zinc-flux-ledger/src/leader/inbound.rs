@@ -222,17 +222,25 @@ fn credit_lanes(
                 quantity,
                 #[inline(always)]
                 |lanes, cells| {
-                    for block in amounts.iter_blocks() {
-                        block.for_each_value(|pair, amount| {
-                            let balance = &mut column[cells[pair] as usize];
-                            if balance.checked_add(amount).is_none() {
-                                overflow = Some((cells[pair], quantity, amount, *balance));
-                            }
-                            *balance = balance.wrapping_add(amount);
-                            lanes[pair] = lanes[pair].wrapping_add(amount);
-                            total += u128::from(amount);
-                        });
-                    }
+                    amounts.for_each_block(
+                        #[inline(always)]
+                        |pairs, block| {
+                            let (lanes, cells) = (&mut lanes[pairs.clone()], &cells[pairs]);
+                            block.for_each_value(
+                                #[inline(always)]
+                                |pair, amount| {
+                                    let balance = &mut column[cells[pair] as usize];
+                                    if balance.checked_add(amount).is_none() {
+                                        std::hint::cold_path();
+                                        overflow = Some((cells[pair], quantity, amount, *balance));
+                                    }
+                                    *balance = balance.wrapping_add(amount);
+                                    lanes[pair] = lanes[pair].wrapping_add(amount);
+                                    total += u128::from(amount);
+                                },
+                            );
+                        },
+                    );
                     total
                 },
             );

@@ -71,7 +71,9 @@ fn apply_entries(
 ) -> Result<(), RecordError> {
     while !reader.is_empty() {
         match Entry::read(&mut reader, state)? {
-            Entry::Lanes(write) => state.apply_lanes(write),
+            Entry::Lanes(write) => {
+                apply_lane_writes(&mut state.links[write.link], write, &mut reader)?
+            }
             Entry::Reason(write) => state.apply_reason(write),
             Entry::Advance {
                 link,
@@ -107,6 +109,33 @@ fn apply_entries(
     Ok(())
 }
 
+/// Applies `write`, and the entries that follow it for the same end of `link`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+#[inline(never)]
+fn apply_lane_writes<'a>(
+    link: &mut Link,
+    mut write: LaneWrite<'a>,
+    reader: &mut Reader<'a>,
+) -> Result<(), DecodeError> {
+    let shape = link.get_shape();
+    loop {
+        link.increase_lanes(
+            write.direction,
+            write.quantity,
+            #[inline(always)]
+            |lanes, _| {
+                write
+                    .amounts
+                    .update_targets(Update::AddToCounter, lanes)
+                    .sum
+            },
+        );
+        if !write.read_successor(reader, shape)? {
+            return Ok(());
+        }
+    }
+}
+
 impl RegionState {
     /// Applies the committed record at log index `index` and checks that it balances. A send
     /// that overdraws its cell is detected later, at the next field checkpoint or marker.
@@ -135,16 +164,6 @@ impl RegionState {
         {
             panic!("region {} produced an invalid entry: {error}", self.id);
         }
-    }
-
-    #[inline(always)]
-    fn apply_lanes(&mut self, write: LaneWrite) {
-        self.links[write.link].increase_lanes(
-            write.direction,
-            write.quantity,
-            #[inline(always)]
-            |lanes, _| write.amounts.update_targets(Update::Add, lanes).sum,
-        );
     }
 
     #[inline(always)]

@@ -239,6 +239,7 @@ fn append_range<T: Copy>(log: &mut Vec<T>, items: &[T]) -> Range<usize> {
 }
 
 /// Applies the fluxes from `first_index` on. Returns the index of the first that is impossible.
+#[inline(never)]
 fn move_until_failure(
     column: &mut [u64],
     is_cached: bool,
@@ -267,11 +268,14 @@ fn move_until_failure(
 #[inline(always)]
 fn move_units(column: &mut [u64], flux: Flux) -> Option<()> {
     let (from, to) = (flux.from as usize, flux.to as usize);
-    let source_balance = column.get(from)?.checked_sub(flux.amount)?;
-    if from != to {
-        column[to] = column.get(to)?.checked_add(flux.amount)?;
+    column.get(to)?;
+    let source_balance = *column.get(from)?;
+    column[from] = source_balance.checked_sub(flux.amount)?;
+    let Some(balance) = column[to].checked_add(flux.amount) else {
         column[from] = source_balance;
-    }
+        return None;
+    };
+    column[to] = balance;
     Some(())
 }
 

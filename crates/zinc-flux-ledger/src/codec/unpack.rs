@@ -1,0 +1,257 @@
+//! Decoding of one [block](super::block).
+//!
+//! Invariant: a [`PackedBlock`] exists only if all its values lie within its bytes, so the loop over
+//! them needs no bounds check.
+
+#[cfg(target_arch = "x86_64")]
+use super::avx512::Avx512;
+use super::block::{BLOCK_LENGTH, DENSE_FLAG, MAX_UNALIGNED_WIDTH, for_each_set_bit};
+use super::{DecodeError, check_field};
+
+const WORD_BYTES: usize = size_of::<u64>();
+/// A block with fewer non-zero values is faster to apply one value at a time.
+#[cfg(target_arch = "x86_64")]
+const MIN_VECTORIZED_COUNT: u32 = 10;
+
+/// How a packed value changes its target. All arithmetic wraps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Update {
+    Add,
+    /// Adds without counting wraps.
+    AddToCounter,
+    Subtract,
+    /// Adds a signed difference, as an unsigned value in two's complement.
+    AddSignedDifference,
+}
+
+/// What an update added or subtracted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct UpdateTotals {
+    pub sum: u128,
+    pub wrap_count: u64,
+}
+
+/// Reads the little-endian word at `offset`. Bytes past the end are zero.
+#[inline(always)]
+pub(super) fn load_word(bytes: &[u8], offset: usize) -> u64 {
+    match bytes.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
+        Some(word) => u64::from_le_bytes(*word),
+        None => load_partial_word(bytes, offset),
+    }
+}
+
+#[inline(always)]
+fn load_partial_word(bytes: &[u8], offset: usize) -> u64 {
+    let tail = bytes.get(offset..).unwrap_or_default();
+    match bytes.last_chunk() {
+        Some(word) => u64::from_le_bytes(*word).unbounded_shr(64 - 8 * tail.len() as u32),
+        None => load_short_word(tail),
+    }
+}
+
+#[cold]
+fn load_short_word(bytes: &[u8]) -> u64 {
+    (bytes.iter()).rfold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// A validated block.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PackedBlock<'a> {
+    /// Starts at the values and may extend past their `value_bytes`.
+    bytes: &'a [u8],
+    value_bytes: usize,
+    width: usize,
+    bitmap: u64,
+}
+
+impl<'a> PackedBlock<'a> {
+    /// Reads the block of 1 to [`BLOCK_LENGTH`] values at the start of `bytes`.
+    #[inline(always)]
+    pub(super) fn read(bytes: &'a [u8], length: usize) -> Result<Self, DecodeError> {
+        let (&header, bytes) = bytes.split_first().ok_or(DecodeError::Truncated)?;
+        let width = usize::from(header & !DENSE_FLAG);
+        check_field(
+            width <= MAX_UNALIGNED_WIDTH || width == 64,
+            "bit width",
+            width,
+        )?;
+        let (is_dense, is_sparse) = (header >= DENSE_FLAG, (1..DENSE_FLAG).contains(&header));
+        // The kind of a block is unpredictable, so it selects by masks and not by branches.
+        let stored_bitmap = load_word(bytes, 0) & u64::from(is_sparse).wrapping_neg();
+        let bitmap = (stored_bitmap | u64::from(is_dense).wrapping_neg())
+            & (u64::MAX >> (BLOCK_LENGTH - length));
+        let bitmap_bytes = usize::from(is_sparse) * length.div_ceil(8);
+        let value_bytes = (bitmap.count_ones() as usize * width).div_ceil(8);
+        if bitmap_bytes + value_bytes > bytes.len() {
+            return Err(DecodeError::Truncated);
+        }
+        Ok(Self {
+            bytes: &bytes[bitmap_bytes..],
+            value_bytes,
+            width,
+            bitmap,
+        })
+    }
+
+    /// Returns the bytes that follow the block.
+    #[inline(always)]
+    pub(super) fn get_remainder(self) -> &'a [u8] {
+        &self.bytes[self.value_bytes..]
+    }
+
+    #[inline(always)]
+    pub(super) fn count_nonzero(self) -> u32 {
+        self.bitmap.count_ones()
+    }
+
+    /// Returns the bytes from the first value on, the bit width and the bitmap of non-zero values.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub(super) fn into_parts(self) -> (&'a [u8], usize, u64) {
+        (self.bytes, self.width, self.bitmap)
+    }
+
+    /// Calls `visit(index, value)` for each non-zero value.
+    #[inline(always)]
+    pub fn for_each_value(self, mut visit: impl FnMut(usize, u64)) {
+        let (value_mask, mut bit_offset) = (u64::MAX.unbounded_shr(64 - self.width as u32), 0);
+        if self.value_bytes + WORD_BYTES > self.bytes.len() {
+            return for_each_set_bit(
+                self.bitmap,
+                #[inline(always)]
+                |index| {
+                    visit(
+                        index,
+                        (load_word(self.bytes, bit_offset / 8) >> (bit_offset % 8)) & value_mask,
+                    );
+                    bit_offset += self.width;
+                },
+            );
+        }
+        for_each_set_bit(
+            self.bitmap,
+            #[inline(always)]
+            |index| {
+                // SAFETY: `read` derived `value_bytes` from this bitmap and width, so the offset is at
+                // most `value_bytes`, after which a whole word remains, as checked above.
+                let word = unsafe {
+                    self.bytes
+                        .as_ptr()
+                        .add(bit_offset / 8)
+                        .cast::<u64>()
+                        .read_unaligned()
+                };
+                visit(index, (u64::from_le(word) >> (bit_offset % 8)) & value_mask);
+                bit_offset += self.width;
+            },
+        );
+    }
+
+    /// Applies each value to the element of `targets` with the same index.
+    #[inline(always)]
+    pub(super) fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
+        #[cfg(target_arch = "x86_64")]
+        if self.count_nonzero() >= MIN_VECTORIZED_COUNT {
+            if let Some(kernels) = Avx512::detect() {
+                return kernels.update_targets(self, update, targets);
+            }
+            if let Some(totals) = super::avx2::update_targets(self, update, targets) {
+                return totals;
+            }
+        }
+        self.update_targets_portable(update, targets)
+    }
+
+    #[inline(always)]
+    pub(super) fn update_targets_portable(
+        self,
+        update: Update,
+        targets: &mut [u64],
+    ) -> UpdateTotals {
+        let mut totals = UpdateTotals::default();
+        self.for_each_value(
+            #[inline(always)]
+            |index, mut value| {
+                if update == Update::AddSignedDifference {
+                    value = (value >> 1) ^ (value & 1).wrapping_neg();
+                }
+                let (result, has_wrapped) = match update {
+                    Update::Subtract => targets[index].overflowing_sub(value),
+                    _ => targets[index].overflowing_add(value),
+                };
+                targets[index] = result;
+                totals.sum += u128::from(value);
+                totals.wrap_count += u64::from(has_wrapped && update != Update::AddToCounter);
+            },
+        );
+        totals
+    }
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use super::super::block::{Encoding, encode_block, scan_block_portable};
+    use super::*;
+
+    #[test]
+    fn kernels_match_the_portable_ones() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let (length, max_value, density) = (
+                random.usize(1..=64),
+                u64::MAX >> random.u32(..64),
+                random.f64() * 1.5,
+            );
+            let mut draw_value = || {
+                if random.f64() < density {
+                    random.u64(..=max_value)
+                } else {
+                    0
+                }
+            };
+            let [values, bases]: [Vec<u64>; 2] =
+                [(); 2].map(|()| (0..length).map(|_| draw_value()).collect());
+            let encoding = [Encoding::Value, Encoding::SignedDifference][random.usize(..2)];
+            if let Some(kernels) = Avx512::detect() {
+                assert_eq!(
+                    kernels.scan_block(&values, &bases, encoding),
+                    scan_block_portable(&values, &bases, encoding)
+                );
+            }
+
+            let mut bytes = Vec::new();
+            encode_block(&values, &bases, encoding, &mut bytes, |_, _| {});
+            bytes.resize(bytes.len() + random.usize(..16), u8::MAX);
+            let block = PackedBlock::read(&bytes, length).unwrap();
+            // Targets near both ends of the range wrap in both directions.
+            let bases: Vec<u64> = bases
+                .iter()
+                .map(|&base| if random.bool() { base } else { !base })
+                .collect();
+            for update in [
+                Update::Add,
+                Update::AddToCounter,
+                Update::Subtract,
+                Update::AddSignedDifference,
+            ] {
+                let apply = |kernel: &dyn Fn(&mut [u64]) -> Option<UpdateTotals>| {
+                    let mut targets = bases.clone();
+                    Some((kernel(&mut targets)?, targets))
+                };
+                let expected =
+                    apply(&|targets| Some(block.update_targets_portable(update, targets)));
+                for result in [
+                    apply(&|targets| {
+                        Some(Avx512::detect()?.update_targets(block, update, targets))
+                    }),
+                    apply(&|targets| super::super::avx2::update_targets(block, update, targets)),
+                ]
+                .into_iter()
+                .flatten()
+                {
+                    assert_eq!(Some(result), expected, "{update:?}");
+                }
+            }
+        }
+    }
+}
