@@ -55,6 +55,7 @@ cheaper tick, the network of 201 machines gave 23.5 ms at `1b73b02`.
 | Pauses of 982 and 949 ms, catch-up of 2.26 s | They counted from the planned times, and the injection was late. | The hosts observe each outage with UDP echoes. |
 | Catch-up of 32 ms | The first version took the latest observed end. One pair of hosts saw it 10 s after the others, in a cluster where one machine had faulty tunnels. That run also dated the start 3.5 s early, and so reported a pause of 1,240 ms for a failover of about 500 ms. | The earliest end counts. A heal takes about 0.2 s to reach all machines, which the catch-up now includes. |
 | One of 800,000 carries took 11 s | The guess was a 0.1 Hz tick. In virtual time with a 10 ms round trip, 1 of 8 seeds showed 15 s. A failover had committed the arrival, which causes no event, so the report took the player's next arrival there. | An arrival must precede the next departure. Otherwise the new leader's start counts. |
+| Pause of 30 s in a simulated partition | In a smaller reproduction the region kept committing. Its isolated old leader resumed after a failed handover, and the report took that for the newest leadership. | Acquisitions in a superseded term are ignored. |
 | Pause of 51 ms after a silent machine loss | The fault was injected seconds late, outside the interval that the report attributed to it. Host 0, which resolves the target, was saving the history of 1,000 nodes. | A late fault counts from its injection. |
 
 ## Balancing during a heal

@@ -71,3 +71,8 @@ took 20 minutes, 57 CPU-minutes and 48 GiB, on eight threads of a 32-vCPU host a
 mimalloc and concurrent optimizations of the node together cut a 5 s run of `zirconia.toml` from 51 to 25 CPU-seconds.
 Moving input sorting into the parallel part of a window showed no gain on the loaded host (19.7 s against
 18.9 s, one run each), and was not timed on an idle one.
+
+Only a node that restarts reads its disk, so the other disks now store no contents. The same command then passed in 19
+minutes, 59 CPU-minutes and 38 GiB, on 16 threads of a loaded host. The world takes 11 GiB at the start; the history and
+the idempotency keys grow from there. The time did not improve: about 40% of it is threads that wait at the end of each
+250 µs window. A 6 s run took 106 s on 16 threads and 112 s on 4, with half the CPU, so set `RAYON_NUM_THREADS=4` on a busy host.

@@ -23,7 +23,7 @@ pub(super) struct Pause {
 
 #[derive(Clone, Copy)]
 enum Evidence {
-    Acquired { node: u32 },
+    Acquired { node: u32, term: u64 },
     Released { node: u32 },
     Committed { frame: u64, term: u64 },
 }
@@ -35,7 +35,7 @@ fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evide
         let (time_us, node) = (observation.time_us, observation.node);
         match observation.event {
             RegionEvent::Acquired { term, .. } => {
-                evidence.push((time_us, Evidence::Acquired { node }));
+                evidence.push((time_us, Evidence::Acquired { node, term }));
                 acquisitions.push((term, time_us));
             }
             RegionEvent::Released => evidence.push((time_us, Evidence::Released { node })),
@@ -58,9 +58,10 @@ fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evide
             ));
         }
     }
-    // A deposed leader may learn of a commit long after its successor started.
+    // A deposed leader may learn of a commit, or resume after a failed handover, long after
+    // its successor started.
     evidence.retain(|&(time_us, evidence)| match evidence {
-        Evidence::Committed { term, .. } => !acquisitions
+        Evidence::Committed { term, .. } | Evidence::Acquired { term, .. } => !acquisitions
             .iter()
             .any(|&(later_term, start_us)| later_term > term && start_us <= time_us),
         _ => true,
@@ -132,7 +133,7 @@ pub(super) fn list_pauses(
             }
             Evidence::Committed { .. } if release_us < end_us && end_us < run_end_us => continue,
             Evidence::Committed { frame, .. } => next_frame = frame + 1,
-            Evidence::Acquired { node } => {
+            Evidence::Acquired { node, .. } => {
                 pause.start_us = list_leader_failures(timelines, leader, proof_us)
                     .fold(pause.start_us, u64::min);
                 pause.has_leader_change = true;

@@ -217,3 +217,26 @@ fn carry_that_a_failover_commits_is_not_matched_with_a_later_arrival() {
     // The successor acquires the region at 2.28 s.
     assert_close(latency.max, 290.0, 0.01);
 }
+
+#[test]
+fn deposed_leader_that_resumes_causes_no_pause() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS]);
+    let acquired = RegionEvent::Acquired {
+        term: 1,
+        tick_number: 40,
+    };
+    for (time_us, event) in [(2_400_000, acquired), (2_700_000, RegionEvent::Released)] {
+        run.observations
+            .push(Observation::Region(RegionObservation {
+                region: CENTER,
+                node: 9,
+                time_us,
+                event,
+            }));
+    }
+    assert_close(
+        run.build_report().faults[0].max_region_pause_ms,
+        280.0,
+        0.001,
+    );
+}
