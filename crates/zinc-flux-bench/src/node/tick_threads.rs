@@ -18,7 +18,7 @@ use crate::clock::RunClock;
 use crate::framing::encode_message;
 
 /// Fewer ticks take less time than waking a thread for them is worth.
-const MIN_TICKS_PER_THREAD: usize = 24;
+const MIN_TICKS_PER_THREAD: usize = 16;
 
 /// What all threads of a node share.
 struct SharedState {

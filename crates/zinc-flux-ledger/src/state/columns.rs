@@ -26,7 +26,8 @@ struct Column {
     /// The `applied - sent` that `stored_values` includes, for each cell pair of each link.
     settled_lanes: Vec<u64>,
     /// The sums of that flow. While they are current, there is nothing to settle.
-    settled_totals: FlowTotals, }
+    settled_totals: FlowTotals,
+}
 
 /// The result of settling a column.
 #[derive(Default)]
@@ -185,7 +186,8 @@ impl Columns {
 
     /// Returns the logged values of `quantity`.
     pub fn get_logged_column(&self, quantity: usize, links: &[Link]) -> LoggedColumn<'_> {
-        let column = &self.columns[quantity]; let flows = links
+        let column = &self.columns[quantity];
+        let flows = links
             .iter()
             .flat_map(|link| link.local_cells.iter().zip(list_net_flows(link, quantity)));
         let unsettled_flows = flows
