@@ -25,7 +25,7 @@ use super::router::build_router;
 use super::session::ServerState;
 use crate::NodeHandle;
 
-/// The size of a connection's read and write buffers, and so of a request's headers.
+/// The size of a connection's read and write buffers, and the limit on a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -146,6 +146,8 @@ impl Acceptor {
             .timer(TokioTimer::new())
             .header_read_timeout(self.server.limits.get_io_timeout())
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+            // One read can exceed `max_buf_size`.
+            .max_header_size(MAX_CONNECTION_BUFFER_BYTES)
             // Otherwise hyper may copy a body, which would release its quota before it is sent.
             .writev(true)
             .serve_connection(TokioIo::new(&mut stream), service)

@@ -94,7 +94,7 @@ const AUDIT_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Only the directory allocates epochs: `TakeCut` with a later one would preempt future audits.
 async fn require_audited_epoch(session: &Session, epoch: u64) -> ApiResult<()> {
     let audited_epoch = &session.server.audited_epoch;
-    // An audit answers before the directory commits its record, so a new epoch is listed late.
+    // A deposed leader of the directory still lists its audits, without the latest.
     let deadline = Instant::now() + AUDIT_RECORD_TIMEOUT;
     while epoch > audited_epoch.load(Ordering::Relaxed) && Instant::now() < deadline {
         let latest_epoch = fetch_audits(session, 1)

@@ -67,6 +67,27 @@ async fn refuses_oversized_bodies_and_batches() {
 }
 
 #[tokio::test]
+async fn refuses_oversized_headers() {
+    let cluster = HttpCluster::start(1);
+    let build_long_header = |size_kib: usize| format!("Padding: {}", "x".repeat(size_kib << 10));
+    let build_headers = |field_count| vec!["Padding: x"; field_count].join("\r\n");
+    for (headers, expected_status) in [
+        (build_long_header(63), 200),
+        (build_long_header(64), 431),
+        (build_headers(99), 200),
+        (build_headers(100), 431),
+    ] {
+        let mut stream = send_head(&cluster, "GET /v1/world", &headers).await;
+        let byte_count = headers.len();
+        assert_eq!(
+            read_status(&mut stream).await,
+            Some(expected_status),
+            "byte_count {byte_count}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn counts_each_command_of_a_batch_against_the_rate() {
     let cluster =
         HttpCluster::start_with_config(1, |http| http.limits.max_requests_per_s = NonZeroU32::MIN);
