@@ -98,6 +98,27 @@ There were three causes.
 
 The command's retry with a new cut still covers repairs and moves that were already under way.
 
+## Backups caused elections
+
+A node encoded the snapshots of all regions that it leads in one step, because their markers commit together. The timeout
+extension covers only the largest region, and none below 2^20 values. The test world had 100 regions of 1,000,000 values
+on three nodes, eight command clients and 8 shared vCPUs. Each variant ran six backups, in two alternating runs.
+
+| Variant | Elections per backup | Backup, s | Slowest command, s |
+|---|---|---|---|
+| All markers at once | 1, 28, 30, 134, 176, 360 | 2.7-9.8 | 0.56-2.81 |
+| Markers admitted at 5 ns per value and node | 0 in all six | 1.6-3.3 | 0.51-1.05 |
+
+A leader whose marker waits keeps ticking, but takes no frames or commands, because it must log the marker before it uses
+a frame that carried it. The simulator's regions are too small to wait, so it was run once with 400 us per value: all of
+3,000 seeds passed.
+
+| Option that was not built | Reason |
+|---|---|
+| Postpone the application of the marker | The next command or read of the region forces it, so the steps grow with the load |
+| Extend the peer timeout during a cut | A peer can time out before it learns of the cut |
+| Copy-on-write columns, encoded on download | It adds a reference count to every write of a column, and retains 8 bytes per value |
+
 ## A full key table blocked the node
 
 The B-tree of 262,144 command results became sorted chunks of up to 128 rows, stored in their snapshot encoding and shared

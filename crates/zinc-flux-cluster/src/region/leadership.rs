@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{
-    AppliedRecord, Arrival, DeferrableRecord, LedgerConfig, LinkExchange, RegionId, RegionLeader,
-    RegionState, TickRate,
+    AppliedRecord, Arrival, CutMarker, DeferrableRecord, LedgerConfig, LinkExchange, RegionId,
+    RegionLeader, RegionState, TickRate,
 };
 use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
 use super::changes::ChangeTracker;
+use super::cut_pacing::MarkerGate;
 use super::handover::Handover;
 use super::reads::PendingRead;
 use super::writes::WriteQueue;
@@ -53,6 +54,7 @@ pub(super) struct Leadership {
     pub tick_cost: Duration,
     pub pause_deadline: Option<Duration>,
     pub handover: Option<Handover>,
+    pub marker_gate: MarkerGate,
     pub write_queue: WriteQueue,
     /// The responses that wait for the open record.
     pub open_responses: Vec<(ReplyTo, DeferredResponse)>,
@@ -87,6 +89,7 @@ impl Leadership {
             tick_cost: Duration::ZERO,
             pause_deadline: None,
             handover: None,
+            marker_gate: MarkerGate::new(state),
             write_queue: WriteQueue::default(),
             open_responses: Vec::new(),
             fold_deadline: None,
@@ -107,7 +110,14 @@ impl Leadership {
         request: RegionRequest,
     ) {
         let result = match request {
-            RegionRequest::TakeCut { epoch, .. } if epoch > state.get_epoch() => {
+            RegionRequest::TakeCut {
+                epoch,
+                retains_state,
+            } if epoch > state.get_epoch() => {
+                self.marker_gate.observe_marker(CutMarker {
+                    epoch,
+                    retains_state,
+                });
                 self.write_queue.push(reply_to, request)
             }
             // A committed cut never changes, so even a deposed leader may report it.
@@ -313,6 +323,7 @@ impl Leadership {
             self.exchange.get_next_timeout(),
             self.fold_deadline,
             self.pause_deadline,
+            self.marker_gate.retry_time,
             self.handover.and_then(Handover::get_deadline),
             self.change_tracker
                 .as_ref()

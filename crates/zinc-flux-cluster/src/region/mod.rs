@@ -6,6 +6,7 @@
 mod backlog;
 mod changes;
 mod commit_latency;
+mod cut_pacing;
 mod cuts;
 mod failure;
 mod frame_clock;
@@ -104,6 +105,7 @@ pub(crate) struct RegionHost {
     pub(crate) frame_clock: FrameClock,
     frame_router: FrameRouter,
     cut_retention: CutRetention,
+    snapshot_pacer: cut_pacing::SnapshotPacer,
     takeover_budget: takeover::TakeoverBudget,
     timeout_extension: takeover::TimeoutExtension,
     /// Stored histories whose replica has not been loaded yet.
@@ -257,6 +259,7 @@ impl RegionHost {
                 self.condition,
                 &mut self.frame_router,
                 &mut self.takeover_budget,
+                &mut self.snapshot_pacer,
             );
             if (replica.leadership.as_ref())
                 .is_some_and(|leadership| leadership.exchange.needs_current_state(&replica.state))

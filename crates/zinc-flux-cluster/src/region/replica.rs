@@ -10,6 +10,7 @@ use zinc_flux_ledger::RegionState;
 use zinc_flux_replication::LogId;
 
 use super::backlog::Backlog;
+use super::cut_pacing::SnapshotPacer;
 use super::failure::FailureHistory;
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
@@ -103,6 +104,7 @@ impl Replica {
         condition: NodeCondition,
         router: &mut FrameRouter,
         takeover_budget: &mut TakeoverBudget,
+        snapshot_pacer: &mut SnapshotPacer,
     ) -> Option<Duration> {
         if self.leadership.is_none() && condition.is_world_running && self.elected_term.is_some() {
             if let Err(retry_time) =
@@ -116,6 +118,9 @@ impl Replica {
         self.update_electability(context, condition);
         let leadership = self.leadership.as_mut()?;
         leadership.advance_handover(context);
+        let marker_gate = &mut leadership.marker_gate;
+        marker_gate.observe_marker(leadership.exchange.get_received_marker());
+        marker_gate.request_admission(context.now.monotonic, &self.state, snapshot_pacer);
         leadership.advance_writes(context, &self.state);
         if let Some(tracker) = &mut leadership.change_tracker
             && !tracker.serve_readers(context, &self.state)

@@ -19,7 +19,7 @@ const COPY_DURATION: Duration = Duration::from_millis(200);
 const VALUE_COUNT_PER_ACCOUNT: usize = 8;
 
 /// Returns the cost of copying or encoding `state`, in cell values.
-fn count_values(state: &RegionState) -> usize {
+pub(super) fn count_values(state: &RegionState) -> usize {
     state.get_cell_count() as usize * state.get_quantities().len()
         + state.get_accounts().len() * VALUE_COUNT_PER_ACCOUNT
         + state.count_departed_accounts()

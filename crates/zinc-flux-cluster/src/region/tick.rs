@@ -166,7 +166,9 @@ impl Leadership {
             });
         }
         // A host that ticks back to back must not starve the queued commands.
-        self.execute_queued_writes(context, state);
+        if self.marker_gate.is_open() {
+            self.execute_queued_writes(context, state);
+        }
         let mut leader = self
             .leader
             .take()
@@ -174,7 +176,9 @@ impl Leadership {
         let period =
             Duration::try_from_secs_f64((tick_rate.get_hz() * context.config.clock_rate).recip());
         self.next_tick_time = period.ok().and_then(|period| now.checked_add(period));
-        leader.collect_input(&mut self.exchange);
+        if self.marker_gate.is_open() {
+            leader.collect_input(&mut self.exchange);
+        }
         Ok(leader)
     }
 }

@@ -71,6 +71,7 @@ impl Leadership {
     pub fn advance_writes(&mut self, context: &mut Context, state: &RegionState) {
         self.fold_deadline = None;
         while self.handover.is_none()
+            && self.marker_gate.is_open()
             && self.proposed_records.len() < MAX_PIPELINED_RECORD_COUNT
             && self.proposed_bytes < MAX_PIPELINED_BYTES
             && let Some(leader) = &mut self.leader

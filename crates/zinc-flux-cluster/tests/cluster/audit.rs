@@ -9,7 +9,9 @@ use zinc_flux_ledger::audit::{AuditVerdict, Violation};
 use zinc_flux_ledger::{AccountId, RegionContents, RegionId, RegionState};
 
 use crate::harness::TestCluster;
-use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan, build_snapshots, start_world};
+use crate::operator::{
+    CELL_COUNT, INITIAL_CELL_VALUE, build_plan, build_sized_plan, build_snapshots, start_world,
+};
 
 fn download_region(cluster: &mut TestCluster, region: u32, epoch: u64) -> Option<RegionState> {
     let request = Request::Region(RegionId(region), RegionRequest::ReadCutSnapshot { epoch });
@@ -95,6 +97,41 @@ fn scheduled_audits_are_bounded_and_survive_a_failover() {
             .all(|record| record.result.verdict == AuditVerdict::Balanced)
     );
     assert!(records[64].result.epoch > 95);
+}
+
+#[test]
+fn snapshots_of_large_regions_are_encoded_in_separate_steps() {
+    const REGION_COUNT: u32 = 12;
+    let mut cluster = TestCluster::new(1, |_| {});
+    let plan = build_sized_plan(1, REGION_COUNT, 1000.0, 1 << 20);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    cluster.wait_for_ticks(5);
+    let count_snapshots = |cluster: &mut TestCluster| {
+        let core = cluster.get_core(0);
+        (0..REGION_COUNT)
+            .filter_map(|region| core.get_region_state(RegionId(region)))
+            .filter(|state| state.get_cut_snapshot_bytes() > 0)
+            .count()
+    };
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let id = cluster.submit_request(0, Request::Control(request));
+    let mut previous_count = 0;
+    cluster.wait_for(|cluster| {
+        let snapshot_count = count_snapshots(cluster);
+        assert!(
+            snapshot_count <= previous_count + 2,
+            "{previous_count} snapshots became {snapshot_count} in one step"
+        );
+        previous_count = snapshot_count;
+        (snapshot_count == REGION_COUNT as usize).then_some(())
+    });
+    let Ok(Response::Control(ControlResponse::Audit(record))) = cluster.wait_for_response(id)
+    else {
+        panic!("request {id:?} returned no audit");
+    };
+    assert_eq!(record.result.verdict, AuditVerdict::Balanced);
 }
 
 #[test]

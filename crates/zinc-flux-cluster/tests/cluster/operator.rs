@@ -18,8 +18,18 @@ pub const INITIAL_CELL_VALUE: u64 = 1_000_000;
 
 /// Returns a row of `region_count` regions that tick at `tick_hz`.
 pub fn build_plan(node_count: u32, region_count: u32, tick_hz: f64) -> Arc<WorldPlan> {
+    build_sized_plan(node_count, region_count, tick_hz, CELL_COUNT)
+}
+
+/// Like [`build_plan`], with `cell_count` cells per region.
+pub fn build_sized_plan(
+    node_count: u32,
+    region_count: u32,
+    tick_hz: f64,
+    cell_count: u32,
+) -> Arc<WorldPlan> {
     let cells = CellLayout::Uniform {
-        cell_count: CELL_COUNT,
+        cell_count,
         cells_per_border: 2,
     };
     let grid = GridLayout {
@@ -42,14 +52,13 @@ pub fn build_plan(node_count: u32, region_count: u32, tick_hz: f64) -> Arc<World
 }
 
 pub fn build_snapshots(plan: &WorldPlan) -> Vec<Bytes> {
-    let contents = RegionContents {
-        columns: vec![vec![INITIAL_CELL_VALUE; CELL_COUNT as usize]],
-        ..RegionContents::default()
-    };
-    let states = plan
-        .definition
-        .iter_region_definitions()
-        .map(|definition| RegionState::new(&definition, contents.clone()));
+    let states = plan.definition.iter_region_definitions().map(|definition| {
+        let contents = RegionContents {
+            columns: vec![vec![INITIAL_CELL_VALUE; definition.cell_count as usize]],
+            ..RegionContents::default()
+        };
+        RegionState::new(&definition, contents)
+    });
     states
         .map(|state| state.unwrap().encode_snapshot().into())
         .collect()

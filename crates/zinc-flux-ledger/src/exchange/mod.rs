@@ -138,6 +138,11 @@ impl LinkExchange {
         self.idle_until.filter(|&time| time != Duration::MAX)
     }
 
+    /// Returns the marker that the leader logs before it uses the received frames.
+    pub fn get_received_marker(&self) -> CutMarker {
+        self.marker
+    }
+
     /// Returns the number of committed ticks, deferred ones included.
     pub fn get_committed_tick(&self, state: &RegionState) -> u64 {
         self.committed_tick.max(state.tick)

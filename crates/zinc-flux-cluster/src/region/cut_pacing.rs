@@ -1,0 +1,80 @@
+//! Spreads the snapshots of an export or a backup over time.
+//!
+//! A leader encodes its snapshot under the node's lock, when the cut's marker commits. If all of a
+//! node's markers committed together, its peers would suspect it, and the failover would lose the
+//! cut. Invariant: a leader that postpones a marker takes no input from frames or requests, so it
+//! still logs the marker before it uses a frame that carried it. See `journal/wide-inputs.md`.
+
+use std::time::Duration;
+
+use zinc_flux_ledger::{CutMarker, RegionState};
+
+use super::takeover::count_values;
+
+/// The time allowed for encoding one cell value.
+const ENCODING_NS_PER_VALUE: u64 = 5;
+/// Markers are postponed while the admitted snapshots need more than this time.
+const MAX_PENDING_DURATION: Duration = Duration::from_millis(10);
+
+/// The generic cell rate algorithm, for the snapshots of one node.
+#[derive(Default)]
+pub(super) struct SnapshotPacer {
+    /// When the admitted snapshots are expected to be encoded.
+    completion_time: Duration,
+}
+
+impl SnapshotPacer {
+    /// Admits a snapshot of `state`, or returns the time at which to try again.
+    fn admit_snapshot(&mut self, now: Duration, state: &RegionState) -> Result<(), Duration> {
+        if self.completion_time > now + MAX_PENDING_DURATION {
+            return Err(self.completion_time - MAX_PENDING_DURATION);
+        }
+        let duration = Duration::from_nanos(count_values(state) as u64 * ENCODING_NS_PER_VALUE);
+        self.completion_time = self.completion_time.max(now) + duration;
+        Ok(())
+    }
+}
+
+/// Whether one leader may log the markers that it has received.
+pub(super) struct MarkerGate {
+    /// The highest epoch of a received marker that retains a snapshot.
+    requested_epoch: u64,
+    admitted_epoch: u64,
+    /// Present while the marker of `requested_epoch` is postponed.
+    pub retry_time: Option<Duration>,
+}
+
+impl MarkerGate {
+    pub fn new(state: &RegionState) -> Self {
+        Self {
+            requested_epoch: 0,
+            admitted_epoch: state.get_epoch(),
+            retry_time: None,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.retry_time.is_none()
+    }
+
+    pub fn observe_marker(&mut self, marker: CutMarker) {
+        if marker.retains_state {
+            self.requested_epoch = self.requested_epoch.max(marker.epoch);
+        }
+    }
+
+    /// Asks `pacer` to admit the requested snapshot of `state`, if there is one.
+    pub fn request_admission(
+        &mut self,
+        now: Duration,
+        state: &RegionState,
+        pacer: &mut SnapshotPacer,
+    ) {
+        if self.requested_epoch > self.admitted_epoch {
+            self.retry_time = pacer.admit_snapshot(now, state).err();
+            if self.is_open() {
+                self.admitted_epoch = self.requested_epoch;
+            }
+        }
+    }
+}
