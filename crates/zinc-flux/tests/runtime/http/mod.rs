@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod commands;
+mod large_snapshots;
 mod limits;
 mod reads;
 
@@ -31,6 +32,18 @@ impl HttpCluster {
     }
 
     fn start_with_config(node_count: usize, edit_config: impl Fn(&mut HttpConfig)) -> Self {
+        let cluster = Self::start_without_world(node_count, edit_config);
+        let nodes = &cluster.nodes;
+        create_world(&nodes[0], node_count as u32);
+        wait_until(|| {
+            nodes
+                .iter()
+                .all(|node| node.get_cluster_view().is_running())
+        });
+        cluster
+    }
+
+    fn start_without_world(node_count: usize, edit_config: impl Fn(&mut HttpConfig)) -> Self {
         let (directory, mut configs) = write_configs(node_count);
         configs
             .iter_mut()
@@ -40,12 +53,6 @@ impl HttpCluster {
             .iter()
             .map(|config| Node::start(config.clone()).unwrap())
             .collect();
-        create_world(&nodes[0], node_count as u32);
-        wait_until(|| {
-            nodes
-                .iter()
-                .all(|node| node.get_cluster_view().is_running())
-        });
         let urls = configs
             .iter()
             .flat_map(|config| &config.http)
