@@ -43,6 +43,17 @@ The thresholds leave `zirconia.toml` alone on purpose: its fast regions use a fe
    corrupt log loses an arbitrary subset, however, and the rest still carried the newest version, so
    no update repaired it. A manifest now detects that, and the node fetches a whole view.
 
+## 1,000 nodes in virtual time
+
+`thousand_nodes.toml` at `0aa3de1`, with racks of 40 nodes, passed with every correctness field zero. It took 16 minutes,
+48 CPU-minutes and 36 GiB on eight shared vCPUs; an earlier build needed 20 minutes and 48 GiB.
+
+| Fault | Pause, ms | Catch-up, ms |
+|---|---|---|
+| Power loss of a rack for 3 s, at 1 s | 375 | 2 |
+| Partition of nodes 600-799 for 30 s, at 7 s | 374 | 367 |
+| Loss of a machine, at 40 s | 374 | 2 |
+
 ## Cost per node
 
 `equal_load.toml` on an otherwise idle 32-vCPU host, medians of three runs. The busiest node has a

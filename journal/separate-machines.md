@@ -10,6 +10,7 @@ by up to a factor of two. Each figure is one run, and every correctness field wa
 | `zirconia.toml`, `frame_poll_interval_ms = 0` | 200 x 1 core | `419c67e` | 40 ms | None |
 | `thousand_nodes.toml` | 125 x 6 cores | `3ed6c84` | 15.7 ms | Injected machine loss: 664 ms |
 | The same, `frame_poll_interval_ms = 8`: 61.2 cores instead of 63.9 | 125 x 6 cores | `65bf3c9` | 19.6 ms | 406 ms |
+| The same, polling only while commits are fast (the default) | 125 x 6 cores | `f875fbf` | 16.6, 16.0 and 15.2 ms | 384-421 ms; the reports were lost, and only these figures and 31.8 million transfers/s remain |
 
 ## The tail on 200 one-core machines
 
@@ -47,6 +48,58 @@ machines that communicate, and the burst disappears. The same 200 servers, besid
 Two guesses from the first table were thus wrong: zero-filling and the lazy follower both help, and stay. The lower
 priority of the players and the [cheaper handshake](placement.md) were not measured separately. With them and a
 cheaper tick, the network of 201 machines gave 23.5 ms at `1b73b02`.
+
+## Default settings on 200 one-core machines
+
+All runs used `0aa3de1` on one network of 260 machines: 200 servers, a 4-core host 0, 56 hosts for players and three
+spares. The rows are in the order of the runs, and none is omitted.
+
+| Seed | Players on | Load, s | Million transfers/s | Cores | Ticks on time | Border p99, ms | Command p99, ms |
+|---|---|---|---|---|---|---|---|
+| 4101 | Servers | 30 | 3.165 | 8.85 | 99.98% | 13.3 | 41 |
+| 4102 | Servers | 30 | 3.161 | 9.23 | 99.89% | 15.8 | 49 |
+| 4103 | Servers | 30 | 3.150 | 9.18 | 99.64% | **22.9** | 58 |
+| 4201 | Servers | 14, then faults | 3.160 | 9.54 | 99.85% | 16.3 | 51 |
+| 4104 | Own hosts | 30 | 3.153 | 9.32 | 99.73% | **19.0** | 42 |
+| 4105 | Own hosts | 30 | 3.159 | 9.37 | 99.84% | **17.8** | 42 |
+| 4106 | Own hosts | 30 | 3.164 | 9.46 | 99.95% | 14.8 | 39 |
+| 4202 | Own hosts | 14, then faults | 3.165 | 9.50 | 99.98% | 14.3 | 40 |
+| 4301 | Servers | 20 | 3.163 | 9.33 | 99.89% | **16.72** | 52 |
+| 4302 | Servers | 20 | 3.165 | 9.24 | 99.97% | 13.7 | 45 |
+| 4303 | Servers | 20 | 3.165 | 9.24 | 99.97% | 14.5 | 66 |
+| 4203 | Servers | 14, then faults | 3.163 | 9.53 | 99.92% | 14.8 | 62 |
+
+Eight of twelve runs met 16.7 ms, with a median of 15.3 ms and a p50 of 5.0-5.4 ms. That is worse than the 9.9-11.1 ms
+above, although `latency_floor` was the same: 7.5 ms. There were three guesses:
+
+| Guess | Test | Result |
+|---|---|---|
+| The players overload their servers | Seeds 4104-4106 | Wrong: no better on their own hosts. |
+| Frame polling | Seeds 4301-4303, each followed by a run with `frame_poll_interval_ms = 0`: 15.0, 13.4 and 12.3 ms | At most 0.3-2.2 ms, which is less than the drift between runs. Polling saved no CPU here: 9.24-9.33 cores against 9.14-9.26. |
+| A few machines lose their core | Commits per node from the history, and `vmstat` during the same six runs | In seed 4301, four leaders had 67% of the commits above 13 ms. Three of them had the highest steal times of all machines, 9-14% on average and 37-42% in their worst second, against a median of 0.8%. The fourth was the busiest machine, at 51%. |
+
+A tick on those machines already starts 10-14 ms late at p99, before the runtime does anything. The slow machines changed
+within minutes, and the p99 followed time rather than the seed. The earlier network was another set of machines and
+another commit, so a regression between `1e8186e` and `0aa3de1` is not excluded. Moving leaders away from a machine
+with late ticks was not built: tick load does not show steal time, and a set of three machines would have to move
+within the seconds that an episode lasts.
+
+The faults were real: a power loss of 5 s at a 60 Hz leader, a partition of 30 s, and a destroyed 60 Hz leader.
+
+| Seed | Isolated nodes | Power loss: pause, catch-up | Partition | Destroyed machine | Three replicas again, s |
+|---|---|---|---|---|---|
+| 4201 | 40-79 | 389, 14 ms | 174, 599 ms | 407, 411 ms | 11.3 |
+| 4202 | 62-102 | 376, 16 ms | 687, 1,658 ms | 406, 410 ms | 10.7 |
+| 4203 | 62-102 | 370, 9 ms | 369, 965 ms | 398, 402 ms | 10.5 |
+
+The first partition was too easy, because it separated no 60 Hz leader from its followers. The second range does so on
+both ends. Catch-up counts from the first machine that saw the heal; the last saw it 0.2-0.6 s later. The pause of
+687 ms followed the heal, without a leader change; its cause was not determined.
+
+A failed machine loses the observations that it has not uploaded, up to 1.3 s of them. `time_series` and
+`leader_change_pause_ms` therefore show pauses of up to 1.4 s that begin before the fault; `faults[]` counts from the
+observed fault. With players on the servers, the checker skipped the 9,500 accounts of the two failed machines; seed 4202
+checked all 40,000.
 
 ## Errors of the measurement
 
