@@ -17,8 +17,8 @@ use super::protocol::{
     ControlResult, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe, describe_group,
 };
 use super::replica::{can_vote, summarize_replica};
-use super::view::{PageKey, ViewUpdate};
 use super::view_cache::{ViewCache, get_seed_nodes};
+use super::view_pages::{PageKey, ViewUpdate};
 use super::{ClusterView, ControlResponse, DIRECTORY_LEADER, NodeDescriptor};
 use crate::context::Context;
 use crate::region::RegionHost;

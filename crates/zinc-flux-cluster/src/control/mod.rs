@@ -19,6 +19,7 @@ mod request;
 mod status;
 mod view;
 mod view_cache;
+mod view_pages;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
 
-use super::view::ViewUpdate;
+use super::view_pages::ViewUpdate;
 use super::{ControlRequest, ControlResponse, NodeDescriptor, ReplicaNodes, WorldPlan};
 use crate::context::Context;
 use crate::request::{Destination, ReplyTo};

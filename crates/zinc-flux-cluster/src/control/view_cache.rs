@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
-use super::view::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
+use super::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
 use super::{ClusterView, MemberState};
 use crate::context::Context;
 

@@ -14,7 +14,7 @@ use crate::RequestError;
 use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::control::protocol::{NodeReport, PeerRequest, PeerResponse};
-use crate::control::view::ViewUpdate;
+use crate::control::view_pages::ViewUpdate;
 use crate::control::{ClusterView, ControlRequest, NodeDescriptor, Outcome, send_outcome};
 use crate::request::ReplyTo;
 

@@ -1,0 +1,234 @@
+//! Divides a [`ClusterView`] into the pages that nodes exchange and store.
+//!
+//! Invariant: a change costs each node one small page of traffic and disk, whatever the size of
+//! the cluster.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{LogId, NodeId, encode_value};
+
+use super::view::{ClusterView, Member, RegionPlacement};
+
+const MEMBERS_PER_PAGE: u32 = 32;
+/// Small, because every node receives the page of every region that moves.
+const REGIONS_PER_PAGE: u32 = 4;
+/// The number of directory terms from which a view can be updated incrementally.
+const RETAINED_TERM_COUNT: usize = 16;
+
+/// The keys of the node values that hold view pages.
+pub(super) const PAGE_VALUE_KEYS: Range<u32> = 1 << 28..4 << 28;
+/// The key of the node value that holds [`ClusterView::encode_manifest`].
+pub(super) const MANIFEST_VALUE_KEY: u32 = PAGE_VALUE_KEYS.end;
+
+/// The identity of a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum PageKey {
+    Header,
+    World,
+    Tokens,
+    Members(u32),
+    Regions(u32),
+}
+
+impl PageKey {
+    pub(super) fn for_member(node: NodeId) -> Self {
+        Self::Members(node.0 / MEMBERS_PER_PAGE)
+    }
+
+    pub(super) fn for_region(region: RegionId) -> Self {
+        Self::Regions(region.0 / REGIONS_PER_PAGE)
+    }
+
+    /// Returns the key under which a node stores the page in its write-ahead log.
+    pub(super) fn to_node_value_key(self) -> u32 {
+        let (kind, page_index) = match self {
+            Self::Header => (1, 0),
+            Self::World => (1, 1),
+            Self::Tokens => (1, 2),
+            Self::Members(page_index) => (2, page_index),
+            Self::Regions(page_index) => (3, page_index),
+        };
+        kind * PAGE_VALUE_KEYS.start + page_index
+    }
+}
+
+/// One encoded page, as nodes exchange and store it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ViewPage {
+    pub key: PageKey,
+    pub version: LogId,
+    contents: Bytes,
+}
+
+/// The pages that changed after `base_version`, in ascending order of key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ViewUpdate {
+    pub(super) base_version: LogId,
+    pub(super) pages: Vec<ViewPage>,
+}
+
+impl ClusterView {
+    /// Returns the version of the latest change to the tokens or the members.
+    pub fn get_access_version(&self) -> LogId {
+        let pages = self
+            .page_versions
+            .range(PageKey::Tokens..PageKey::Regions(0));
+        pages.map(|(_, &version)| version).max().unwrap_or_default()
+    }
+
+    /// Records that the directory log entry `version` changed the page `key`.
+    pub(super) fn mark_changed(&mut self, key: PageKey, version: LogId) {
+        if version.term != self.version.term {
+            self.term_ends.insert(0, self.version);
+            self.term_ends.truncate(RETAINED_TERM_COUNT);
+            self.page_versions.insert(PageKey::Header, version);
+        }
+        self.version = version;
+        self.page_versions.insert(key, version);
+    }
+
+    /// Returns the pages that bring a view at `base_version` up to this one.
+    pub(super) fn encode_update(&self, base_version: LogId) -> ViewUpdate {
+        // A directory without a world may have one replica and be lost, so nodes do not cache it.
+        if base_version >= self.version || self.world.is_none() {
+            return ViewUpdate::default();
+        }
+        // After a forced recovery of the directory, a view may reflect discarded entries.
+        let is_ancestor = (self.term_ends.iter().chain([&self.version]))
+            .any(|end| end.term == base_version.term && end.index >= base_version.index);
+        let pages = (self.page_versions.iter())
+            .filter(|&(_, &version)| !is_ancestor || version > base_version)
+            .map(|(&key, &version)| ViewPage {
+                key,
+                version,
+                contents: self.encode_page(key),
+            })
+            .collect();
+        ViewUpdate {
+            base_version,
+            pages,
+        }
+    }
+
+    /// Returns a summary that differs from that of any copy with a missing or an older page.
+    pub(super) fn encode_manifest(&self) -> Bytes {
+        let versions = self.page_versions.values();
+        let version_sum: u128 = versions
+            .map(|version| (u128::from(version.term) << 64) + u128::from(version.index))
+            .sum();
+        encode_value(&(self.version, version_sum))
+    }
+
+    fn encode_page(&self, key: PageKey) -> Bytes {
+        match key {
+            PageKey::Header => encode_value(&(&self.directory_nodes, &self.term_ends)),
+            PageKey::World => encode_value(&self.world),
+            PageKey::Tokens => encode_value(&self.tokens),
+            PageKey::Members(page_index) => {
+                let members = self.members.range(NodeId(page_index * MEMBERS_PER_PAGE)..);
+                let page = members.take_while(|&(&node, _)| PageKey::for_member(node) == key);
+                encode_value(&page.collect::<Vec<_>>())
+            }
+            PageKey::Regions(page_index) => {
+                let mut pages = self.regions.chunks(REGIONS_PER_PAGE as usize);
+                encode_value(&pages.nth(page_index as usize).unwrap_or_default())
+            }
+        }
+    }
+
+    /// Applies one page. The pages of an update must be applied in ascending order of key.
+    pub(super) fn apply_page(&mut self, page: &ViewPage) -> postcard::Result<()> {
+        let contents = &page.contents;
+        match page.key {
+            PageKey::Header => {
+                (self.directory_nodes, self.term_ends) = postcard::from_bytes(contents)?
+            }
+            PageKey::World => self.world = postcard::from_bytes(contents)?,
+            PageKey::Tokens => self.tokens = postcard::from_bytes(contents)?,
+            PageKey::Members(_) => self
+                .members
+                .extend(postcard::from_bytes::<Vec<(NodeId, Member)>>(contents)?),
+            PageKey::Regions(page_index) => {
+                let regions: Vec<RegionPlacement> = postcard::from_bytes(contents)?;
+                let start = page_index as usize * REGIONS_PER_PAGE as usize;
+                if start > self.regions.len() {
+                    return Err(postcard::Error::DeserializeBadEncoding);
+                }
+                let end = (start + regions.len()).min(self.regions.len());
+                self.regions.splice(start..end, regions);
+            }
+        }
+        self.page_versions.insert(page.key, page.version);
+        self.version = self.version.max(page.version);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::view::WorldSummary;
+    use super::*;
+
+    fn move_region(view: &mut ClusterView, region: u32, node: u32, [term, index]: [u64; 2]) {
+        view.regions[region as usize].nodes = [NodeId(node)][..].into();
+        view.mark_changed(PageKey::for_region(RegionId(region)), LogId { term, index });
+    }
+
+    fn build_view() -> ClusterView {
+        let world = WorldSummary {
+            name: "test".into(),
+            is_running: true,
+            format_version: 1,
+            quantities: Vec::new(),
+            escrow_bounds: Vec::new(),
+            grid: None,
+            host_parameters: Bytes::new(),
+        };
+        let mut view = ClusterView {
+            world: Some(world),
+            regions: vec![RegionPlacement::default(); 30],
+            ..ClusterView::default()
+        };
+        view.mark_changed(PageKey::World, LogId { term: 1, index: 1 });
+        (0..30).for_each(|region| move_region(&mut view, region, 0, [1, 2]));
+        view
+    }
+
+    /// Updates `copy` from `source`, and returns the number of transferred pages.
+    fn synchronize_view(copy: &mut ClusterView, source: &ClusterView) -> usize {
+        let pages = source.encode_update(copy.version).pages;
+        pages.iter().for_each(|page| copy.apply_page(page).unwrap());
+        assert_eq!(copy, source);
+        pages.len()
+    }
+
+    #[test]
+    fn a_move_transfers_one_page() {
+        let (mut copy, mut source) = (ClusterView::default(), build_view());
+        synchronize_view(&mut copy, &source);
+        move_region(&mut source, 29, 1, [1, 3]);
+        assert_eq!(synchronize_view(&mut copy, &source), 1);
+        assert_eq!(synchronize_view(&mut copy, &source), 0);
+    }
+
+    #[test]
+    fn reverts_an_entry_that_a_recovery_discarded() {
+        let (mut copy, mut source) = (build_view(), build_view());
+        move_region(&mut copy, 0, 1, [1, 3]);
+        move_region(&mut source, 29, 2, [5, 3]);
+        assert!(synchronize_view(&mut copy, &source) > 2);
+    }
+
+    #[test]
+    fn the_manifest_detects_a_missing_page() {
+        let (mut copy, source) = (ClusterView::default(), build_view());
+        let mut pages = source.encode_update(copy.version).pages;
+        pages.pop();
+        pages.iter().for_each(|page| copy.apply_page(page).unwrap());
+        assert_eq!(copy.version, source.version);
+        assert_ne!(copy.encode_manifest(), source.encode_manifest());
+    }
+}
