@@ -105,6 +105,9 @@ run each).
 | One replica set | 60 s, for the 15 of 60 regions in that set | 37 ms |
 | One node from each of three sets (chosen) | 130 ms | 21 ms |
 
+At `0aa3de1`, three seeds on a loaded host kept 99.98% of ticks on time and answered every command. The killed leader's
+failover took 13-15 ms, and the longest pauses were 51, 87 and 174 ms, none of them in the second of a kill.
+
 The second placement gives three nodes two more partners each. It needs nine nodes; in a smaller
 cluster, some regions stop together with the directory. The replacement of a dead directory replica
 does not preserve the separation.

@@ -80,9 +80,14 @@ above, although `latency_floor` was the same: 7.5 ms. There were three guesses:
 
 A tick on those machines already starts 10-14 ms late at p99, before the runtime does anything. The slow machines changed
 within minutes, and the p99 followed time rather than the seed. The earlier network was another set of machines and
-another commit, so a regression between `1e8186e` and `0aa3de1` is not excluded. Moving leaders away from a machine
-with late ticks was not built: tick load does not show steal time, and a set of three machines would have to move
-within the seconds that an episode lasts.
+another commit, so a regression between `1e8186e` and `0aa3de1` is not excluded.
+
+Two remedies were considered and not built:
+
+- Hedging earlier than after 10 ms helps only a healthy leader with a slow eager follower. Those leaders had 6% of the
+  slow commits of seed 4301, and eager followers gained nothing above.
+- Moving leaders off a machine with late ticks would help, but tick load does not show steal time, so the directory
+  needs another measure. The drift between runs is as large as the possible gain, so it takes many runs to evaluate.
 
 The faults were real: a power loss of 5 s at a 60 Hz leader, a partition of 30 s, and a destroyed 60 Hz leader.
 
