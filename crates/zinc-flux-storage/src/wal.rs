@@ -82,6 +82,8 @@ pub struct Wal {
     open_position: u64,
     first_live_position: u64,
     next_scan_position: u64,
+    /// The size limit at the latest compaction scan.
+    size_limit: u64,
     dirty_commit_groups: Vec<u32>,
     checkpoint_requests: VecDeque<u32>,
     /// Estimated size of the checkpoints requested since the last batch.
@@ -99,9 +101,10 @@ impl Wal {
             spare_buffer: Some(AlignedBuffer::default()),
             open_batch_number: 1,
             open_position: end_position,
-            // The first batch runs a compaction scan, which sets both.
+            // The first batch runs a compaction scan, which sets these three.
             first_live_position: 0,
             next_scan_position: 0,
+            size_limit: 0,
             dirty_commit_groups: Vec::new(),
             checkpoint_requests: VecDeque::new(),
             requested_checkpoint_bytes: 0,
@@ -229,6 +232,11 @@ impl Wal {
         let group = self.checkpoint_requests.pop_front()?;
         self.requested_checkpoint_bytes += self.live.groups[&group].estimate_checkpoint_bytes();
         Some(group)
+    }
+
+    /// Returns whether the log exceeds its size limit by half, so that checkpoints must not be postponed.
+    pub fn is_compaction_overdue(&self) -> bool {
+        self.open_position - self.first_live_position > self.size_limit + self.size_limit / 2
     }
 
     /// Returns the number of the batch that the next write joins, from 1.
@@ -434,6 +442,7 @@ impl Wal {
             .map_or(open_position, |&(position, _)| position);
         self.first_live_position = first_live_position.min(first_base_position);
         self.next_scan_position = open_position + size_limit / COMPACTION_SCANS_PER_CYCLE;
+        self.size_limit = size_limit;
         self.checkpoint_requests = bases
             .into_iter()
             .take_while(|&(position, _)| position < cutoff_position)

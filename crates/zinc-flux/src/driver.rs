@@ -276,7 +276,7 @@ impl Driver {
             let mut responses = state.take_responses();
             let is_idle =
                 state.writer.is_some() && state.pending_batch.is_none() && responses.is_empty();
-            if is_idle && state.core.process_idle_work() {
+            if is_idle && state.core.process_idle_work(|| self.clock.get_time()) {
                 self.process_inputs(&mut state, self.clock.get_time())?;
                 responses = state.take_responses();
             }

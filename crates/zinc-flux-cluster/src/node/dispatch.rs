@@ -13,9 +13,7 @@ use crate::{FatalError, RegionRequest, Request, RequestId, RequestResult};
 impl NodeCore {
     pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
         self.context.run_request_timers();
-        self.context
-            .replication
-            .set_checkpoints_paused(!self.is_between_frames());
+        self.update_checkpoint_pause();
         self.regions.run_timers(&mut self.context)?;
         loop {
             self.context.replication.process(self.context.now.monotonic);

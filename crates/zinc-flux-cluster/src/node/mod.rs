@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod host;
+mod idle;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -141,29 +142,6 @@ impl NodeCore {
         if self.fatal_error.is_none() {
             self.fatal_error = self.run_until_idle().err();
         }
-    }
-
-    /// Uses an idle period for work that would otherwise delay a later commit. A driver may call it
-    /// when the outputs are sent and no write is in flight. If it returns true, call `process`.
-    pub fn process_idle_work(&mut self) -> bool {
-        if self.fatal_error.is_some()
-            || !self.is_between_frames()
-            || self.regions.is_tick_in_progress()
-        {
-            return false;
-        }
-        let result = self.regions.apply_due_backlogs(&mut self.context);
-        let has_applied = result.unwrap_or_else(|error| {
-            self.fatal_error = Some(error);
-            true
-        });
-        has_applied
-            | self.context.replication.expedite_lazy_followers()
-            | self.control.expedite_report(&self.context, &self.regions)
-    }
-
-    fn is_between_frames(&self) -> bool {
-        (self.regions.frame_clock).is_between_frames(self.context.now.monotonic)
     }
 
     /// Returns the monotonic time at which [`process`](Self::process) must run even without input.

@@ -28,10 +28,6 @@ const DUE_BACKLOG_BYTES: usize = 96 << 10;
 const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(250);
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// One idle period starts no further backlog after this much, so that new input waits briefly.
-const IDLE_BUDGET_BYTES: usize = 512 << 10;
-/// What loading a region into the CPU cache counts against that budget.
-const REGION_COST_BYTES: usize = 16 << 10;
 
 /// The committed records that one replica has not applied.
 #[derive(Default)]
@@ -81,13 +77,6 @@ impl BacklogQueue {
                 .remove(&(std::mem::replace(&mut backlog.due_time, now), region));
             self.regions.insert((now, region));
         }
-    }
-
-    fn find_due_region(&self, time: Duration) -> Option<RegionId> {
-        self.regions
-            .first()
-            .filter(|&&(due_time, _)| due_time <= time)
-            .map(|&(_, region)| region)
     }
 }
 
@@ -153,7 +142,7 @@ impl RegionHost {
         Some(state)
     }
 
-    pub(super) fn apply_backlog(
+    pub(crate) fn apply_backlog(
         &mut self,
         context: &mut Context,
         region: RegionId,
@@ -198,25 +187,16 @@ impl RegionHost {
         context: &mut Context,
     ) -> Result<(), FatalError> {
         let time = context.now.monotonic.saturating_sub(MAX_BACKLOG_LATENESS);
-        while let Some(region) = self.backlogs.find_due_region(time) {
+        while let Some(region) = self.find_due_backlog(time) {
             self.apply_backlog(context, region)?;
         }
         Ok(())
     }
 
-    /// Applies some of the due backlogs, and returns whether there were any.
-    pub(crate) fn apply_due_backlogs(&mut self, context: &mut Context) -> Result<bool, FatalError> {
-        let (now, mut cost_bytes) = (context.now.monotonic, 0);
-        while let Some(region) = self.backlogs.find_due_region(now) {
-            if cost_bytes >= IDLE_BUDGET_BYTES {
-                self.frame_clock.request_wake(now);
-                break;
-            }
-            let previous_bytes = self.backlogs.byte_count;
-            self.apply_backlog(context, region)?;
-            cost_bytes += REGION_COST_BYTES + previous_bytes - self.backlogs.byte_count;
-        }
-        Ok(cost_bytes > 0)
+    /// Returns the region whose backlog has been due the longest at `time`.
+    pub(crate) fn find_due_backlog(&self, time: Duration) -> Option<RegionId> {
+        let &(due_time, region) = self.backlogs.regions.first()?;
+        (due_time <= time).then_some(region)
     }
 
     fn apply_record(

@@ -15,6 +15,7 @@ pub(crate) struct FrameClock {
     tick_count: u32,
     is_busy: bool,
     was_busy: bool,
+    has_idle_period_begun: bool,
     wake_time: Option<Duration>,
 }
 
@@ -27,6 +28,7 @@ impl FrameClock {
         if now >= self.get_idle_end() {
             (self.start_time, self.period) = (now, period);
             (self.tick_count, self.was_busy) = (0, self.is_busy);
+            self.has_idle_period_begun = false;
         }
         self.period = self.period.min(period);
         self.tick_count += 1;
@@ -51,6 +53,11 @@ impl FrameClock {
     /// Returns whether background work that starts at `now` is unlikely to delay a frame.
     pub fn is_between_frames(&self, now: Duration) -> bool {
         !self.is_busy(now) || (self.get_idle_start()..self.get_idle_end()).contains(&now)
+    }
+
+    /// Returns true once per frame of a busy node, and always for another node.
+    pub fn poll_idle_start(&mut self, now: Duration) -> bool {
+        !self.is_busy(now) || !std::mem::replace(&mut self.has_idle_period_begun, true)
     }
 
     /// Asks the driver to run the node again as soon as it has polled for input.

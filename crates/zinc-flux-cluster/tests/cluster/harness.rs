@@ -262,7 +262,7 @@ impl TestCluster {
             return;
         }
         core.process(now);
-        if core.process_idle_work() {
+        if core.process_idle_work(|| now) {
             core.process(now);
         }
         assert!(

@@ -39,7 +39,10 @@ impl Replication {
         }
         self.advance_dirty_replicas();
         self.flush_lazy_followers();
-        self.start_snapshots();
+        if !self.are_checkpoints_paused {
+            self.start_checkpoints();
+        }
+        self.start_snapshot_transfers();
         self.advance_dirty_replicas();
         if is_heartbeat_due {
             self.context.peers.send_heartbeats(now, interval / 2);
@@ -186,15 +189,21 @@ impl Replication {
         }
     }
 
-    fn start_snapshots(&mut self) {
-        let context = &mut self.context;
-        while !self.are_checkpoints_paused
-            && let Some(key) = context.disk.wal.poll_checkpoint_request()
-        {
+    /// Requests one batch of the snapshots that compact the log, even while they are paused.
+    /// Returns whether there was any.
+    pub fn start_checkpoints(&mut self) -> bool {
+        let mut has_request = false;
+        while let Some(key) = self.context.disk.wal.poll_checkpoint_request() {
+            has_request = true;
             if let Some(replica) = self.groups.replicas.get_mut(&crate::GroupId(key)) {
-                replica.start_checkpoint(context);
+                replica.start_checkpoint(&mut self.context);
             }
         }
+        has_request
+    }
+
+    fn start_snapshot_transfers(&mut self) {
+        let context = &mut self.context;
         while !context.snapshot_queue.is_empty() {
             let mut total_bytes = 0;
             self.snapshot_senders.retain(|group| {

@@ -220,7 +220,7 @@ impl Process {
             }
         }
         self.core.process(now);
-        if self.pending_write.is_none() && self.core.process_idle_work() {
+        if self.pending_write.is_none() && self.core.process_idle_work(|| now) {
             self.core.process(now);
         }
         if let Some(error) = self.core.get_fatal_error() {
