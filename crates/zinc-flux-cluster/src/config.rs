@@ -93,6 +93,9 @@ pub struct Tuning {
     /// The ticks per frame from which a node postpones background work to the middle of the frame.
     /// That costs one wake-up per frame.
     pub busy_tick_count: u32,
+    /// The longest time for which a log write waits so that this node's ticks and those of its
+    /// peers share a sync; 0 syncs at once. `journal/commit-path.md` has the trade-off.
+    pub sync_merge_delay_us: u64,
 }
 
 impl Tuning {
@@ -122,6 +125,7 @@ impl Default for Tuning {
             rate_matching: true,
             frame_poll_interval_ms: 8,
             busy_tick_count: 8,
+            sync_merge_delay_us: 2000,
         }
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_storage::{GroupSnapshot, Wal, WriteBatch};
 
 use crate::message::{NodeMessage, ReplicaReport, encode_value, is_membership_entry};
+use crate::sync_merge::SyncMerger;
 use crate::{GroupId, LogId, NodeId, ReplicaId};
 
 /// Further messages that wait for one batch are dropped, like lost packets.
@@ -50,6 +51,7 @@ pub(crate) struct BatchWaiters {
 
 pub(crate) struct Disk {
     pub wal: Wal,
+    pub sync_merger: SyncMerger,
     open_waiters: BatchWaiters,
     in_flight_waiters: BatchWaiters,
     sync_started_at: Option<Duration>,
@@ -60,9 +62,10 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(wal: Wal) -> Self {
+    pub fn new(wal: Wal, sync_merge_delay: Duration) -> Self {
         Self {
             wal,
+            sync_merger: SyncMerger::new(sync_merge_delay),
             open_waiters: BatchWaiters::default(),
             in_flight_waiters: BatchWaiters::default(),
             sync_started_at: None,
@@ -104,6 +107,11 @@ impl Disk {
         self.last_written_batch
     }
 
+    /// Whether the open batch holds anything but checkpoints.
+    pub fn has_open_write(&self) -> bool {
+        self.last_written_batch == self.wal.get_open_batch_number()
+    }
+
     pub fn is_synced(&self, batch: u64) -> bool {
         batch <= self.synced_batch
     }
@@ -134,7 +142,13 @@ impl Disk {
         }
     }
 
-    pub fn take_batch(&mut self, now: Duration) -> Option<WriteBatch> {
+    pub fn take_batch(&mut self, now: Duration, has_staged_entries: bool) -> Option<WriteBatch> {
+        let is_busy = self.sync_started_at.is_some();
+        if !self.wal.has_pending_writes()
+            || !self.sync_merger.poll_sync(now, has_staged_entries, is_busy)
+        {
+            return None;
+        }
         let batch = self.wal.take_batch()?;
         self.in_flight_waiters = std::mem::take(&mut self.open_waiters);
         self.sync_started_at = Some(now);

@@ -21,6 +21,7 @@ mod peers;
 mod replica;
 mod replication;
 mod status;
+mod sync_merge;
 
 pub use config::ReplicationConfig;
 pub use event::{GroupEvent, SnapshotRequest};

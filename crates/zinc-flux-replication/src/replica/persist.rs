@@ -29,6 +29,9 @@ impl Replica {
                 last_id,
             });
             self.last_write_batch = context.disk.get_last_written_batch();
+            if self.leadership.is_none() {
+                context.disk.sync_merger.record_follower_write(context.now);
+            }
             if self.membership.voters.len() < FULL_VOTER_COUNT {
                 // A learner that is ahead of every voter would set a log floor that none can reach.
                 self.leader_barrier_batch = self.last_write_batch;

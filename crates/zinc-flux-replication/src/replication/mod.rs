@@ -106,11 +106,11 @@ impl Replication {
         let history = history.map(|data| postcard::from_bytes(data)).transpose()?;
         let mut random = fastrand::Rng::with_seed(config.seed);
         let context = Context {
-            config,
             now,
             peers: Peers::new(history.unwrap_or_default(), random.fork()),
             random,
-            disk: Disk::new(wal),
+            disk: Disk::new(wal, config.sync_merge_delay),
+            config,
             is_disk_stalled: false,
             has_route_changes: true,
             lazy_scheduler: Default::default(),
@@ -124,7 +124,6 @@ impl Replication {
             context,
             groups: ReplicaSet::default(),
             staged_groups: Vec::new(),
-
             are_checkpoints_paused: false,
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),
@@ -242,9 +241,16 @@ impl Replication {
         &mut self.context.peers.outbox
     }
 
-    /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
+    /// Removes the next batch to write, unless nothing is pending, a batch is in flight, or the
+    /// batch waits for `sync_merge_delay`. Call it before `get_next_timeout`.
     pub fn take_write_batch(&mut self, now: Duration) -> Option<WriteBatch> {
-        self.context.disk.take_batch(now)
+        // Postponed checkpoints join the next batch instead of costing a sync.
+        if self.are_checkpoints_paused && !self.context.disk.has_open_write() {
+            return None;
+        }
+        self.context
+            .disk
+            .take_batch(now, !self.staged_groups.is_empty())
     }
 
     /// Stores a value of this node in the next batch. `key` must be below `u32::MAX`.

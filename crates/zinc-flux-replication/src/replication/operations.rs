@@ -103,6 +103,9 @@ impl Replication {
 
     /// Makes the next `process` write and send every staged entry.
     pub fn flush_staged_entries(&mut self) {
+        if !self.staged_groups.is_empty() {
+            self.context.disk.sync_merger.record_flush();
+        }
         self.groups
             .prefetch_replicas(self.staged_groups.iter().copied());
         for group in self.staged_groups.drain(..) {

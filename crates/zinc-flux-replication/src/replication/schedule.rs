@@ -91,6 +91,7 @@ impl Replication {
         timer
             .into_iter()
             .chain(silence)
+            .chain(self.context.disk.sync_merger.get_deadline())
             .fold(self.next_heartbeat_at, Duration::min)
     }
 
