@@ -234,9 +234,9 @@ impl Wal {
         Some(group)
     }
 
-    /// Returns whether the log exceeds its size limit by half, so that checkpoints must not be postponed.
+    /// Returns whether the log exceeds its size limit by a quarter, so that checkpoints must not be postponed.
     pub fn is_compaction_overdue(&self) -> bool {
-        self.open_position - self.first_live_position > self.size_limit + self.size_limit / 2
+        self.open_position - self.first_live_position > self.size_limit + self.size_limit / 4
     }
 
     /// Returns the number of the batch that the next write joins, from 1.
