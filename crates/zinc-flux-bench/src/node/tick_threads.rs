@@ -1,4 +1,4 @@
-//! Runs the due ticks of a benchmark node, on several threads if a frame has many.
+//! Runs the due ticks of a benchmark node, on several threads if a frame has much work.
 //!
 //! Invariant: a tick's observation is in the parent's pipe before the tick is committed, so a kill
 //! cannot hide a tick that took effect.
@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use zinc_flux::{Batch, NodeHandle, SchedulerOptions, Tick};
 use zinc_flux_workload::{DueTick, FrameLoop, GeneratorTimer, Observation, Plan, TickGenerator};
@@ -17,8 +17,10 @@ use super::sampler::SampledTimer;
 use crate::clock::RunClock;
 use crate::framing::encode_message;
 
-/// Fewer ticks take less time than waking a thread for them is worth.
-const MIN_TICKS_PER_THREAD: usize = 16;
+/// Less work is not worth waking a thread, which starts with cold caches.
+const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(1250);
+/// Each job contributes this fraction, inverted, to the smoothed tick cost.
+const COST_SMOOTHING_DIVISOR: u32 = 16;
 
 /// What all threads of a node share.
 struct SharedState {
@@ -53,16 +55,23 @@ struct Worker {
     shared: Arc<SharedState>,
     generator: TickGenerator,
     output_buffer: Vec<u8>,
+    /// The smoothed duration of one tick on this thread.
+    tick_cost: Duration,
 }
 
 impl Worker {
     fn run_job(&mut self, job: Arc<Job>) -> JobResult {
-        let mut timer = SampledTimer::default();
+        let (mut timer, start_time, mut tick_count) = (SampledTimer::default(), Instant::now(), 0);
         while let Some(due) = self.poll_tick(&job) {
             // Backpressure or a lost leadership skips the tick, which the report counts as late.
             if let Ok(tick) = job.batch.begin_tick(due.region) {
                 self.run_tick(tick, due, &mut timer)?;
+                tick_count += 1;
             }
+        }
+        if let Some(cost) = start_time.elapsed().checked_div(tick_count) {
+            self.tick_cost =
+                (self.tick_cost * (COST_SMOOTHING_DIVISOR - 1) + cost) / COST_SMOOTHING_DIVISOR;
         }
         Ok(timer.total_time)
     }
@@ -112,6 +121,7 @@ impl TickThreads {
             shared: Arc::new(shared),
             generator: TickGenerator::new(plan),
             output_buffer: Vec::new(),
+            tick_cost: Duration::ZERO,
         };
         let mut channels = Vec::new();
         for _ in 1..thread_count {
@@ -154,7 +164,9 @@ impl TickThreads {
             clock,
             end_time: now + SchedulerOptions::default().max_batch_duration,
         });
-        self.active_count = (due_count / MIN_TICKS_PER_THREAD)
+        let work = self.worker.tick_cost * due_count as u32;
+        self.active_count = (work.div_duration_f64(MIN_WORK_PER_THREAD) as usize)
+            .min(due_count)
             .saturating_sub(1)
             .min(self.channels.len());
         for (job_sender, _) in &self.channels[..self.active_count] {
