@@ -7,7 +7,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard, TryLockError};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -76,6 +76,9 @@ pub(crate) struct Driver {
     pub clock: Arc<dyn Clock>,
     poller: Poller,
     state: Mutex<DriverState>,
+    /// Held by an I/O thread while it waits for `state`, which is not a fair lock. Without it, a
+    /// thread with a series of long steps would keep packets and finished syncs from the core.
+    io_turnstile: Mutex<()>,
     /// Signals a stop, a lifecycle event, or any event while `event_waiter_count` is positive.
     state_changed: Condvar,
 }
@@ -120,6 +123,7 @@ impl Driver {
             clock,
             poller,
             state: Mutex::new(state),
+            io_turnstile: Mutex::new(()),
             state_changed: Condvar::new(),
         }
     }
@@ -185,8 +189,12 @@ impl Driver {
         })
     }
 
-    /// Runs the node on a host thread, and leaves any disk write to an I/O thread.
+    /// Runs the node on a host thread, and leaves any disk write to an I/O thread. An I/O thread that
+    /// already waits for the lock runs the node instead.
     pub fn process_host_input(&self, mut state: StateGuard<'_>, now: Now) {
+        if matches!(self.io_turnstile.try_lock(), Err(TryLockError::WouldBlock)) {
+            return;
+        }
         let had_batch = state.pending_batch.is_some();
         let mut result = self.process_inputs(&mut state, now);
         let requires_wake = !had_batch && state.pending_batch.is_some();
@@ -262,10 +270,15 @@ impl Driver {
         );
     }
 
+    fn lock_io_state(&self) -> Option<(StateGuard<'_>, Now)> {
+        let _turn = self.io_turnstile.lock();
+        self.lock_running_state()
+    }
+
     fn run_io_loop(&self) -> Result<(), NodeFailure> {
         let mut socket_events = Vec::new();
         let mut completed_write = None;
-        while let Some((mut state, now)) = self.lock_running_state() {
+        while let Some((mut state, now)) = self.lock_io_state() {
             match completed_write.take() {
                 Some((writer, batch, duration)) => {
                     state.handle_batch_synced(now, writer, batch, duration)

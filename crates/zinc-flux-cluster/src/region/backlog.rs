@@ -16,7 +16,7 @@ use zinc_flux_prefetch::{prefetch_slice, prefetch_spare_capacity};
 use zinc_flux_replication::LogId;
 
 use super::RegionHost;
-use super::takeover::is_large_region;
+use super::takeover::{MAX_VALUE_COUNT, count_values, is_large_region};
 use crate::FatalError;
 use crate::context::Context;
 
@@ -187,7 +187,11 @@ impl RegionHost {
         context: &mut Context,
     ) -> Result<(), FatalError> {
         let time = context.now.monotonic.saturating_sub(MAX_BACKLOG_LATENESS);
-        while let Some(region) = self.find_due_backlog(time) {
+        let mut value_count = 0;
+        while value_count < MAX_VALUE_COUNT
+            && let Some(region) = self.find_due_backlog(time)
+        {
+            value_count += self.get_state(region).map_or(0, count_values);
             self.apply_backlog(context, region)?;
         }
         Ok(())

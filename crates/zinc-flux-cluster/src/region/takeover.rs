@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zinc_flux_ledger::RegionState;
 
-/// One call of `process` starts no further leadership after this many cell values.
-const MAX_VALUE_COUNT: usize = 1 << 20;
+/// One call of `process` starts no further leadership or overdue backlog after this many cell values.
+pub(super) const MAX_VALUE_COUNT: usize = 1 << 20;
 /// The delay after which a deferred leadership is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 /// The time allowed for copying or encoding `MAX_VALUE_COUNT` values on a loaded host.
