@@ -95,6 +95,47 @@ outages of 12 nodes and 20 seeds, where the mean is 15 replicas:
 The cost is up to two more snapshots for the first region of a new set. Moving followers for their own sake was not
 built: it splits replica sets.
 
+## Memory and disk in long runs
+
+`soak.toml` rises for most of its 30 minutes, which does not distinguish a slow warm-up from a leak. A build of `3dfb701`
+with a counting allocator therefore ran it without faults, and for an hour with its faults twice (one machine loss), both
+on tmpfs. The figures are sums over all nodes in MiB, as medians per 5 minutes, without quarantined logs.
+
+| Run | Measure | MiB |
+|---|---|---|
+| `0aa3de1`, seed 17 | RSS | 865, 974, 1,024, 1,146, 1,201, 1,244 |
+| | Disk | 470, 893, 1,023, 1,134, 1,192, 1,206 |
+| `cd85e7e`, seed 6211 | RSS | 860, 975, 1,045, 1,124, 1,145, 1,170 |
+| | Disk | 455, 884, 1,079, 1,146, 1,150, 1,220 |
+| No faults, 40 minutes | Allocated | 164, 249, 283, 289, 291, 294, 296, 298 |
+| | RSS | 781, 905, 1,000, 1,027, 1,026, 1,027, 1,031, 1,040 |
+| | Disk | 445, 880, 1,105, 1,124, 1,154, 1,168, 1,166, 1,170 |
+| Faults, 60 minutes | Allocated | 178, 269, 335, 357, 370, 382, 384, 366 |
+| | RSS | 838, 1,013, 1,042, 1,116, 1,127, 1,213, 1,282, 1,257 |
+| | Disk | 473, 909, 1,019, 1,119, 1,135, 1,175, 1,177, 1,207 |
+
+- The steep rise ends after 10 minutes, the retention time of idempotency keys. The log's limit is six times the
+  snapshots, which contain the keys, so the disk follows. The remaining 0.4 MiB per minute without faults fits regions
+  with few commands, which retain 4,096 keys of any age; that was not verified.
+- The peaks of one node (up to 149 MiB allocated and 276 MiB resident) last about a second and coincide with its restarts,
+  when it replays its log.
+- The unexplained disk peak of an earlier run has the size of a quarantined log. Those were 94-208 MiB here, and a node
+  keeps only one.
+
+## Planned moves
+
+The pause is the time from the old leader's release to the new leader's acquisition, in the histories of the two
+30-minute runs above. Moves are the handovers outside any fault: failback and balancing.
+
+| Run | Moves: count, p50, maximum | Rolling restarts |
+|---|---|---|
+| Seed 17, on eight vCPUs beside the 1,000-node simulation | 280, 4.7 ms, **69 ms** | 166, 6.0 ms, 15 ms |
+| Seed 6211, beside the two runs on tmpfs | 278, 6.6 ms, 42 ms | 170, 8.9 ms, 23 ms |
+
+The five pauses above 50 ms were one failback of five regions, to a node that had restarted 3 s earlier. Other nodes
+committed normally meanwhile, and the cause was not determined. `max_region_pause_ms` of a rolling restart reached 172 and
+52 ms in these runs, because it also counts the slow commits of every other region.
+
 ## Without the directory
 
 In `directory_outage.toml` the directory's three nodes stop for 60 s (12 processes, a loaded host, one
