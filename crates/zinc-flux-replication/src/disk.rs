@@ -107,11 +107,6 @@ impl Disk {
         self.last_written_batch
     }
 
-    /// Whether the open batch holds anything but checkpoints.
-    pub fn has_open_write(&self) -> bool {
-        self.last_written_batch == self.wal.get_open_batch_number()
-    }
-
     pub fn is_synced(&self, batch: u64) -> bool {
         batch <= self.synced_batch
     }
@@ -142,11 +137,23 @@ impl Disk {
         }
     }
 
-    pub fn take_batch(&mut self, now: Duration, has_staged_entries: bool) -> Option<WriteBatch> {
-        let is_busy = self.sync_started_at.is_some();
-        if !self.wal.has_pending_writes()
-            || !self.sync_merger.poll_sync(now, has_staged_entries, is_busy)
-        {
+    pub fn take_batch(
+        &mut self,
+        now: Duration,
+        has_staged_entries: bool,
+        are_checkpoints_paused: bool,
+    ) -> Option<WriteBatch> {
+        // Postponed checkpoints join the next batch instead of costing a sync.
+        let has_due_write = if are_checkpoints_paused {
+            self.last_written_batch == self.wal.get_open_batch_number()
+        } else {
+            self.wal.has_pending_writes()
+        };
+        if !has_due_write {
+            self.sync_merger.cancel_wait();
+            return None;
+        }
+        if !(self.sync_merger).poll_sync(now, has_staged_entries, self.sync_started_at.is_some()) {
             return None;
         }
         let batch = self.wal.take_batch()?;

@@ -70,6 +70,11 @@ impl SyncMerger {
         true
     }
 
+    /// Records that no write is due, so that no past deadline wakes the node.
+    pub fn cancel_wait(&mut self) {
+        (self.open_since, self.deadline) = (None, None);
+    }
+
     /// Returns when the batch that the last poll held back must be polled again.
     pub fn get_deadline(&self) -> Option<Duration> {
         self.deadline

@@ -244,13 +244,8 @@ impl Replication {
     /// Removes the next batch to write, unless nothing is pending, a batch is in flight, or the
     /// batch waits for `sync_merge_delay`. Call it before `get_next_timeout`.
     pub fn take_write_batch(&mut self, now: Duration) -> Option<WriteBatch> {
-        // Postponed checkpoints join the next batch instead of costing a sync.
-        if self.are_checkpoints_paused && !self.context.disk.has_open_write() {
-            return None;
-        }
-        self.context
-            .disk
-            .take_batch(now, !self.staged_groups.is_empty())
+        let has_staged_entries = !self.staged_groups.is_empty();
+        (self.context.disk).take_batch(now, has_staged_entries, self.are_checkpoints_paused)
     }
 
     /// Stores a value of this node in the next batch. `key` must be below `u32::MAX`.
