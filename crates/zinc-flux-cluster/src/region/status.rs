@@ -38,7 +38,7 @@ pub struct RegionStatus {
 pub struct DegradedLink {
     /// The region on the other side.
     pub peer: RegionId,
-    /// The quantities whose outflow is at the escrow bound.
+    /// The quantities whose escrow bound refused outflow in the latest tick.
     pub throttled_quantities: Vec<QuantityId>,
     /// Whether the border is halted until an operator reconciles it.
     pub is_halted: bool,
@@ -94,12 +94,6 @@ impl DegradedLink {
         if !is_halted && !link.is_throttled && link.credit_refusal.is_none() {
             return None;
         }
-        // Acknowledgements since the throttled tick may have lowered every fraction below 1.
-        let threshold = list_escrow_fractions(&link).fold(0.0, f32::max).min(1.0);
-        let throttled_quantities = ((0..).map(QuantityId).zip(list_escrow_fractions(&link)))
-            .filter(|&(_, fraction)| link.is_throttled && fraction >= threshold)
-            .map(|(quantity, _)| quantity)
-            .collect();
         let overflowing_cell = match link.credit_refusal {
             Some(Refusal::BalanceOverflow {
                 location: Location::Cell(cell),
@@ -110,7 +104,7 @@ impl DegradedLink {
         };
         Some(Self {
             peer: link.peer,
-            throttled_quantities,
+            throttled_quantities: link.throttled_quantities,
             is_halted,
             overflowing_cell,
             credit_refusal: link.credit_refusal,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionStatus, RegionTick};
-use zinc_flux_ledger::{LinkId, RegionId};
+use zinc_flux_cluster::{RegionRequest, RegionStatus, RegionTick, Request};
+use zinc_flux_ledger::{LinkId, QuantityDefinition, RegionId};
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::start_world;
@@ -13,8 +13,16 @@ const LINK: LinkId = LinkId(0);
 const BOUND: u64 = 100_000;
 
 fn commit_tick(cluster: &mut TestCluster, physics: impl FnOnce(&mut RegionTick)) {
+    commit_region_tick(cluster, REGION, physics);
+}
+
+fn commit_region_tick(
+    cluster: &mut TestCluster,
+    region: RegionId,
+    physics: impl FnOnce(&mut RegionTick),
+) {
     let now = cluster.get_now();
-    let mut tick = cluster.get_core(0).begin_tick(now, REGION).unwrap();
+    let mut tick = cluster.get_core(0).begin_tick(now, region).unwrap();
     physics(&mut tick);
     cluster
         .get_core(0)
@@ -53,5 +61,23 @@ fn escrow_fraction_includes_the_latest_tick() {
     let _open_tick = cluster.get_core(0).begin_tick(now, REGION).unwrap();
     let status = get_status(&mut cluster);
     assert_eq!(status.escrow_fraction, 1.0);
+    assert_eq!(status.degraded_links[0].throttled_quantities, [ORE]);
+}
+
+#[test]
+fn only_refused_quantities_are_throttled_after_an_acknowledgement() {
+    let mut cluster = start_world(1, 2);
+    cluster.is_ticking = false;
+    let registry = ["ore", "gems"].map(|name| (QuantityDefinition::new(name), BOUND));
+    let request = Request::Region(REGION, RegionRequest::AddQuantities(registry.into()));
+    cluster.execute_request(0, request).unwrap();
+    commit_tick(&mut cluster, |tick| {
+        tick.set_link_bound(LINK, ORE, BOUND).unwrap()
+    });
+    commit_send(&mut cluster, 2 * BOUND);
+
+    commit_region_tick(&mut cluster, RegionId(1), |_| ());
+    let status = get_status(&mut cluster);
+    assert_eq!((status.quantity_count, status.escrow_fraction), (2, 0.0));
     assert_eq!(status.degraded_links[0].throttled_quantities, [ORE]);
 }

@@ -28,7 +28,7 @@ pub use transmit::OutgoingFrame;
 use zinc_flux_prefetch::{prefetch_slice, prefetch_struct};
 
 use crate::{
-    CutMarker, HaltCause, LedgerConfig, LinkId, QuantityDefinition, Refusal, RegionId,
+    CutMarker, HaltCause, LedgerConfig, LinkId, QuantityDefinition, QuantityId, Refusal, RegionId,
     RegionLeader, RegionState, TickRate,
 };
 
@@ -53,6 +53,8 @@ pub struct LinkStatus {
     pub parcel_count: usize,
     /// Whether a bound refused outflow in the latest tick.
     pub is_throttled: bool,
+    /// The quantities whose bound did so.
+    pub throttled_quantities: Vec<QuantityId>,
     /// Why the sending end is halted.
     pub outbound_halt: Option<HaltCause>,
     /// Why the receiving end is halted.
@@ -236,7 +238,8 @@ impl LinkExchange {
                 .iter()
                 .filter(|parcel| parcel.sequence > acknowledged_sequence)
                 .count(),
-            is_throttled: session.is_throttled,
+            is_throttled: !session.throttled_quantities.is_empty(),
+            throttled_quantities: session.throttled_quantities.clone(),
             outbound_halt: link.outbound.halt_cause,
             inbound_halt: link.inbound.halt_cause,
             credit_refusal: session.credit_refusal.as_deref().cloned(),
@@ -268,7 +271,9 @@ impl LinkExchange {
     /// Copies what [`get_link_status`](Self::get_link_status) reports about the leader.
     pub(crate) fn copy_link_conditions(&mut self, leader: &RegionLeader) {
         for (session, link) in self.links.iter_mut().zip(&leader.links) {
-            session.is_throttled = link.is_throttled;
+            session
+                .throttled_quantities
+                .clone_from(&link.throttled_quantities);
             session.credit_refusal.clone_from(&link.credit_refusal);
         }
     }

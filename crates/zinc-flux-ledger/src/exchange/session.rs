@@ -10,7 +10,7 @@ use super::lanes::{LaneAmounts, compute_checksum, encode_section};
 use super::schedule::TickSchedule;
 use super::tick_output::LinkOutput;
 use crate::state::{LaneShape, Link};
-use crate::{Direction, HaltCause, Refusal};
+use crate::{Direction, HaltCause, QuantityId, Refusal};
 
 /// What frames report about the committed state of a border.
 #[derive(Default)]
@@ -67,7 +67,7 @@ pub(crate) struct LinkSession {
     pub(super) delivered_sequence: u64,
     pub(super) outbound_halo: Vec<u8>,
     pub(super) outbound_evidence: Option<HaltCause>,
-    pub is_throttled: bool,
+    pub throttled_quantities: Vec<QuantityId>,
 
     pub(super) is_full_frame_due: bool,
     /// Whether a frame must be transmitted at once, regardless of rate matching.

@@ -28,8 +28,8 @@ use crate::{
 pub(crate) struct LeaderLink {
     /// Whether the open tick has already advanced the outbound sequence number.
     pub has_sent: bool,
-    /// Whether the bound refused outflow in the latest tick.
-    pub is_throttled: bool,
+    /// The quantities whose bound refused outflow in the latest tick, in ascending order.
+    pub throttled_quantities: Vec<QuantityId>,
     pub halo: HaloView,
     /// The neighbor's newest halo.
     pub encoded_halo: Vec<u8>,
@@ -44,7 +44,7 @@ impl LeaderLink {
     fn new(link: &Link) -> Self {
         Self {
             has_sent: false,
-            is_throttled: false,
+            throttled_quantities: Vec::new(),
             halo: HaloView::new(link),
             encoded_halo: Vec::new(),
             received: ReceivedTransfers::default(),

@@ -70,7 +70,8 @@ impl OpenTick {
         for index in 0..leader.links.len() {
             leader.credit_link(index);
             let link = &mut leader.links[index];
-            (link.has_sent, link.is_throttled) = (false, false);
+            link.has_sent = false;
+            link.throttled_quantities.clear();
             link.halo
                 .refresh(&leader.logged.links[index], &link.encoded_halo);
         }

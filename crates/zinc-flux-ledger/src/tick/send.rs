@@ -76,8 +76,12 @@ impl OpenTick {
                 *amount = share;
                 transfer_count += u32::from(share != 0);
             }
-            leader.links[link_index].is_throttled = true;
-            // The link's status names the throttled quantities from the committed escrow.
+            let throttled_quantities = &mut leader.links[link_index].throttled_quantities;
+            let quantity = QuantityId(quantity as u16);
+            if let Err(index) = throttled_quantities.binary_search(&quantity) {
+                throttled_quantities.insert(index, quantity);
+            }
+            // While a tick is open, the link's status takes its escrow from the committed state.
             leader.is_record_deferrable = false;
         }
         let accepted_total = (total - refused_total) as u64;
