@@ -18,7 +18,11 @@ use crate::harness::{
 };
 
 /// One directory per change to what nodes write, oldest first.
-const FIXTURE_NAMES: [&str; 2] = ["format-1", "format-1-encoded-lanes"];
+const FIXTURE_NAMES: [&str; 3] = [
+    "format-1",
+    "format-1-encoded-lanes",
+    "format-1-merged-syncs",
+];
 const NODE_COUNTS: [usize; 2] = [1, 3];
 const WORLD_ID: WorldId = WorldId(0x5a46_0001);
 /// A data directory stores its peers' addresses. These are above Linux's ephemeral ports.
