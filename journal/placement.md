@@ -70,6 +70,18 @@ every region and copied the view on each update. With routes created on first us
 place it grows by 16%; other commits lie between the two measurements. The view itself, and the
 benchmark's own copy of the world, still grow with the number of regions.
 
+At `5786e29`, with huge pages, three runs each; the host had vCPU contention:
+
+| Nodes | Median CPU, cores | Median RSS | Median connections | Busiest CPU | Busiest RSS, MB |
+|---|---|---|---|---|---|
+| 50 | 0.0094, 0.0090, 0.0089 | 47 MB | 14, 14, 13 | 0.021-0.023 | 58-60 |
+| 200 | 0.0088, 0.0087, 0.0086 | 49 MB | 12, 12, 12 | 0.044-0.047 | 62-67 |
+| 1,000 | 0.0095, 0.0106, 0.0113 | 56 MB | 14, 12, 13 | 0.156-0.178 | 116-149 |
+
+CPU at 1,000 nodes is 22% above that at 200, which misses 20%. It rose with the time that the vCPUs waited in each round
+(60, 99 and 196 s); the least contended round has 8%. Huge pages add about 15 MB per node: 47.8 against 33.2 MB at 50 nodes
+and 49.7 against 34.4 MB at 200, one run each with `MIMALLOC_ALLOW_THP=0`.
+
 ## The directory's leader
 
 It held two decoded audit reports per region, by calculation about 50 MB for 6,000 regions, and checked them
@@ -107,34 +119,46 @@ on tmpfs. The figures are sums over all nodes in MiB, as medians per 5 minutes, 
 | | Disk | 470, 893, 1,023, 1,134, 1,192, 1,206 |
 | `cd85e7e`, seed 6211 | RSS | 860, 975, 1,045, 1,124, 1,145, 1,170 |
 | | Disk | 455, 884, 1,079, 1,146, 1,150, 1,220 |
+| `a87b54a`, seed 7321 | RSS | 858, 1,003, 1,065, 1,132, 1,134, 1,302 |
+| | Disk | 455, 914, 1,046, 1,159, 1,144, 1,197 |
 | No faults, 40 minutes | Allocated | 164, 249, 283, 289, 291, 294, 296, 298 |
 | | RSS | 781, 905, 1,000, 1,027, 1,026, 1,027, 1,031, 1,040 |
 | | Disk | 445, 880, 1,105, 1,124, 1,154, 1,168, 1,166, 1,170 |
-| Faults, 60 minutes | Allocated | 178, 269, 335, 357, 370, 382, 384, 366 |
-| | RSS | 838, 1,013, 1,042, 1,116, 1,127, 1,213, 1,282, 1,257 |
-| | Disk | 473, 909, 1,019, 1,119, 1,135, 1,175, 1,177, 1,207 |
+| Faults, 60 minutes | Allocated | 178, 269, 335, 357, 370, 382, 384, 366, 372, 375, 399, 384 |
+| | RSS | 838, 1,013, 1,042, 1,116, 1,127, 1,213, 1,282, 1,257, 1,291, 1,307, 1,251, 1,223 |
+| | Disk | 473, 909, 1,019, 1,119, 1,135, 1,175, 1,177, 1,207, 1,207, 1,204, 1,299, 1,257 |
 
 - The steep rise ends after 10 minutes, the retention time of idempotency keys. The log's limit is six times the
   snapshots, which contain the keys, so the disk follows. The remaining 0.4 MiB per minute without faults fits regions
   with few commands, which retain 4,096 keys of any age; that was not verified.
-- The peaks of one node (up to 149 MiB allocated and 276 MiB resident) last about a second and coincide with its restarts,
-  when it replays its log.
-- The unexplained disk peak of an earlier run has the size of a quarantined log. Those were 94-208 MiB here, and a node
-  keeps only one.
+- The peaks of one node (up to 180 MiB allocated and 276 MiB resident) are short. Those examined coincide with its
+  restarts, when it replays its log.
+- With faults, the second half hour stays within 7% in memory and 11% on disk, without a trend in memory. Quarantined logs
+  add up to 208 MiB to a node, which keeps only one.
 
 ## Planned moves
 
-The pause is the time from the old leader's release to the new leader's acquisition, in the histories of the two
-30-minute runs above. Moves are the handovers outside any fault: failback and balancing.
+The pause is the time from the old leader's release to the new leader's acquisition, in the histories of the three
+30-minute runs above. Moves are the handovers outside any fault: failback and balancing. The disk was shared with other work.
 
-| Run | Moves: count, p50, maximum | Rolling restarts |
-|---|---|---|
-| Seed 17, on eight vCPUs beside the 1,000-node simulation | 280, 4.7 ms, **69 ms** | 166, 6.0 ms, 15 ms |
-| Seed 6211, beside the two runs on tmpfs | 278, 6.6 ms, 42 ms | 170, 8.9 ms, 23 ms |
+| Run | Moves: count, p50, maximum | Rolling restarts | Above 50 ms |
+|---|---|---|---|
+| Seed 17, beside the 1,000-node simulation | 280, 4.7 ms, **69 ms** | 166, 6.0 ms, 15 ms | 5 |
+| Seed 6211 | 278, 6.6 ms, 42 ms | 170, 8.9 ms, 23 ms | 0 |
+| Seed 7321 | 277, 7.9 ms, **56 ms** | 169, 9.0 ms, **150 ms** | 13 |
+| `5786e29` for 410 s on eight free vCPUs, with three times the commands and 32 kills or rollbacks of a 60 Hz leader | 127, 8.7 ms, 39 ms | | 0 |
 
-The five pauses above 50 ms were one failback of five regions, to a node that had restarted 3 s earlier. Other nodes
-committed normally meanwhile, and the cause was not determined. `max_region_pause_ms` of a rolling restart reached 172 and
-52 ms in these runs, because it also counts the slow commits of every other region.
+The 18 slow handovers were three events:
+
+- Nine regions at 130-150 ms: the commits of all busy nodes stopped for about 150 ms, from 100 ms before the handover. The
+  host or its disk stalled.
+- Five regions at 60-69 ms and four at 56 ms: failbacks to a node that had restarted 3 s earlier on an old disk, and 1.3 s
+  earlier on an empty one. Other nodes committed normally, so the target was slow, probably with the end of its
+  catch-up. The last row tried to reproduce this and did not, and no fix was made. A failback that waits some seconds
+  after a restart is the first thing to try.
+
+`max_region_pause_ms` of a rolling restart reached 172, 52 and 247 ms in the three runs, because it also counts the slow
+commits of every other region.
 
 ## Without the directory
 
