@@ -1,9 +1,12 @@
 //! The multi-host mode, with every host on the loopback interface.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
 use tempfile::TempDir;
+use zinc_flux_workload::Observation;
+use zinc_flux_workload::history::RegionEvent;
 
 use crate::{Bench, create_directory};
 
@@ -82,22 +85,47 @@ fn every_host_writes_the_merged_report() {
 fn run_survives_the_restart_of_a_host() {
     const ARGUMENTS: &[&str] = &["--set=run.duration_s=6"];
     let hosts = Hosts::new(1);
-    let mut benches = hosts.spawn_all(ARGUMENTS);
+    let mut benches = vec![hosts.spawn_host(0, &[ARGUMENTS, &["--history=history"]].concat())];
+    benches.extend((1..hosts.directories.len()).map(|index| hosts.spawn_host(index, ARGUMENTS)));
     benches[0].wait_until_started();
     std::thread::sleep(Duration::from_secs(2));
     drop(benches.remove(2));
     std::thread::sleep(Duration::from_secs(1));
     benches.push(hosts.spawn_host(2, ARGUMENTS));
-    for bench in benches {
-        assert!(
-            bench
-                .wait_for_exit()
-                .expect_report(0)
-                .leader_change_pause_ms
-                .sample_count
-                > 0
-        );
+    let reports: Vec<_> = benches
+        .into_iter()
+        .map(|bench| bench.wait_for_exit().expect_report(0))
+        .collect();
+    assert!(
+        reports
+            .iter()
+            .all(|report| report.leader_change_pause_ms == reports[0].leader_change_pause_ms)
+    );
+
+    // A failover between two ticks causes no pause, so only the history shows it.
+    let path = hosts.directories[0]
+        .path()
+        .join("history/observations.jsonl");
+    let regions = list_lost_regions(&std::fs::read_to_string(path).unwrap(), 1);
+    assert!(!regions.is_empty(), "no region of node 1 failed over");
+}
+
+/// Returns the regions that another node acquired from `node` while `node` had not released them.
+fn list_lost_regions(observations: &str, node: u32) -> BTreeSet<u32> {
+    let (mut led_regions, mut lost_regions) = (BTreeSet::new(), BTreeSet::new());
+    for line in observations.lines() {
+        let Observation::Region(observation) = serde_json::from_str(line).unwrap() else {
+            continue;
+        };
+        let region = observation.region.0;
+        match (observation.event, observation.node == node) {
+            (RegionEvent::Acquired { .. }, true) => _ = led_regions.insert(region),
+            (RegionEvent::Released, true) => _ = led_regions.remove(&region),
+            (RegionEvent::Acquired { .. }, false) => lost_regions.extend(led_regions.take(&region)),
+            _ => {}
+        }
     }
+    lost_regions
 }
 
 #[test]
