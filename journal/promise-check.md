@@ -44,3 +44,53 @@ Each request to a lost machine waited for its whole 7 s timeout, and the final p
 connection now has 1 s, and a node is then skipped for five times as long as the attempt took. A refused connection takes
 no time, so restarted nodes still get requests at once, which is when stale answers are most likely. With one silent
 address among six and 20 s of load, the check took 34 s; before, it was stopped after 7 minutes.
+
+## The check of `7649bd1`
+
+The runtime had its default settings, and no run reported a violation. The *busy* world has 36 regions of 4 by 4 cells
+at 60 Hz, so that three nodes exceed `busy_tick_count`; the other runs use the tool's `world.toml`.
+
+On one host, for 300 s each. The upgrades start from `11b54f2`.
+
+| Run | Seed | Faults | Commands | Reads | Exports | `region recover all` |
+|---|---|---|---|---|---|---|
+| 1 node | 632973 | 106 | 58,432 | 60,301 | 579 | 0 |
+| 3 nodes | 746896 | 81 | 48,550 | 49,115 | 484 | 1 |
+| 5 nodes | 203029 | 78 | 41,991 | 42,874 | 417 | 3 |
+| 3 nodes, busy | 687212 | 83 | 25,365 | 30,572 | 285 | 2 |
+| 5 nodes, busy | 441852 | 87 | 44,747 | 53,292 | 467 | 0 |
+| 3 nodes, upgrade | 750787 | 85 | 46,867 | 50,522 | 444 | 2 |
+| 5 nodes, upgrade | 717790 | 79 | 46,232 | 47,042 | 422 | 2 |
+
+On separate one-core virtual machines, for 270 s each. The client had its own machine and reached both sides of every
+partition. Each run had overlapping power losses of one node and of all, two-way, one-way and partial partitions, pauses,
+a slow disk, clock steps of -45 s and of several hours ahead, and a destroyed machine. No node exited by itself.
+
+| Run | Seed | Further faults | Commands | Reads | Exports |
+|---|---|---|---|---|---|
+| 5 nodes | 362849 | Packet loss, duplication and reordering; more power losses while the machine stayed lost | 12,560 | 13,272 | 236 |
+| 3 nodes, busy | 915376 | Both survivors lost power, the machine returned empty, and `region recover all` released every group | 12,389 | 13,617 | 239 |
+
+| Other check | Result |
+|---|---|
+| `mutate`, on the history of seed 203029 | 22 of 22 detected |
+| Simulator, seeds 100,000 to 199,999 | None failed |
+| Deliberate bugs | 14 of 14 caught. The rarest, a follower that answers before its sync, fails 16 of 2,000 seeds |
+
+The same set had passed on `5786e29`, with other seeds (simulator: 0 to 99,999) and without `mutate`. It was repeated because
+of the first finding below.
+
+| Finding | How it was found | Change |
+|---|---|---|
+| `status` listed a quantity that never flows as throttled. It named those with the highest escrow fraction, which is all of them once an acknowledgement has drained the link | Reading the status after a passing run. No check covers its text | The tick records the quantities that it refused |
+| A backup of many large regions caused up to 360 elections | Counting elections during backups | [Markers are paced](wide-inputs.md#backups-caused-elections) |
+| Headers above 64 KiB got 200. `hyper` applies `max_buf_size` only between reads | A test of the documented limit | `max_header_size` |
+| The timer of a postponed sync could stay in the past, so that the node would spin until its next write | Reading the code; it was not reproduced | The timer is canceled |
+| The benchmark's test of a host restart failed once, and in 3 of 72 repetitions of its scenario. It took a pause as proof of the failover, which had ended 9 ms after a tick and delayed none | `.ci/run` | The test finds the failover in the history. Its timing, workload and seed are unchanged |
+
+Two known limits stay, because neither loses data or gives a wrong answer. A host that crashes after each committed tick
+is [not paused](physics-failures.md). A peer that missed a removal admits that node until it hears from another; closing
+that window would make every connection depend on the directory.
+
+The checker takes a 400 for a valid command as a violation, so no run set a clock back by more than the 60 s that a key may
+be ahead.
