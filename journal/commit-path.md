@@ -3,7 +3,8 @@
 ## Problem
 
 With every `Tuning` optimization on, `exchange_only.toml` took 1.6-1.9 cores at a border p99 of 15-17 ms.
-The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. Neither is reached.
+The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. The next three sections lead to
+version 0.1.0, which reached neither. The [second round](#second-round) reached the latency target.
 
 Timed figures come from otherwise idle 32-vCPU hosts without AVX-512: three alternating runs of 4 or 6 s,
 with `ticks.slow_hz=1` to shorten the drain. Each comparison had its own host, so rows do not chain.
@@ -65,6 +66,59 @@ began, so a frame between two regions of one node arrived in no time. The driver
 | Zero-filling at a quarter of its speed | 1.04-1.31 | 10.3-11.9 | 1.12-1.24; 11.2-12.0 |
 | Fat LTO with one codegen unit, at four times the build time | 1.13-1.35 | 11.0-12.2 | 1.12-1.24; 11.2-12.0 |
 | `capacity.toml` on 36 nodes instead of 24 (another host and commit) | 13.1-14.5 | 19.8-26.9 | 12.4-14.2; 21.1-29.7 |
+
+## Second round
+
+Version 0.1.0 took 1.63-1.65 cores at a p99 of 14-15 ms on a host where `9bca5ab` took 1.20-1.28 at 7.9-9.0. The final code takes
+0.94-1.05 at 6.9-7.8 on another. One binary varied 2.4 times with the state of the host, so each gain below comes from two builds
+that ran at the same time on one loaded host, with a noise of about 4%. Rows do not multiply exactly.
+
+| Change | Its own gain |
+|---|---|
+| Amounts stay encoded from the sender's record to the receiver's, and credits run outside the node lock | 10% CPU |
+| A leader defers its plain records and copies its committed state; batches of 5 ms | 6.5% |
+| Transparent huge pages, at 15 MB more per node. The first round had found no gain from them | 10% |
+| Prefetching the replicas and link sessions of a burst together | 7.5% |
+| Loading dense columns and counters sequentially instead of with hints | 6% |
+| Background work in the second half of the frame | p99 1 ms lower, equal CPU |
+| Several tick threads in the benchmark's host | p99 from 7.9-8.2 to 6.7 ms, at 7% more CPU |
+| One header decode per block, and an AVX2 kernel | 430,000 to 347,000 instructions per tick; no measurable CPU gain |
+| Idle work bounded by time instead of bytes, and compaction paced per frame | p99 9.2-11.5 to 8.4-10.1 ms |
+| A host thread leaves its processing to a waiting I/O thread, with tick threads chosen by measured work | 2%, within noise; 15% on `capacity.toml` (one run each) |
+
+### One sync per frame
+
+A trace showed two serial syncs per node and frame, for its own ticks and for its leader's records, although both arrive within
+a millisecond. The earlier write now waits up to 2 ms for the later, but only if that is certain (a batch of ticks is open) or
+predicted by the previous frame. The node that finishes last never waits, and it sets the p99. Three alternating runs on an idle host:
+
+| Variant | Cores | p50, ms | p99, ms | Syncs/s |
+|---|---|---|---|---|
+| Before both changes (`0aa3de1`) | 1.09, 1.09, 1.12 | 5.1, 5.1, 5.2 | 8.6, 8.5, 9.4 | 486-491 |
+| Paced idle work, `sync_merge_delay_us = 0` | 1.09, 1.16, 1.11 | 5.2, 5.6, 5.3 | 7.8, 8.7, 8.5 | 411-416 |
+| Merged syncs (chosen) | 1.14, 0.96, 1.03 | 5.9, 5.1, 5.4 | 8.4, 7.4, 7.8 | 262-306 |
+| The same with fat LTO and one codegen unit | 1.10, 1.01, 1.08 | 5.6, 5.1, 5.5 | 8.9, 7.6, 8.3 | 310-314 |
+| That with 24 ticks per thread instead of 16 | 1.04, 1.18, 1.05 | 5.7, 6.5, 6.1 | 8.8, 10.8, 9.7 | 300-329 |
+
+I expected 5% less CPU, from 190 µs per sync in the profile. Side by side the gain was 0.4-1.2%: most of that time is per byte,
+and the timer costs a wake-up. It stays for the syncs that it saves. The first version of paced compaction gave each frame's
+snapshots a sync of their own, which raised syncs to 555/s; they now join the next commit.
+
+### Failed or rejected
+
+| Attempt | Result |
+|---|---|
+| Spinning for the node lock before sleeping | CPU ratio 1.002. A first test was void, because 8 CPUs gave each node one tick thread |
+| Backlogs of 320 KiB instead of 96 KiB | 0.999, at 20 MB more |
+| Loading six columns interleaved; prefetch hints for them | 19 µs instead of 9-11; hints are dropped, so the fluxes then take 17 µs instead of 4 |
+| Pinning; prefetching the next region; loading columns before a checkpoint; a longer purge delay; a lazy delay of 250 ms | No gain |
+| Flushing staged ticks only on every second heartbeat | Broke the 100 ms bound of a batch; reverted |
+| Followers that never apply, merged records for the lazy follower, deferred credits | Not built. Even a free lazy follower was estimated to give a ratio of 0.245 from 0.30 |
+| Entries that share their packet's buffer | Not built: at most 2%, and one idle entry would retain a whole packet |
+
+The CPU target needs a further 24%. In side-by-side runs, removing all interior flow saved 25%. A one-node world still took about
+60% of the CPU, and so did regions of 256 cells with a quarter of the transfers. The remainder is a fixed cost per tick, mostly
+cache misses on many small structures. One contiguous allocation per region has not been tried.
 
 ## A 30 s against a 300 s partition
 

@@ -46,3 +46,7 @@ contention in rounds 2 and 3. The reference ran for 15 s, the others for 8 s.
 Seventeen other runs, including all with 10 shards, hit my timeouts of 14 or 25 s and gave no result. The
 timeouts probably left too little time for the shards, which start one after another, so they say nothing
 about Valkey. Its highest sustained rate was therefore not located, and an uncontended host may deliver more.
+
+With longer timeouts and a mostly idle host, 8 shards with 30 producers each sustained 10.7 million transfers/s of 8 KB records
+in two of three runs, and fell behind at 13.8. My earlier ratio of 3.3, from 7.0 million, was therefore too favorable. More shards
+and loads between those two were not tried. `docs/performance.md` has the runs.

@@ -35,6 +35,9 @@ alternated while other tenants competed for the physical CPUs, which caused ever
 8 ms has the lowest median, 0.6 cores below 0 ms, but the ranges overlap, so the gain is not proven. Its cost is clear:
 in undisturbed runs p99 rises from about 5 to 10 ms. It is the default because CPU is near its target and latency is not.
 
+Later runs on an idle host separated the ranges: 7.34, 7.00 and 7.45 cores with 8 ms, and 7.83, 7.68 and 7.96 with 0, at a
+p99 of 9.7 against 4.5 ms. On separate machines polling cost the latency target, so it now turns off when commits take over 4 ms.
+
 ## Commands
 
 Players add about 3 cores. The client first sent a region one batch per 2 ms whether or not earlier ones were answered,
@@ -63,7 +66,7 @@ Committing at once answers 10 ms sooner, but takes 5 more cores and runs the dis
 ## What failed
 
 Transparent huge pages for the heap, against TLB misses: 5.74 and 5.44 cores without, 6.10 and 5.72 with, on a host with
-other load.
+other load. They later gained 10% on three nodes and were adopted; see `commit-path.md`.
 
 ## A slow replica
 

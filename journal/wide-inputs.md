@@ -148,3 +148,21 @@ fluxes in 256 columns, 1/60 of an 8 MB field checkpoint, and acknowledgements of
 The prefetches looked like an 18% gain on the loaded host. On the idle one the sparse total stayed within noise: 369-380 us
 before both attempts, 344-400 us after. A real gain needs lists of changed quantities in acknowledgements and of changed
 blocks in checkpoints.
+
+## Many regions: a takeover starved the I/O threads
+
+`exchange_only.toml` with 32 quantities has 600 MB of cells per node. It had 500-970 leader changes without any fault, and
+reported stalled disks even on tmpfs. My first guess, a throttled shared disk, was thus wrong. A trace showed takeovers in
+consecutive steps of 60-130 ms. The thread that ran them reacquired the unfair node lock before an I/O thread woke, so packets
+and finished syncs waited for over a second, and each false failure caused more takeovers.
+
+I/O threads now queue at a second lock, and a host thread does not run the node while one of them waits. Overdue backlogs are
+bounded per step, and the benchmark's host chooses its threads by work. These three were measured together, on a loaded host:
+
+| | Leader changes | Million transfers/s | Ticks on time | Border p99, ms |
+|---|---|---|---|---|
+| Before | 687 | 9.7 | 58% | 357 |
+| After, two runs | 10, 13 | 13.7, 13.2 | 81%, 78% | 50, 51 |
+
+That load still saturates the node lock. In the lighter `many_regions` variant, an audit raises border p99 to 25-60 ms for a
+second. Deferring every leader's cut to idle periods made that worse (p99 of 45 and 68 ms against 26), and was dropped.
