@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::RegionEvent;
+use zinc_flux_workload::{Observation, Report};
 
 use crate::{Bench, create_directory};
 
@@ -68,10 +68,7 @@ fn every_host_writes_the_merged_report() {
         .spawn_host(1, &["--set=run.seed=8"])
         .wait_for_exit()
         .expect_error("differs from host 0's");
-    let reports: Vec<_> = benches
-        .into_iter()
-        .map(|bench| bench.wait_for_exit().expect_report(0))
-        .collect();
+    let reports = wait_for_reports(benches);
     assert!(
         reports
             .iter()
@@ -92,10 +89,7 @@ fn run_survives_the_restart_of_a_host() {
     drop(benches.remove(2));
     std::thread::sleep(Duration::from_secs(1));
     benches.push(hosts.spawn_host(2, ARGUMENTS));
-    let reports: Vec<_> = benches
-        .into_iter()
-        .map(|bench| bench.wait_for_exit().expect_report(0))
-        .collect();
+    let reports = wait_for_reports(benches);
     assert!(
         reports
             .iter()
@@ -108,6 +102,13 @@ fn run_survives_the_restart_of_a_host() {
         .join("history/observations.jsonl");
     let regions = list_lost_regions(&std::fs::read_to_string(path).unwrap(), 1);
     assert!(!regions.is_empty(), "no region of node 1 failed over");
+}
+
+fn wait_for_reports(benches: Vec<Bench>) -> Vec<Report> {
+    let reports = benches
+        .into_iter()
+        .map(|bench| bench.wait_for_exit().expect_report(0));
+    reports.collect()
 }
 
 /// Returns the regions that another node acquired from `node` while `node` had not released them.
