@@ -90,7 +90,8 @@ that ran at the same time on one loaded host, with a noise of about 4%. Rows do 
 
 A trace showed two serial syncs per node and frame, for its own ticks and for its leader's records, although both arrive within
 a millisecond. The earlier write now waits up to 2 ms for the later, but only if that is certain (a batch of ticks is open) or
-predicted by the previous frame. The node that finishes last never waits, and it sets the p99. Three alternating runs on an idle host:
+predicted by the previous frame. The node that finishes last sets the p99, and does not wait unless it is over 6 ms late.
+Three alternating runs on an idle host:
 
 | Variant | Cores | p50, ms | p99, ms | Syncs/s |
 |---|---|---|---|---|
@@ -103,6 +104,9 @@ predicted by the previous frame. The node that finishes last never waits, and it
 I expected 5% less CPU, from 190 µs per sync in the profile. Side by side the gain was 0.4-1.2%: most of that time is per byte,
 and the timer costs a wake-up. It stays for the syncs that it saves. The first version of paced compaction gave each frame's
 snapshots a sync of their own, which raised syncs to 555/s; they now join the next commit.
+
+The simulator varies the delay with `lazy_follower_delay_ms`. A random draw of its own shifted every later draw, and the fixed
+sample of 200 seeds then missed `TickOutcomeUnknown`. I removed that draw and changed neither the sample nor its assertion.
 
 ### Failed or rejected
 

@@ -1,8 +1,8 @@
 //! Lets a node's own entries and those of its leaders share one sync per frame.
 //!
 //! Hosts whose frames are aligned finish their ticks at about the same time, so the earlier of the
-//! two writes waits for the later one. Invariant: no write waits longer than `max_delay`, and the
-//! entries of the host that finishes last do not wait at all.
+//! two writes waits for the later one. Invariant: no write waits longer than `max_delay`, and a
+//! host's entries do not wait if a follower write of the same frame has preceded them.
 
 use std::time::Duration;
 
