@@ -111,6 +111,8 @@ pub struct WriteBatch {
     pub(crate) number: u64,
     pub(crate) header: BatchHeader,
     pub(crate) buffer: AlignedBuffer,
+    /// The size that the live log is expected to reach before compaction shortens it.
+    pub(crate) peak_live_bytes: u64,
     /// Set by the writer, and required by `Wal::handle_batch_synced`.
     pub(crate) is_durable: bool,
     /// Zero-filled bytes that the writer has not reported in an earlier batch.

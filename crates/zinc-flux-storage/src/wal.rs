@@ -15,6 +15,10 @@ use crate::{GroupSnapshot, LogEntry, Recovered, SECTOR_BYTES, StorageConfig, Wri
 
 /// A larger batch buffer is freed after use, so that one burst does not pin memory.
 const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
+/// A batch buffer up to this size is never freed.
+const SMALL_BUFFER_BYTES: usize = 512 << 10;
+/// Any other is freed after this many consecutive batches have used less than a quarter of it.
+const MAX_SMALL_BATCH_COUNT: u32 = 4096;
 /// Number of compaction scans while the log grows by its size limit.
 const COMPACTION_SCANS_PER_CYCLE: u64 = 16;
 
@@ -78,12 +82,15 @@ pub struct Wal {
     buffer: AlignedBuffer,
     /// `None` while a batch is in flight.
     spare_buffer: Option<AlignedBuffer>,
+    /// The consecutive batches that used less than a quarter of the larger buffer.
+    small_batch_count: u32,
     open_batch_number: u64,
     open_position: u64,
     first_live_position: u64,
     next_scan_position: u64,
     /// The size limit at the latest compaction scan.
     size_limit: u64,
+    peak_live_bytes: u64,
     dirty_commit_groups: Vec<u32>,
     checkpoint_requests: VecDeque<u32>,
     /// Estimated size of the checkpoints requested since the last batch.
@@ -99,12 +106,14 @@ impl Wal {
             live,
             buffer: reset_buffer(AlignedBuffer::default()),
             spare_buffer: Some(AlignedBuffer::default()),
+            small_batch_count: 0,
             open_batch_number: 1,
             open_position: end_position,
-            // The first batch runs a compaction scan, which sets these three.
+            // The first batch runs a compaction scan, which sets these four.
             first_live_position: 0,
             next_scan_position: 0,
             size_limit: 0,
+            peak_live_bytes: 0,
             dirty_commit_groups: Vec::new(),
             checkpoint_requests: VecDeque::new(),
             requested_checkpoint_bytes: 0,
@@ -291,6 +300,7 @@ impl Wal {
             number,
             header,
             buffer,
+            peak_live_bytes: self.peak_live_bytes,
             is_durable: false,
             preallocated_bytes: 0,
         })
@@ -306,7 +316,16 @@ impl Wal {
         self.statistics.written_bytes += batch.get_byte_count() as u64;
         self.statistics.preallocated_bytes += batch.preallocated_bytes;
         self.statistics.live_bytes = self.open_position - self.first_live_position;
-        let is_retained = batch.buffer.capacity() <= MAX_RETAINED_BUFFER_BYTES;
+        let capacity = batch.buffer.capacity();
+        let is_small = batch.get_byte_count() < capacity.max(self.buffer.capacity()) / 4;
+        self.small_batch_count = if is_small {
+            self.small_batch_count.saturating_add(1)
+        } else {
+            0
+        };
+        let is_retained = capacity <= SMALL_BUFFER_BYTES
+            || (capacity <= MAX_RETAINED_BUFFER_BYTES
+                && self.small_batch_count < MAX_SMALL_BATCH_COUNT);
         self.spare_buffer = Some(if is_retained {
             batch.buffer
         } else {
@@ -443,6 +462,12 @@ impl Wal {
         self.first_live_position = first_live_position.min(first_base_position);
         self.next_scan_position = open_position + size_limit / COMPACTION_SCANS_PER_CYCLE;
         self.size_limit = size_limit;
+        // One scan requests a checkpoint, its chunks fill at least half of each batch, and another
+        // scan releases the older records.
+        let snapshot_sizes = self.live.groups.values().map(|log| log.snapshot_bytes);
+        let excess_bytes =
+            size_limit / COMPACTION_SCANS_PER_CYCLE + snapshot_sizes.max().unwrap_or(0) as u64;
+        self.peak_live_bytes = size_limit.saturating_add(2 * excess_bytes);
         self.checkpoint_requests = bases
             .into_iter()
             .take_while(|&(position, _)| position < cutoff_position)

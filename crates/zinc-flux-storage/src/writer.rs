@@ -25,6 +25,10 @@ const LARGE_BATCH_BYTES: u64 = 512 << 10;
 /// The number of batches over which that share is smoothed.
 const BATCH_SIZE_SMOOTHING: i64 = 128;
 
+/// The number of new segments that hold a log at its peak size, if that is well above
+/// `wal_max_bytes`. Smaller segments would waste too much space behind their last batch.
+const SEGMENTS_PER_LOG: u64 = 24;
+
 pub(crate) struct Segment {
     pub number: u64,
     pub capacity_bytes: u64,
@@ -152,7 +156,8 @@ impl WalWriter {
         segment.capacity_bytes = segment.capacity_bytes.max(write_offset);
         self.record_batch_size(byte_count);
         self.release_segments(batch.header.first_live_position);
-        self.resize_free_list(end.position - batch.header.first_live_position)?;
+        let live_bytes = end.position - batch.header.first_live_position;
+        self.resize_free_list(live_bytes, batch.peak_live_bytes)?;
         batch.is_durable = true;
         self.is_poisoned = false;
         Ok(())
@@ -196,31 +201,37 @@ impl WalWriter {
         }
     }
 
-    /// Starts creating a segment if none is free, or removing one if most of the space is free.
-    fn resize_free_list(&mut self, live_bytes: u64) -> Result<(), IoError> {
+    /// Starts creating a segment if none is free, or removing one that `peak_live_bytes` does not
+    /// need. `live_bytes` is no guide to that: it drops whenever many groups checkpoint together.
+    fn resize_free_list(&mut self, live_bytes: u64, peak_live_bytes: u64) -> Result<(), IoError> {
         if self.background_task.is_some() {
             return Ok(());
         }
+        let segment_bytes = (peak_live_bytes / SEGMENTS_PER_LOG)
+            .max(self.config.wal_max_bytes / 4)
+            .min(self.config.max_segment_bytes)
+            .max(self.config.min_segment_bytes);
         if self.free_segments.is_empty() {
             let number = self.next_segment_number;
             self.next_segment_number += 1;
-            let size = (live_bytes / 4)
-                .min(self.config.max_segment_bytes)
-                .max(self.config.min_segment_bytes);
+            let size = (live_bytes / 4).clamp(self.config.min_segment_bytes, segment_bytes);
             let is_zero_filled = self.large_batch_excess_bytes <= 0;
             return self.start_background_task(move |file_system| {
                 create_segment(file_system, number, size, is_zero_filled).map(Some)
             });
         }
-        let surplus_bytes: u64 = self
-            .free_segments
-            .iter()
-            .skip(2)
+        if self.free_segments.len() < 2 {
+            return Ok(());
+        }
+        // The first and the last segment of the log are partly used, and one more must be free.
+        let required_bytes = peak_live_bytes.saturating_add(3 * segment_bytes);
+        let total_bytes: u64 = (self.layout.used_segments.iter())
+            .chain(&self.free_segments)
             .map(|segment| segment.capacity_bytes)
             .sum();
-        if surplus_bytes > live_bytes
-            && let Some(segment) = self.free_segments.pop_back()
-        {
+        let is_surplus =
+            |segment: &mut Segment| total_bytes - segment.capacity_bytes >= required_bytes;
+        if let Some(segment) = self.free_segments.pop_back_if(is_surplus) {
             let name = format_segment_name(segment.number);
             return self.start_background_task(move |file_system| {
                 file_system

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zinc_flux_storage::{
-    Corruption, GroupSnapshot, OpenError, RealFileSystem, Recovered, SECTOR_BYTES,
+    Corruption, FileSystem, GroupSnapshot, OpenError, RealFileSystem, Recovered, SECTOR_BYTES,
     SimulatedFileSystem, StorageConfig, Wal, WalWriter, WriteError, open,
 };
 
@@ -159,6 +159,47 @@ fn recycles_segments_while_one_group_is_idle() {
     );
     assert_eq!(recovered.groups[&1].snapshot, Some(create_snapshot(5)));
     assert_eq!(recovered.node_values[&9], "view");
+}
+
+#[test]
+fn file_sizes_follow_the_size_limit_without_recreating_segments() {
+    const SNAPSHOT_BYTES: usize = 256 << 10;
+    let disk = SimulatedFileSystem::default();
+    let config = StorageConfig {
+        checkpoint_chunk_bytes: 16 << 10,
+        ..create_config()
+    };
+    let (mut wal, mut writer, _) = open(Arc::new(disk.clone()), config).unwrap();
+    let mut index = 0;
+    for group_count in [4, 3, 1] {
+        (group_count..4).for_each(|group| wal.clear_log(group));
+        let mut preallocated_bytes = Vec::new();
+        for _ in 0..6000 {
+            index += 1;
+            for group in 0..group_count {
+                wal.append_entry(group, 1, index, 0, &[1; 4000]);
+            }
+            while let Some(group) = wal.poll_checkpoint_request() {
+                let snapshot = GroupSnapshot {
+                    data: vec![2; SNAPSHOT_BYTES].into(),
+                    ..create_snapshot(index)
+                };
+                wal.begin_checkpoint(group, snapshot, &[]);
+            }
+            sync_batch(&mut wal, &mut writer);
+            preallocated_bytes.push(wal.get_statistics().preallocated_bytes);
+        }
+        assert_eq!(preallocated_bytes[4000], preallocated_bytes[5999]);
+        let names = disk.list_files().unwrap();
+        let file_bytes: usize = (names.iter())
+            .map(|name| disk.read_file(name).unwrap().len())
+            .sum();
+        let size_limit = 6 * group_count as usize * (SNAPSHOT_BYTES + SECTOR_BYTES);
+        assert!(
+            file_bytes < size_limit * 7 / 4,
+            "group_count {group_count}: file_bytes {file_bytes}, size_limit {size_limit}"
+        );
+    }
 }
 
 #[test]
