@@ -12,6 +12,9 @@ use zinc_flux_prefetch::prefetch_struct;
 
 use crate::LogId;
 
+/// A queue with a greater capacity is shrunk once it is mostly empty.
+const MAX_RETAINED_CAPACITY: usize = 256;
+
 #[derive(Debug, Default)]
 pub(crate) struct MemoryLog {
     /// The entry before the first retained one.
@@ -92,6 +95,14 @@ impl MemoryLog {
                 index: entry.index,
             };
         }
+        shrink_queue(&mut self.entries);
+    }
+}
+
+/// Frees the capacity that a replay or a lagging follower has left in `queue`.
+pub(crate) fn shrink_queue<T>(queue: &mut VecDeque<T>) {
+    if queue.capacity() > MAX_RETAINED_CAPACITY && queue.len() < queue.capacity() / 8 {
+        queue.shrink_to(queue.len() * 2);
     }
 }
 

@@ -109,6 +109,11 @@ impl Feed {
         }
     }
 
+    /// Returns the size that counts against the limits, which exceeds that of the encoding.
+    pub fn measure_bytes(&self) -> usize {
+        self.archive.byte_count + self.recent.byte_count
+    }
+
     /// Recomputes what a snapshot omits.
     pub fn recount_bytes(&mut self) {
         for queue in [&mut self.archive, &mut self.recent] {

@@ -105,7 +105,10 @@ impl RegionState {
 
     /// Encodes everything except the retained cuts. Equal states have equal snapshots.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let mut snapshot = Vec::with_capacity(self.quantities.len() * self.cell_count as usize * 4);
+        // Growing the buffer would touch more than twice its final size in new pages.
+        let column_bytes = self.quantities.len() * self.cell_count as usize * 4;
+        let command_bytes = self.feed.measure_bytes() + self.keys.results.measure_row_bytes();
+        let mut snapshot = Vec::with_capacity(column_bytes + command_bytes);
         snapshot.push(FORMAT_VERSION);
         write_value(self, &mut snapshot);
         for column in self.list_columns() {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Replication;
+use crate::log::shrink_queue;
 
 /// The period after which an idle follower checks its leader, and an empty replica is dropped.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -138,6 +139,7 @@ impl Replication {
         }
         if context.now >= self.next_idle_check_at {
             self.next_idle_check_at = context.now + IDLE_CHECK_INTERVAL;
+            shrink_queue(&mut context.events);
             self.groups
                 .replicas
                 .retain(|_, replica| !replica.check_idle(context) || replica.is_initialized());
