@@ -35,6 +35,8 @@ struct Peer {
     /// Whether `incarnation` is known to accept this node's incarnation.
     is_confirmed: bool,
     challenge: u64,
+    /// When an incarnation last replaced another.
+    restart_time: Option<Duration>,
     is_alive: bool,
     last_received_at: Duration,
     last_sent_at: Duration,
@@ -89,6 +91,10 @@ impl Peers {
         self.peers.get(&node).map_or(Duration::MAX, |peer| {
             now.saturating_sub(peer.last_received_at)
         })
+    }
+
+    pub fn get_restart_time(&self, node: NodeId) -> Option<Duration> {
+        self.peers.get(&node)?.restart_time
     }
 
     pub fn push_message(&mut self, node: NodeId, message: &NodeMessage) {
@@ -164,7 +170,7 @@ impl Peers {
         let peer = self.get_or_insert(node);
         let mut is_accepted = peer.incarnation == Some(hello.incarnation);
         if !is_accepted && hello.response == Some(peer.challenge) {
-            self.accept_incarnation(node, hello.incarnation);
+            self.accept_incarnation(now, node, hello.incarnation);
             is_accepted = true;
         }
         let is_mutual = is_accepted && hello.accepted_incarnation == Some(self.incarnation);
@@ -176,9 +182,12 @@ impl Peers {
         }
     }
 
-    fn accept_incarnation(&mut self, node: NodeId, incarnation: u64) {
+    fn accept_incarnation(&mut self, now: Duration, node: NodeId, incarnation: u64) {
         let challenge = self.random.u64(..);
+        let previous = self.history.get(&node).and_then(|history| history.last());
+        let has_restarted = previous.is_some_and(|&previous| previous != incarnation);
         let peer = self.get_or_insert(node);
+        peer.restart_time = has_restarted.then_some(now);
         (peer.incarnation, peer.is_confirmed, peer.challenge) =
             (Some(incarnation), false, challenge);
         let history = self.history.entry(node).or_default();

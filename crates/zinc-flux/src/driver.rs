@@ -162,10 +162,10 @@ impl Driver {
         }
         (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
         self.state_changed.notify_all();
-        self.wake_exiting_thread();
+        self.wake_io_thread();
     }
 
-    fn wake_exiting_thread(&self) {
+    pub fn wake_io_thread(&self) {
         if let Err(error) = self.poller.wake() {
             tracing::error!(%error, "cannot wake an I/O thread");
         }
@@ -262,7 +262,7 @@ impl Driver {
         self.stop_node(&mut state, result.unwrap_or(Err(NodeFailure::Panic)));
         let callbacks = std::mem::take(&mut state.callbacks);
         drop(state);
-        self.wake_exiting_thread();
+        self.wake_io_thread();
         run_callbacks(
             callbacks
                 .into_values()

@@ -233,9 +233,12 @@ impl NodeHandle {
 
     /// Begins to checkpoint the node's regions and hand them over. The node then stops.
     pub fn request_shutdown(&self) {
-        self.apply_input(FlushMode::Immediate, |state, now| {
+        self.apply_input(FlushMode::Deferred, |state, now| {
             state.core.begin_shutdown(now)
         });
+        // The caller is typically a signal thread. Its empty allocator cache would cost page
+        // faults while the regions are paused.
+        self.get_driver().wake_io_thread();
     }
 
     /// Returns whether the node has stopped, on request or after a failure.

@@ -116,6 +116,7 @@ impl Agent {
             self.has_started_regions = true;
             regions.set_world_running(true);
         }
+        self.executor.start_handover(context, regions);
         if self.executor.poll_completion(context) {
             self.schedule_report(context);
         }
@@ -166,13 +167,7 @@ impl Agent {
     }
 
     /// Handles the response to a report, and ignores those to notifications.
-    pub fn handle_response(
-        &mut self,
-        context: &mut Context,
-        regions: &mut RegionHost,
-        id: RequestId,
-        result: ControlResult,
-    ) {
+    pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: ControlResult) {
         let is_report = self
             .pending_report
             .take_if(|pending_id| *pending_id == id)
@@ -182,8 +177,7 @@ impl Agent {
                 self.has_reached_directory = true;
                 self.access.handle_directory_response(context.now.monotonic);
                 self.apply_update(context, &update);
-                self.executor
-                    .replace_directives(context, regions, directives);
+                self.executor.replace_directives(context, directives);
             }
 
             Err(RequestError::Control(error)) if is_report => {

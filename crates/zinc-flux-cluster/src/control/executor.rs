@@ -1,12 +1,13 @@
 //! Executes the directory's directives on the groups that this node leads.
 //!
-//! Invariant: few membership changes start at a time, because each one sends a snapshot.
+//! Invariant: few membership changes start at a time, because each one sends a snapshot. Regions
+//! keep ticking while their handover is queued.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::GroupId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::ReplicaNodes;
 use super::placement::is_same_node_set;
@@ -16,12 +17,21 @@ use crate::context::Context;
 use crate::region::RegionHost;
 
 const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
+/// The time between the starts of two handovers. A successor takes regions over in turn, so each
+/// of several simultaneous handovers would pause its region for the duration of all.
+const HANDOVER_INTERVAL: Duration = Duration::from_millis(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A change that takes longer continues, but no longer delays the queued ones.
 const CHANGE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The time after a node's restart during which it is given no region. It replays its log,
+/// installs snapshots and grows its heap meanwhile, which would lengthen the region's pause.
+const RESTART_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct DirectiveExecutor {
+    /// The successor of each region that waits for its handover.
+    queued_handovers: BTreeMap<RegionId, NodeId>,
+    next_handover_time: Option<Duration>,
     queued_changes: VecDeque<(GroupId, ReplicaNodes)>,
     active_changes: Vec<ActiveChange>,
     next_poll_time: Option<Duration>,
@@ -36,20 +46,20 @@ struct ActiveChange {
 
 impl DirectiveExecutor {
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.next_poll_time
+        (self.next_poll_time.into_iter())
+            .chain(self.next_handover_time)
+            .min()
     }
 
-    /// Starts the leadership transfers and replaces the queue of membership changes.
-    pub fn replace_directives(
-        &mut self,
-        context: &mut Context,
-        regions: &mut RegionHost,
-        directives: Vec<Directive>,
-    ) {
+    /// Queues the handovers and replaces the queue of membership changes.
+    pub fn replace_directives(&mut self, context: &mut Context, directives: Vec<Directive>) {
         self.queued_changes.clear();
         for directive in directives {
             match directive {
-                Directive::SetNodes(group, nodes) => self.queued_changes.push_back((group, nodes)),
+                Directive::SetNodes(group, nodes) => {
+                    self.queued_handovers.remove(&RegionId(group.0));
+                    self.queued_changes.push_back((group, nodes));
+                }
                 Directive::TransferLeadership(GroupId::DIRECTORY, node) => {
                     log_refusal(
                         context
@@ -58,7 +68,8 @@ impl DirectiveExecutor {
                     );
                 }
                 Directive::TransferLeadership(group, node) => {
-                    regions.begin_handover(context, RegionId(group.0), Some(node))
+                    self.queued_handovers.insert(RegionId(group.0), node);
+                    self.next_handover_time.get_or_insert(context.now.monotonic);
                 }
             }
         }
@@ -68,6 +79,26 @@ impl DirectiveExecutor {
                 .random
                 .shuffle(self.queued_changes.make_contiguous());
             self.next_poll_time = Some(context.now.monotonic);
+        }
+    }
+
+    /// Starts the next queued handover, if one is due.
+    pub fn start_handover(&mut self, context: &mut Context, regions: &mut RegionHost) {
+        let now = context.now.monotonic;
+        if self.next_handover_time.is_none_or(|time| now < time) {
+            return;
+        }
+        let replication = &context.replication;
+        self.queued_handovers
+            .retain(|region, _| replication.is_leader(GroupId(region.0)));
+        self.next_handover_time =
+            (!self.queued_handovers.is_empty()).then_some(now + HANDOVER_INTERVAL);
+        let is_due = |_: &RegionId, successor: &mut NodeId| {
+            let restart_time = replication.get_peer_restart_time(*successor);
+            restart_time.is_none_or(|time| now >= time + RESTART_DELAY)
+        };
+        if let Some((region, successor)) = self.queued_handovers.extract_if(.., is_due).next() {
+            regions.begin_handover(context, region, Some(successor));
         }
     }
 

@@ -215,7 +215,6 @@ impl Control {
     pub(crate) fn handle_response(
         &mut self,
         context: &mut Context,
-        regions: &mut RegionHost,
         id: RequestId,
         result: RequestResult,
     ) {
@@ -229,7 +228,7 @@ impl Control {
             )),
         });
         match self.operations.take_continuation(id) {
-            None => self.agent.handle_response(context, regions, id, result),
+            None => self.agent.handle_response(context, id, result),
             Some(Continuation::PlaceWorld(reply_to, plan)) if result.is_ok() => {
                 self.place_world(context, reply_to, plan)
             }

@@ -135,10 +135,7 @@ impl NodeCore {
         let context = &mut self.context;
         match requester {
             Requester::Driver => self.responses.push_back((id, result)),
-            Requester::Control => {
-                self.control
-                    .handle_response(context, &mut self.regions, id, result)
-            }
+            Requester::Control => self.control.handle_response(context, id, result),
             Requester::AccountLookup => self.account_locator.handle_response(context, id, result),
             Requester::Reconciler => self.reconciler.handle_response(context, id, result),
         }

@@ -58,6 +58,7 @@ impl Leadership {
         if let Some(Handover::Requested { successor }) = self.handover
             && self.leader.is_some()
         {
+            (context.replication).prepare_transfer(get_group_id(self.region));
             self.log_deferred_flow(context);
             self.handover = Some(Handover::Draining {
                 successor,

@@ -217,6 +217,26 @@ fn handover_waits_for_a_ready_host() {
 }
 
 #[test]
+fn move_to_the_lazy_follower_pauses_no_longer_than_to_the_eager_one() {
+    let [eager_pause, lazy_pause] = [[1, 2, 0], [2, 1, 0]].map(|nodes| {
+        let mut cluster = TestCluster::with_world(3, 3, 60.0);
+        let request = ControlRequest::MoveRegion {
+            region: REGION_0,
+            nodes: nodes.map(NodeId).to_vec(),
+        };
+        cluster.execute_control(0, request).unwrap();
+        cluster.wait_for(|cluster| cluster.find_leader(REGION_0).is_none().then_some(()));
+        measure_wait(&mut cluster, |cluster| {
+            cluster.find_leader(REGION_0) == Some(nodes[0])
+        })
+    });
+    assert!(
+        lazy_pause <= eager_pause,
+        "lazy_pause {lazy_pause:?} exceeds eager_pause {eager_pause:?}"
+    );
+}
+
+#[test]
 fn move_to_other_nodes_rewinds_nothing() {
     let mut cluster = TestCluster::with_world(6, 6, 60.0);
     let nodes = [3, 4, 5].map(NodeId).to_vec();

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::{HostEventKind, NodeId};
 use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
@@ -53,6 +53,30 @@ fn a_restarted_node_regains_its_regions_without_a_placement_change() {
     });
     cluster.wait_until(15, |cluster| count_leaders(cluster, 2) == 2);
     assert_eq!(cluster.get_core(0).get_cluster_view().regions, placements);
+}
+
+#[test]
+fn regions_return_one_at_a_time_and_5_seconds_after_the_restart() {
+    let mut cluster = start_world(4, 16);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(4));
+    cluster.start_node(2);
+    let restart_time = cluster.time;
+    cluster.wait_until(15, |cluster| count_leaders(cluster, 2) == 4);
+    for node in &cluster.nodes {
+        let times: Vec<_> = (node.events.iter())
+            .filter(|event| matches!(event.kind, HostEventKind::RegionReleased))
+            .map(|event| event.time)
+            .filter(|&time| time > restart_time)
+            .collect();
+        let is_paced =
+            times.is_sorted_by(|&first, &second| second >= first + Duration::from_millis(20));
+        let is_delayed = (times.iter()).all(|&time| time >= restart_time + Duration::from_secs(5));
+        assert!(
+            is_paced && is_delayed,
+            "release times {times:?}, restart_time {restart_time:?}"
+        );
+    }
 }
 
 #[test]

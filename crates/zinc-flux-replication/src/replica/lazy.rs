@@ -127,6 +127,14 @@ impl Replica {
         true
     }
 
+    pub fn start_hedging(&self, context: &mut Context) {
+        for follower in self.get_followers() {
+            let peers = &mut context.lazy_scheduler.peers;
+            peers.entry(follower.member.node).or_default().hedge_until =
+                context.now + HEDGE_DURATION;
+        }
+    }
+
     pub fn check_commit(&self, context: &mut Context, check: &CommitCheck) {
         let Some(progress) = self.raft.prs().get(check.eager_follower.replica.0) else {
             return;

@@ -1,5 +1,7 @@
 //! What callers can ask of one group. Each change takes effect in the next `process`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Replication;
@@ -126,6 +128,14 @@ impl Replication {
         self.modify_replica(group)?.0.set_target_nodes(nodes)
     }
 
+    /// Makes both followers of `group` eager for a while, so that a transfer which starts after the
+    /// next commit does not wait for another sync of its successor.
+    pub fn prepare_transfer(&mut self, group: GroupId) {
+        if let Ok((replica, context)) = self.modify_replica(group) {
+            replica.start_hedging(context);
+        }
+    }
+
     /// Starts to transfer leadership to `node`, or to any ready voter, and returns the successor.
     /// Proposals succeed until `LeadershipLost`, which follows once all of them are committed, or
     /// after 100 ms. If the successor fails first, this node stays the leader.
@@ -136,6 +146,11 @@ impl Replication {
     ) -> Result<NodeId, GroupError> {
         let (replica, context) = self.modify_replica(group)?;
         replica.transfer_leadership(context, node)
+    }
+
+    /// Returns when this node learned that `node` had restarted, if it has.
+    pub fn get_peer_restart_time(&self, node: NodeId) -> Option<Duration> {
+        self.context.peers.get_restart_time(node)
     }
 
     /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.
