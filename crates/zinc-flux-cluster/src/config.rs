@@ -96,6 +96,9 @@ pub struct Tuning {
     /// The longest time for which a log write waits so that this node's ticks and those of its
     /// peers share a sync; 0 syncs at once. `journal/commit-path.md` has the trade-off.
     pub sync_merge_delay_us: u64,
+    /// Whether the node reports its tick latency, so that the directory moves its fast regions
+    /// away when that is an outlier.
+    pub avoid_slow_nodes: bool,
 }
 
 impl Tuning {
@@ -126,6 +129,7 @@ impl Default for Tuning {
             frame_poll_interval_ms: 8,
             busy_tick_count: 8,
             sync_merge_delay_us: 2000,
+            avoid_slow_nodes: true,
         }
     }
 }

@@ -245,6 +245,8 @@ impl Agent {
             view_version: self.cache.view.version,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             is_ready: self.check_readiness(context).is_empty(),
+            tick_latency: (regions.tick_latency.get_tail(context.now.monotonic))
+                .filter(|_| context.config.tuning.avoid_slow_nodes),
             ..NodeReport::default()
         };
         let mut groups = self.cache.assigned_groups.clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
 
 use super::view_pages::ViewUpdate;
@@ -74,6 +74,8 @@ impl From<PeerResponse> for ControlResponse {
 }
 
 /// A node's periodic summary. Its size depends only on the node's own groups.
+///
+/// It is the last field of every message that carries it, so that it can be extended.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     pub(super) view_version: LogId,
@@ -86,6 +88,16 @@ pub struct NodeReport {
     /// In ascending order, the groups whose replica on this node is missing or cannot vote yet.
     pub(super) lagging_groups: Vec<GroupId>,
     pub(super) led_groups: Vec<GroupReport>,
+    /// The tail of the time from a fast tick's due time to its commit, if the node runs such ticks.
+    #[serde(deserialize_with = "deserialize_extension")]
+    pub(super) tick_latency: Option<Duration>,
+}
+
+/// Reads a field at the end of a message, which an older sender omits and an older receiver ignores.
+fn deserialize_extension<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A leader's summary of its group.
@@ -170,4 +182,33 @@ pub(super) fn format_nodes<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> S
         "{:?}",
         nodes.into_iter().map(|node| node.0).collect::<Vec<_>>()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_replication::encode_value;
+
+    use super::*;
+
+    /// A `NodeReport` of version 0.1.0.
+    type OldReport = (LogId, u64, bool, bool, u32, Vec<GroupId>, Vec<GroupReport>);
+
+    #[test]
+    fn report_interoperates_with_nodes_that_lack_tick_latency() {
+        let report = NodeReport {
+            replica_count: 9,
+            tick_latency: Some(Duration::from_millis(7)),
+            ..NodeReport::default()
+        };
+        let decode_report = |bytes: &[u8]| {
+            let report: NodeReport = postcard::from_bytes(bytes).unwrap();
+            (report.replica_count, report.tick_latency)
+        };
+        let old_report: OldReport = postcard::from_bytes(&encode_value(&report)).unwrap();
+        assert_eq!(decode_report(&encode_value(&old_report)), (9, None));
+        assert_eq!(
+            decode_report(&encode_value(&report)),
+            (9, report.tick_latency)
+        );
+    }
 }

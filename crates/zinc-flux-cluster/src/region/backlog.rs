@@ -92,8 +92,11 @@ impl RegionHost {
             return Ok(());
         };
         if !replica.unresolved_commits.is_empty() {
-            self.commit_latency
-                .record_sample(context.now.monotonic - replica.unresolved_since);
+            let latency = context.now.monotonic - replica.unresolved_since;
+            self.commit_latency.record_sample(latency);
+            if let Some(lateness) = replica.tick_lateness {
+                (self.tick_latency).record_sample(context.now.monotonic, lateness + latency);
+            }
         }
         replica.resolve_commits(context, id);
         // A follower's snapshot only lets an export survive a failover.

@@ -21,6 +21,7 @@ mod request;
 mod status;
 mod takeover;
 mod tick;
+mod tick_latency;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +49,8 @@ pub use self::request::{
 pub use self::status::{DegradedLink, RegionStatus};
 use self::tick::Checkouts;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
+pub(crate) use self::tick_latency::MAX_FAST_TICK_PERIOD;
+use self::tick_latency::TickLatency;
 use crate::context::Context;
 use crate::request::ReplyTo;
 use crate::{FatalError, HostEventKind};
@@ -102,6 +105,7 @@ pub(crate) struct RegionHost {
     backlogs: BacklogQueue,
     checkouts: Checkouts,
     pub(crate) commit_latency: CommitLatency,
+    pub(crate) tick_latency: TickLatency,
     pub(crate) frame_clock: FrameClock,
     frame_router: FrameRouter,
     cut_retention: CutRetention,

@@ -29,6 +29,8 @@ pub(super) struct Replica {
     pub unresolved_commits: VecDeque<CommitId>,
     /// Since when a tick has continuously been open or without an outcome.
     pub unresolved_since: Duration,
+    /// How late the tick at `unresolved_since` began, if the region is fast.
+    pub tick_lateness: Option<Duration>,
     pub failures: FailureHistory,
     pub is_host_ready: bool,
     /// The readiness that elections currently assume.
@@ -48,6 +50,7 @@ impl Replica {
             leadership: None,
             unresolved_commits: VecDeque::new(),
             unresolved_since: Duration::ZERO,
+            tick_lateness: None,
             failures,
             is_host_ready,
             is_electable: is_host_ready,

@@ -14,7 +14,7 @@ use zinc_flux_replication::Replication;
 use super::failure::TickFailure;
 use super::leadership::Leadership;
 use super::replica::Replica;
-use super::{RegionHost, get_group_id};
+use super::{MAX_FAST_TICK_PERIOD, RegionHost, get_group_id};
 use crate::CommitId;
 use crate::context::Context;
 
@@ -195,16 +195,27 @@ impl RegionHost {
         let Some(Replica {
             leadership: Some(leadership),
             state,
+            unresolved_commits,
+            tick_lateness,
             ..
         }) = replica
         else {
             return Err(TickError::NotLeader { region });
         };
+        let due_time = leadership.next_tick_time;
         let (leader, term) = (leadership.lend_leader(context, state)?, leadership.term);
         let deadline = context
             .now
             .monotonic
             .saturating_add(context.config.open_tick_timeout);
+        if unresolved_commits.is_empty() {
+            let now = context.now.monotonic;
+            let is_fast =
+                (leadership.next_tick_time).is_some_and(|time| time - now <= MAX_FAST_TICK_PERIOD);
+            *tick_lateness = due_time
+                .filter(|_| is_fast)
+                .map(|time| now.saturating_sub(time));
+        }
         if let Some(time) = leadership.next_tick_time {
             self.frame_clock.record_tick(
                 context.now.monotonic,

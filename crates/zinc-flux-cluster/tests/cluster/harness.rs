@@ -35,6 +35,8 @@ pub struct TestNode {
     /// Packets between this node and these are dropped.
     pub blocked_peers: Vec<u32>,
     pub is_disk_stalled: bool,
+    /// The node does not run for this long in every 100 ms, as with CPU steal.
+    pub stall_ms: u128,
     /// Every host event of this node.
     pub events: Vec<HostEvent>,
 }
@@ -236,7 +238,9 @@ impl TestCluster {
             }
         }
         for node in 0..self.nodes.len() {
-            self.run_node(node as u32, now);
+            if self.time.as_millis() % 100 >= self.nodes[node].stall_ms {
+                self.run_node(node as u32, now);
+            }
         }
     }
 

@@ -14,4 +14,5 @@ mod player;
 mod reads;
 mod reconciliation;
 mod recovery;
+mod slow_nodes;
 mod status;

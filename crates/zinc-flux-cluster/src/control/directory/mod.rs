@@ -8,6 +8,7 @@ mod audit;
 mod leader;
 mod scheduler;
 mod service;
+mod slow_nodes;
 mod state;
 
 use std::time::Duration;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::slow_nodes::SlowNodes;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::placement::{Availability, Planner, REPLICA_COUNT, RegionLoad, Topology};
 use crate::control::protocol::Directive;
@@ -46,6 +47,7 @@ pub(super) struct Scheduler {
     tick_loads: Vec<f64>,
     change_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
+    slow_nodes: SlowNodes,
 }
 
 impl Scheduler {
@@ -59,6 +61,7 @@ impl Scheduler {
             tick_loads: Vec::new(),
             change_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
+            slow_nodes: SlowNodes::new(),
         }
     }
 
@@ -122,10 +125,11 @@ impl Scheduler {
             let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
                 self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
             };
-            let max_move_count = 4 + view.members.len() / 32;
-            planner.plan_moves(
-                max_move_count.saturating_sub(view.iter_groups().filter(is_moving).count()),
-            );
+            let max_move_count = (4 + view.members.len() / 32)
+                .saturating_sub(view.iter_groups().filter(is_moving).count());
+            let move_count =
+                (self.slow_nodes).plan_moves(view, observations, &mut planner, max_move_count);
+            planner.plan_moves(max_move_count - move_count);
         }
         planner.into_changes()
     }

@@ -11,9 +11,9 @@ use crate::control::ReplicaNodes;
 
 /// The smallest difference in tick load, in cores, that justifies a move. Below it, spreading fast
 /// regions costs more in wake-ups and syncs than it relieves.
-const MIN_TICK_LOAD_GAP: f64 = 0.25;
+pub(super) const MIN_TICK_LOAD_GAP: f64 = 0.25;
 /// The smallest difference that justifies a move, as a fraction of the busier node's load.
-const MIN_RELATIVE_GAP: f64 = 0.25;
+pub(super) const MIN_RELATIVE_GAP: f64 = 0.25;
 
 /// A load that balancing equalizes.
 #[derive(Clone, Copy)]
@@ -67,10 +67,10 @@ impl Planner<'_> {
         let (least_loaded_node, min_load) = self.find_least_loaded_node(metric)?;
         let (_, min_tick_load) = self.find_least_loaded_node(Metric::TickLoad)?;
         let total_load: f64 = self
-            .iter_eligible_nodes()
+            .iter_targets()
             .map(|(_, load)| metric.measure_node(load))
             .sum();
-        let mean_load = total_load / self.iter_eligible_nodes().count() as f64;
+        let mean_load = total_load / self.iter_targets().count() as f64;
         // Each move crosses the mean, so that load goes to an idle node directly and not in steps.
         let is_improvement = |source_load, target_load| {
             source_load > mean_load
@@ -79,7 +79,7 @@ impl Planner<'_> {
         };
         let mut best_move = None;
         for (region_index, region) in self.region_loads.iter().enumerate() {
-            if !region.is_movable || self.changes.contains_key(&GroupId(region_index as u32)) {
+            if !self.is_movable(GroupId(region_index as u32)) {
                 continue;
             }
             let nodes = self.get_region_nodes(region_index);
@@ -122,7 +122,7 @@ impl Planner<'_> {
                     nodes.contains(&node),
                 );
                 if is_useful
-                    && self.is_eligible(node)
+                    && self.can_lead(node)
                     && is_improvement(source_load, metric.measure_node(target))
                     && best_move.is_none_or(|(best_score, _)| score > best_score)
                 {
@@ -133,9 +133,13 @@ impl Planner<'_> {
         best_move.map(|(_, region_move)| region_move)
     }
 
+    fn iter_targets(&self) -> impl Iterator<Item = (NodeId, &NodeLoad)> {
+        self.iter_eligible_nodes().filter(|(_, load)| !load.is_slow)
+    }
+
     fn find_least_loaded_node(&self, metric: Metric) -> Option<(NodeId, f64)> {
         let loads = self
-            .iter_eligible_nodes()
+            .iter_targets()
             .map(|(node, load)| (node, metric.measure_node(load)));
         loads.min_by(|(_, first), (_, second)| first.total_cmp(second))
     }
@@ -147,15 +151,13 @@ impl Planner<'_> {
         let is_usable = |nodes: &&ReplicaNodes| {
             nodes.contains(&leader) && nodes.iter().all(|&node| self.is_eligible(node))
         };
-        let count_replicas = |nodes: &&ReplicaNodes| {
-            nodes
-                .iter()
-                .map(|node| self.nodes[node].replica_count)
-                .max()
+        let rank_set = |nodes: &&ReplicaNodes| {
+            let counts = nodes.iter().map(|node| self.nodes[node].replica_count);
+            (self.has_slow_node(nodes), counts.max())
         };
         let own_set = Some(self.get_region_nodes(region_index)).filter(is_usable);
         let all_sets = (0..self.region_loads.len()).map(|index| self.get_region_nodes(index));
-        match own_set.or_else(|| all_sets.filter(is_usable).min_by_key(count_replicas)) {
+        match own_set.or_else(|| all_sets.filter(is_usable).min_by_key(rank_set)) {
             Some(nodes) => nodes.clone(),
             None => self.complete_set(ReplicaNodes::from_slice(&[leader])),
         }

@@ -5,6 +5,7 @@
 //! heartbeats and syncs per partner and not per region.
 
 mod balance;
+mod evacuation;
 mod initial;
 mod planner;
 #[cfg(test)]

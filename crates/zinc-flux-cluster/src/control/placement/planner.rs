@@ -31,6 +31,8 @@ pub(in crate::control) struct RegionLoad {
 
 pub(super) struct NodeLoad {
     pub availability: Availability,
+    /// Whether the node has recently delayed its ticks much more than the others.
+    pub is_slow: bool,
     pub tick_load: f64,
     pub leader_count: usize,
     pub replica_count: usize,
@@ -60,6 +62,7 @@ impl<'a> Planner<'a> {
                 node,
                 NodeLoad {
                     availability,
+                    is_slow: false,
                     tick_load: 0.0,
                     leader_count: 0,
                     replica_count: 0,
