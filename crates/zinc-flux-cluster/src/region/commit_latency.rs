@@ -23,9 +23,10 @@ impl CommitLatency {
         self.mean = smooth(self.mean, latency);
     }
 
-    /// Returns a latency that few recent commits exceeded.
+    /// Returns a latency that few commits exceed. Rare delays hardly show in the deviation, and
+    /// across a network the 99th percentile is about twice the mean.
     pub fn get_upper_estimate(&self) -> Duration {
-        self.mean + 2 * self.deviation
+        self.mean + self.mean.max(2 * self.deviation)
     }
 }
 
@@ -42,10 +43,10 @@ mod tests {
     }
 
     #[test]
-    fn estimate_includes_jitter_and_limits_outliers() {
+    fn estimate_includes_a_margin_and_jitter_and_limits_outliers() {
         assert_eq!(
-            [[3, 3], [2, 4], [900, 900]].map(estimate_milliseconds),
-            [3, 5, 20]
+            [[3, 3], [1, 5], [900, 900]].map(estimate_milliseconds),
+            [6, 7, 40]
         );
     }
 }
