@@ -12,7 +12,7 @@ use crate::file::{
     Fault, FaultTarget, FramePhase, InitialPlacement, QuantityGroup, Workload, WorkloadError,
 };
 use crate::random::{Stream, create_rng, list_log_uniform_amounts};
-use crate::tick_schedule::TickSchedule;
+use crate::tick_schedule::{LINK_COUNT, TickSchedule};
 
 /// The clock errors and frame phase of one node.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,7 +45,7 @@ pub struct Plan {
     pub world: WorldDefinition,
     pub(crate) grid: GridLayout,
     /// Indexed by region and link.
-    pub(crate) neighbors: Vec<Vec<RegionId>>,
+    pub(crate) neighbors: Vec<[RegionId; LINK_COUNT]>,
     pub(crate) schedule: TickSchedule,
     /// Indexed by quantity group.
     mean_amounts: Vec<f64>,
@@ -76,7 +76,13 @@ impl Plan {
             region.tick_rate = tick_rate;
         }
         Ok(Self {
-            neighbors: world.get_neighbor_lists(),
+            neighbors: (world.get_neighbor_lists().iter())
+                .map(|list| {
+                    list[..]
+                        .try_into()
+                        .expect("a torus region has six neighbors")
+                })
+                .collect(),
             mean_amounts: workload
                 .quantities
                 .iter()

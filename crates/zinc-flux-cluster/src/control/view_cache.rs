@@ -34,6 +34,7 @@ impl ViewCache {
             tracing::warn!("discarding the stored directory view, which is incomplete");
             view = ClusterView::default();
         }
+        view.regions.shrink_to_fit();
         let mut cache = Self {
             view: Arc::new(view),
             assigned_groups: Vec::new(),
@@ -63,10 +64,11 @@ impl ViewCache {
             *view = ClusterView::default();
             return false;
         }
+        view.regions.shrink_to_fit();
         for page in &update.pages {
-            context
-                .replication
-                .set_node_value(page.key.to_node_value_key(), encode_value(page));
+            // The log retains each value, and with it any spare capacity.
+            let value = Bytes::copy_from_slice(&encode_value(page));
+            (context.replication).set_node_value(page.key.to_node_value_key(), value);
         }
         context
             .replication

@@ -246,6 +246,7 @@ impl WorldDefinition {
                 };
                 region_count as usize
             ],
+            borders: Vec::with_capacity(sides_by_border.len()),
             grid: Some(*grid),
             ..Self::default()
         };
