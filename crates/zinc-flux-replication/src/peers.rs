@@ -35,8 +35,8 @@ struct Peer {
     /// Whether `incarnation` is known to accept this node's incarnation.
     is_confirmed: bool,
     challenge: u64,
-    /// When an incarnation last replaced another.
-    restart_time: Option<Duration>,
+    /// When the peer last restarted or became reachable again.
+    return_time: Option<Duration>,
     is_alive: bool,
     last_received_at: Duration,
     last_sent_at: Duration,
@@ -93,8 +93,8 @@ impl Peers {
         })
     }
 
-    pub fn get_restart_time(&self, node: NodeId) -> Option<Duration> {
-        self.peers.get(&node)?.restart_time
+    pub fn get_return_time(&self, node: NodeId) -> Option<Duration> {
+        self.peers.get(&node)?.return_time
     }
 
     pub fn push_message(&mut self, node: NodeId, message: &NodeMessage) {
@@ -187,7 +187,7 @@ impl Peers {
         let previous = self.history.get(&node).and_then(|history| history.last());
         let has_restarted = previous.is_some_and(|&previous| previous != incarnation);
         let peer = self.get_or_insert(node);
-        peer.restart_time = has_restarted.then_some(now);
+        peer.return_time = has_restarted.then_some(now);
         (peer.incarnation, peer.is_confirmed, peer.challenge) =
             (Some(incarnation), false, challenge);
         let history = self.history.entry(node).or_default();
@@ -241,6 +241,7 @@ impl Peers {
         };
         peer.last_received_at = now;
         if !std::mem::replace(&mut peer.is_alive, true) && peer.is_confirmed {
+            peer.return_time = Some(now);
             self.changes.push_back((node, PeerChange::Reachable));
         }
     }

@@ -1,15 +1,15 @@
 //! Executes the directory's directives on the groups that this node leads.
 //!
-//! Invariant: few membership changes start at a time, because each one sends a snapshot. Regions
-//! keep ticking while their handover is queued.
+//! Invariant: few membership changes start at a time, because each one sends a snapshot.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::GroupId;
 
 use super::ReplicaNodes;
+use super::handover_queue::HandoverQueue;
 use super::placement::is_same_node_set;
 use super::protocol::Directive;
 use super::replica::{log_refusal, summarize_replica};
@@ -17,21 +17,13 @@ use crate::context::Context;
 use crate::region::RegionHost;
 
 const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
-/// The time between the starts of two handovers. A successor takes regions over in turn, so each
-/// of several simultaneous handovers would pause its region for the duration of all.
-const HANDOVER_INTERVAL: Duration = Duration::from_millis(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A change that takes longer continues, but no longer delays the queued ones.
 const CHANGE_TIMEOUT: Duration = Duration::from_millis(250);
-/// The time after a node's restart during which it is given no region. It replays its log,
-/// installs snapshots and grows its heap meanwhile, which would lengthen the region's pause.
-const RESTART_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct DirectiveExecutor {
-    /// The successor of each region that waits for its handover.
-    queued_handovers: BTreeMap<RegionId, NodeId>,
-    next_handover_time: Option<Duration>,
+    handovers: HandoverQueue,
     queued_changes: VecDeque<(GroupId, ReplicaNodes)>,
     active_changes: Vec<ActiveChange>,
     next_poll_time: Option<Duration>,
@@ -47,7 +39,7 @@ struct ActiveChange {
 impl DirectiveExecutor {
     pub fn get_next_timeout(&self) -> Option<Duration> {
         (self.next_poll_time.into_iter())
-            .chain(self.next_handover_time)
+            .chain(self.handovers.get_next_timeout())
             .min()
     }
 
@@ -57,7 +49,7 @@ impl DirectiveExecutor {
         for directive in directives {
             match directive {
                 Directive::SetNodes(group, nodes) => {
-                    self.queued_handovers.remove(&RegionId(group.0));
+                    self.handovers.cancel_handover(group);
                     self.queued_changes.push_back((group, nodes));
                 }
                 Directive::TransferLeadership(GroupId::DIRECTORY, node) => {
@@ -68,8 +60,8 @@ impl DirectiveExecutor {
                     );
                 }
                 Directive::TransferLeadership(group, node) => {
-                    self.queued_handovers.insert(RegionId(group.0), node);
-                    self.next_handover_time.get_or_insert(context.now.monotonic);
+                    self.handovers
+                        .queue_handover(context.now.monotonic, group, node);
                 }
             }
         }
@@ -84,21 +76,9 @@ impl DirectiveExecutor {
 
     /// Starts the next queued handover, if one is due.
     pub fn start_handover(&mut self, context: &mut Context, regions: &mut RegionHost) {
-        let now = context.now.monotonic;
-        if self.next_handover_time.is_none_or(|time| now < time) {
-            return;
-        }
-        let replication = &context.replication;
-        self.queued_handovers
-            .retain(|region, _| replication.is_leader(GroupId(region.0)));
-        self.next_handover_time =
-            (!self.queued_handovers.is_empty()).then_some(now + HANDOVER_INTERVAL);
-        let is_due = |_: &RegionId, successor: &mut NodeId| {
-            let restart_time = replication.get_peer_restart_time(*successor);
-            restart_time.is_none_or(|time| now >= time + RESTART_DELAY)
-        };
-        if let Some((region, successor)) = self.queued_handovers.extract_if(.., is_due).next() {
-            regions.begin_handover(context, region, Some(successor));
+        let sends_snapshots = !self.active_changes.is_empty();
+        if let Some((group, successor)) = self.handovers.poll_handover(context, sends_snapshots) {
+            regions.begin_handover(context, RegionId(group.0), Some(successor));
         }
     }
 

@@ -8,6 +8,7 @@ mod agent;
 mod creation;
 mod directory;
 mod executor;
+mod handover_queue;
 mod inspection;
 mod observations;
 mod operation;

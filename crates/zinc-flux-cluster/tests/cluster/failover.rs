@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::control::ControlRequest;
-use zinc_flux_cluster::{CommitOutcome, GroupId, HostEventKind, NodeId, TickError};
+use zinc_flux_cluster::{CommitOutcome, GroupId, HostEventKind, NodeId, Request, TickError};
 use zinc_flux_ledger::{Direction, RegionId};
 
 use crate::harness::{ORE, TestCluster, spread_ore};
@@ -234,6 +234,48 @@ fn move_to_the_lazy_follower_pauses_no_longer_than_to_the_eager_one() {
         lazy_pause <= eager_pause,
         "lazy_pause {lazy_pause:?} exceeds eager_pause {eager_pause:?}"
     );
+}
+
+/// Moves region 0 from node 0 to node 2, and returns the longest time without a leader.
+fn measure_move_pause(cluster: &mut TestCluster, duration: Duration) -> Duration {
+    let request = ControlRequest::MoveRegion {
+        region: REGION_0,
+        nodes: [2, 1, 0].map(NodeId).to_vec(),
+    };
+    cluster.submit_request(0, Request::Control(request));
+    let end_time = cluster.time + duration;
+    let (mut led_time, mut max_pause) = (cluster.time, Duration::ZERO);
+    while cluster.time < end_time {
+        cluster.run_step();
+        if cluster.find_leader(REGION_0).is_some() {
+            led_time = cluster.time;
+        }
+        max_pause = max_pause.max(cluster.time - led_time);
+    }
+    max_pause
+}
+
+#[test]
+fn region_ticks_until_its_successor_has_caught_up() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    cluster.nodes[2].is_disk_stalled = true;
+    let pause = measure_move_pause(&mut cluster, Duration::from_millis(900));
+    assert_eq!(pause, Duration::ZERO);
+    cluster.nodes[2].is_disk_stalled = false;
+    let pause = measure_move_pause(&mut cluster, Duration::from_millis(500));
+    assert!(pause <= Duration::from_millis(20), "pause {pause:?}");
+    assert_eq!(cluster.find_leader(REGION_0), Some(2));
+}
+
+#[test]
+fn move_waits_5_seconds_for_a_node_that_was_unreachable() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    cluster.nodes[2].partition_index = 1;
+    cluster.run_for(Duration::from_secs(1));
+    cluster.nodes[2].partition_index = 0;
+    let pause = measure_move_pause(&mut cluster, Duration::from_secs(5));
+    assert_eq!(pause, Duration::ZERO);
+    cluster.wait_until(1, |cluster| cluster.find_leader(REGION_0) == Some(2));
 }
 
 #[test]

@@ -213,6 +213,12 @@ impl Replica {
             .max_by_key(|voter| (self.get_progress(voter.replica).matched, voter.replica))
     }
 
+    pub fn get_successor_index(&self, context: &Context, node: NodeId) -> Option<u64> {
+        let successor = self.find_successor(context, Some(node), Readiness::ReadyToLead)?;
+        let matched_index = self.get_progress(successor.replica).matched;
+        Some(matched_index.min(self.raft.raft_log.committed))
+    }
+
     pub fn transfer_leadership(
         &mut self,
         context: &mut Context,

@@ -78,7 +78,7 @@ impl Replica {
         !self.membership.voters.is_empty()
     }
 
-    fn get_last_log_id(&self) -> LogId {
+    pub fn get_last_log_id(&self) -> LogId {
         LogId {
             term: self.raft.raft_log.last_term(),
             index: self.raft.raft_log.last_index(),

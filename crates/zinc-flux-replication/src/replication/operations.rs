@@ -129,11 +129,17 @@ impl Replication {
     }
 
     /// Makes both followers of `group` eager for a while, so that a transfer which starts after the
-    /// next commit does not wait for another sync of its successor.
-    pub fn prepare_transfer(&mut self, group: GroupId) {
-        if let Ok((replica, context)) = self.modify_replica(group) {
-            replica.start_hedging(context);
-        }
+    /// next commit does not wait for another sync of its successor. Returns the last log index.
+    pub fn prepare_transfer(&mut self, group: GroupId) -> Option<u64> {
+        let (replica, context) = self.modify_replica(group).ok()?;
+        replica.start_hedging(context);
+        Some(replica.get_last_log_id().index)
+    }
+
+    /// Returns the index up to which the log of `group` is committed and durable on `node`, if this
+    /// node leads the group and `node` can succeed it.
+    pub fn get_successor_index(&self, group: GroupId, node: NodeId) -> Option<u64> {
+        (self.groups.get_initialized(group)?).get_successor_index(&self.context, node)
     }
 
     /// Starts to transfer leadership to `node`, or to any ready voter, and returns the successor.
@@ -148,9 +154,9 @@ impl Replication {
         replica.transfer_leadership(context, node)
     }
 
-    /// Returns when this node learned that `node` had restarted, if it has.
-    pub fn get_peer_restart_time(&self, node: NodeId) -> Option<Duration> {
-        self.context.peers.get_restart_time(node)
+    /// Returns when this node learned that `node` had restarted or was reachable again, if ever.
+    pub fn get_peer_return_time(&self, node: NodeId) -> Option<Duration> {
+        self.context.peers.get_return_time(node)
     }
 
     /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.
