@@ -3,6 +3,10 @@
 //! A node cycles through far more region state than its caches hold, so each tick finds its
 //! counters in main memory. Requesting them together overlaps misses that would otherwise be serial.
 
+mod queue;
+
+pub use queue::PrefetchQueue;
+
 /// The size of a cache line.
 pub const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher handles the remainder of a longer slice, if it is used at all.

@@ -12,6 +12,7 @@ mod inbound;
 mod prefetch;
 
 use checkpoint::FieldStatus;
+pub(crate) use prefetch::STEP_LINE_COUNT;
 use zinc_flux_prefetch::CACHE_LINE_BYTES;
 
 use crate::codec::FORMAT_VERSION;
@@ -23,6 +24,11 @@ use crate::{
     DeferrableRecord, LedgerConfig, LinkExchange, LinkId, QuantityId, Refusal, RegionId,
     RegionState, TickRate, WriteError,
 };
+
+/// The capacity that the open record retains between ticks.
+pub(crate) const IDLE_RECORD_BYTES: usize = 1 << 10;
+/// A larger record takes the buffer of the open record with it.
+const MAX_COPIED_RECORD_BYTES: usize = 64 << 10;
 
 /// What the leader knows about one border beyond the logged state.
 pub(crate) struct LeaderLink {
@@ -180,7 +186,9 @@ impl RegionLeader {
 
     /// Seals and returns the open record, unless it is empty.
     pub fn take_record(&mut self) -> Option<Vec<u8>> {
-        (self.get_open_record_bytes() > 0).then(|| self.seal_record())
+        let record = (self.get_open_record_bytes() > 0).then(|| self.seal_record());
+        self.record.shrink_to(IDLE_RECORD_BYTES);
+        record
     }
 
     pub(crate) fn seal_record(&mut self) -> Vec<u8> {
@@ -189,8 +197,12 @@ impl RegionLeader {
         self.undo_log.clear();
         self.is_record_deferrable = true;
         self.sealed_record_count += 1;
-        let mut record = std::mem::replace(&mut self.record, vec![FORMAT_VERSION]);
-        record.shrink_to_fit();
+        if self.record.len() > MAX_COPIED_RECORD_BYTES {
+            self.record.shrink_to_fit();
+            return std::mem::replace(&mut self.record, vec![FORMAT_VERSION]);
+        }
+        let record = self.record.clone();
+        self.record.truncate(size_of_val(&FORMAT_VERSION));
         record
     }
 

@@ -3,11 +3,10 @@
 //! Invariant: interior moves change live values only, and conserve each column's sum. They reach
 //! the log with the next field checkpoint.
 
-use std::cell::Cell;
 use std::ops::Range;
 
 use multiversion::multiversion;
-use zinc_flux_prefetch::{load_values, prefetch_item};
+use zinc_flux_prefetch::{PrefetchQueue, load_values, prefetch_item};
 
 use super::OpenTick;
 use crate::record::Sign;
@@ -16,6 +15,8 @@ use crate::{Location, QuantityId, Refusal, WriteError};
 
 /// How many fluxes ahead their cells are prefetched.
 const PREFETCH_DISTANCE: usize = 24;
+/// How many fluxes are applied between two steps of the prefetch queue.
+const STEP_FLUX_COUNT: usize = 8;
 /// With one flux per this many cells, loading the whole column is faster than prefetching each cell.
 const MAX_CELLS_PER_DENSE_FLUX: usize = 32;
 /// A larger column would leave the cache before its fluxes are applied.
@@ -33,6 +34,7 @@ pub struct Flux {
     pub amount: u64,
 }
 
+#[derive(Clone)]
 enum Segment {
     Fluxes {
         quantity: usize,
@@ -53,25 +55,15 @@ pub(super) struct InteriorLog {
     deltas: Vec<i64>,
 }
 
-thread_local! {
-    /// Empty buffers that all ticks of a thread share, so that they stay in its cache.
-    static SPARE_LOG: Cell<InteriorLog> = Cell::default();
-}
-
 impl InteriorLog {
-    pub fn acquire() -> Self {
-        SPARE_LOG.take()
-    }
-
-    pub fn release(mut self) {
+    pub fn clear(&mut self) {
         self.segments.clear();
         self.fluxes.clear();
         self.deltas.clear();
-        SPARE_LOG.set(self);
     }
 
-    pub fn revert(mut self, live_columns: &mut [Vec<u64>]) {
-        for segment in self.segments.drain(..) {
+    pub fn revert(&self, live_columns: &mut [Vec<u64>]) {
+        for segment in self.segments.iter().cloned() {
             match segment {
                 Segment::Fluxes { quantity, range } => {
                     revert_fluxes(&mut live_columns[quantity], &self.fluxes[range]);
@@ -88,7 +80,6 @@ impl InteriorLog {
                 }
             }
         }
-        self.release();
     }
 }
 
@@ -100,8 +91,8 @@ impl OpenTick {
         fluxes: &[Flux],
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
-        let (column, is_cached) = self.prepare_column(index, fluxes.len());
-        let failed_index = move_until_failure(column, is_cached, fluxes, 0);
+        let (column, queue) = self.prepare_column(index, fluxes.len());
+        let failed_index = move_until_failure(column, queue, fluxes, 0);
         self.finish_fluxes(quantity, fluxes, failed_index)
     }
 
@@ -113,10 +104,11 @@ impl OpenTick {
         fluxes: &mut [Flux],
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
-        let (column, is_cached) = self.prepare_column(index, fluxes.len());
+        let (column, mut queue) = self.prepare_column(index, fluxes.len());
         let mut next_index = 0;
         let failed_index = loop {
-            let Some(failed_index) = move_until_failure(column, is_cached, fluxes, next_index)
+            let Some(failed_index) =
+                move_until_failure(column, queue.as_deref_mut(), fluxes, next_index)
             else {
                 break None;
             };
@@ -155,7 +147,7 @@ impl OpenTick {
             }
             return Err(WriteError::UnbalancedDeltas { quantity, sum });
         }
-        let log = &mut self.interior_log;
+        let log = &mut self.buffers.interior_log;
         let range = append_range(&mut log.deltas, deltas);
         log.segments.push(Segment::Deltas {
             quantity: index,
@@ -168,19 +160,25 @@ impl OpenTick {
         Ok(())
     }
 
-    /// Returns the live column of `quantity`, and whether all of it is in the cache.
-    fn prepare_column(&mut self, quantity: usize, flux_count: usize) -> (&mut [u64], bool) {
-        let (column, field) = (
+    /// Returns the live column of `quantity`. If all of it is in the cache, it also returns the
+    /// queue of the other columns, to be prefetched meanwhile.
+    fn prepare_column(
+        &mut self,
+        quantity: usize,
+        flux_count: usize,
+    ) -> (&mut [u64], Option<&mut PrefetchQueue>) {
+        let (column, field, queue) = (
             &mut self.leader.live_columns[quantity],
             &mut self.leader.fields[quantity],
+            &mut self.buffers.prefetch_queue,
         );
         if column.len() <= MAX_LOADED_CELL_COUNT.min(flux_count * MAX_CELLS_PER_DENSE_FLUX) {
             field.has_dense_writes = true;
             if !std::mem::replace(&mut field.is_cached, true) {
-                load_values(column);
+                load_values(&column[queue.cancel_slice(quantity)..]);
             }
         }
-        (column, field.is_cached)
+        (column, field.is_cached.then_some(queue))
     }
 
     pub(super) fn check_cell_range(
@@ -215,8 +213,8 @@ impl OpenTick {
             );
             return Err(refusal.into());
         }
-        let range = append_range(&mut self.interior_log.fluxes, fluxes);
-        self.interior_log.segments.push(Segment::Fluxes {
+        let range = append_range(&mut self.buffers.interior_log.fluxes, fluxes);
+        self.buffers.interior_log.segments.push(Segment::Fluxes {
             quantity: index,
             range,
         });
@@ -242,15 +240,25 @@ fn append_range<T: Copy>(log: &mut Vec<T>, items: &[T]) -> Range<usize> {
 #[inline(never)]
 fn move_until_failure(
     column: &mut [u64],
-    is_cached: bool,
+    queue: Option<&mut PrefetchQueue>,
     fluxes: &[Flux],
-    first_index: usize,
+    mut first_index: usize,
 ) -> Option<usize> {
-    if is_cached {
-        let offset = fluxes[first_index..]
-            .iter()
-            .position(|&flux| move_units(column, flux).is_none());
-        return offset.map(|offset| first_index + offset);
+    if let Some(queue) = queue {
+        let (steps, remainder) = fluxes[first_index..].as_chunks::<STEP_FLUX_COUNT>();
+        let mut move_fluxes = |fluxes: &[Flux]| {
+            fluxes
+                .iter()
+                .position(|&flux| move_units(column, flux).is_none())
+        };
+        for step in steps {
+            queue.prefetch_lines(2 * STEP_FLUX_COUNT);
+            if let Some(offset) = move_fluxes(step) {
+                return Some(first_index + offset);
+            }
+            first_index += STEP_FLUX_COUNT;
+        }
+        return move_fluxes(remainder).map(|offset| first_index + offset);
     }
     (first_index..fluxes.len()).find(|&index| {
         if let Some(later_flux) = fluxes.get(index + PREFETCH_DISTANCE) {

@@ -3,6 +3,7 @@
 //! Invariant: a tick commits as one record or is rolled back completely. It owns the region's
 //! leader, so physics runs on any thread without a lock.
 
+mod buffers;
 mod interior;
 mod output;
 mod reads;
@@ -11,9 +12,8 @@ mod sources;
 
 use std::time::Duration;
 
+use buffers::TickBuffers;
 pub use interior::Flux;
-use interior::InteriorLog;
-use output::LoggedSend;
 pub use send::SendSummary;
 
 use crate::exchange::TickOutput;
@@ -24,18 +24,12 @@ use crate::{
     RegionLeader, TickRate, WriteError,
 };
 
-/// The record capacity that a tick reserves, so that a typical tick allocates once.
-const INITIAL_RECORD_BYTES: usize = 8 << 10;
-const INITIAL_SEND_COUNT: usize = 64;
-
 /// A tick in progress. End it with [`seal`](Self::seal) or [`roll_back`](Self::roll_back).
 pub struct OpenTick {
     leader: Box<RegionLeader>,
     start_time: Duration,
     savepoint: Savepoint,
-    interior_log: InteriorLog,
-    sends: Vec<LoggedSend>,
-    halo_quantities: Vec<usize>,
+    buffers: Box<TickBuffers>,
     has_changed_rate: bool,
 }
 
@@ -62,13 +56,13 @@ impl OpenTick {
     /// The part of [`begin`](Self::begin) after [`RegionLeader::collect_input`]. It does nearly all
     /// the work, and needs no access to the exchange.
     pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Self {
-        leader.prefetch_tick_state();
-        leader.record.reserve(INITIAL_RECORD_BYTES);
+        let mut buffers = TickBuffers::acquire(&mut leader);
+        leader.prefetch_tick_state(&mut buffers.prefetch_queue);
         leader.apply_control_input();
         let savepoint = leader.create_savepoint();
         leader.append_entries(write_tick);
         for index in 0..leader.links.len() {
-            leader.credit_link(index);
+            leader.credit_link(index, &mut buffers.prefetch_queue);
             let link = &mut leader.links[index];
             link.has_sent = false;
             link.throttled_quantities.clear();
@@ -79,9 +73,7 @@ impl OpenTick {
             leader,
             start_time: now,
             savepoint,
-            interior_log: InteriorLog::acquire(),
-            sends: Vec::with_capacity(INITIAL_SEND_COUNT),
-            halo_quantities: Vec::new(),
+            buffers,
             has_changed_rate: false,
         }
     }
@@ -90,8 +82,8 @@ impl OpenTick {
     /// A neighbor reads them with [`get_halo`](Self::get_halo). Call it in every tick.
     pub fn publish_halo(&mut self, quantity: QuantityId) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
-        if !self.halo_quantities.contains(&quantity) {
-            self.halo_quantities.push(quantity);
+        if !self.buffers.halo_quantities.contains(&quantity) {
+            self.buffers.halo_quantities.push(quantity);
         }
         Ok(())
     }
@@ -124,7 +116,6 @@ impl OpenTick {
     pub fn seal(mut self) -> SealedTick {
         let output = self.encode_output();
         let mut leader = self.leader;
-        self.interior_log.release();
         if self.has_changed_rate {
             leader.checkpoint_fields();
         } else {
@@ -132,6 +123,7 @@ impl OpenTick {
         }
         let deferrable_record = leader.get_deferrable_record();
         let record = leader.seal_record();
+        self.buffers.release(&mut leader);
         SealedTick {
             leader,
             start_time: self.start_time,
@@ -144,8 +136,9 @@ impl OpenTick {
     /// Reverts the tick, its credits included. Writes from before the tick stay in the open record.
     pub fn roll_back(self) -> Box<RegionLeader> {
         let mut leader = self.leader;
-        self.interior_log.revert(&mut leader.live_columns);
+        self.buffers.interior_log.revert(&mut leader.live_columns);
         leader.roll_back_to(self.savepoint);
+        self.buffers.release(&mut leader);
         leader
     }
 }

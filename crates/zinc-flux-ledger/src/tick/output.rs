@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use super::OpenTick;
+use super::{OpenTick, TickBuffers};
 use crate::codec::write_index;
 use crate::exchange::{LinkOutput, TickOutput, compute_checksum, encode_totals};
 use crate::halo::encode_halo;
@@ -23,27 +23,27 @@ pub(super) struct LoggedSend {
 impl OpenTick {
     pub(super) fn encode_output(&mut self) -> TickOutput {
         let leader = &*self.leader;
-        self.sends.sort_by_key(|send| send.link);
-        let lane_bytes: usize = self.sends.iter().map(|send| send.amounts.len() + 2).sum();
+        let TickBuffers {
+            sends,
+            halo_quantities,
+            link_output: buffer,
+            ..
+        } = &mut *self.buffers;
+        sends.sort_by_key(|send| send.link);
+        let lane_bytes: usize = sends.iter().map(|send| send.amounts.len() + 2).sum();
         let capacity_bytes = lane_bytes + leader.links.len() * LINK_OVERHEAD_BYTES;
         let mut output = TickOutput::with_capacity(leader.logged.tick, capacity_bytes);
-        let mut buffer = Vec::with_capacity(capacity_bytes);
-        let mut sends = self.sends.iter().peekable();
+        let mut sends = sends.iter().peekable();
         for (index, link) in (0..).zip(&leader.logged.links) {
             buffer.clear();
             while let Some(send) = sends.next_if(|send| send.link == index) {
-                write_index(send.quantity.into(), &mut buffer);
+                write_index(send.quantity.into(), buffer);
                 buffer.extend_from_slice(&leader.record[send.amounts.clone()]);
             }
             let lanes_end = buffer.len();
-            encode_totals(&link.inbound.counters, &mut buffer);
+            encode_totals(&link.inbound.counters, buffer);
             let totals_end = buffer.len();
-            encode_halo(
-                link,
-                &self.halo_quantities,
-                &leader.live_columns,
-                &mut buffer,
-            );
+            encode_halo(link, halo_quantities, &leader.live_columns, buffer);
             let lanes = &buffer[..lanes_end];
             output.push_link(&LinkOutput {
                 sent_sequence: link.outbound.counters.sequence,

@@ -4,8 +4,10 @@
 
 use multiversion::multiversion;
 
-use super::{LoggedSend, OpenTick};
+use super::OpenTick;
+use super::output::LoggedSend;
 use crate::codec::{Encoding, encode_and_visit, for_each_nonzero, mix_bits};
+use crate::leader::STEP_LINE_COUNT;
 use crate::record::{write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
@@ -56,6 +58,7 @@ impl OpenTick {
             accepted_amounts.fill(0);
             return Ok(SendSummary::default());
         }
+        self.buffers.prefetch_queue.prefetch_lines(STEP_LINE_COUNT);
         let (column, cells) = (
             leader.live_columns[quantity].as_mut_slice(),
             state.local_cells.as_slice(),
@@ -102,6 +105,7 @@ impl OpenTick {
 
     fn append_send(&mut self, link_index: usize, quantity: usize, amounts: &[u64], total: u128) {
         let leader = &mut *self.leader;
+        self.buffers.prefetch_queue.prefetch_lines(STEP_LINE_COUNT);
         let link = &leader.logged.links[link_index];
         if link.bounds_at_send[quantity] != link.bounds[quantity] {
             leader
@@ -130,7 +134,7 @@ impl OpenTick {
             },
         );
         leader.fields[quantity].count_logged_units(total);
-        self.sends.push(LoggedSend {
+        self.buffers.sends.push(LoggedSend {
             link: link_index as u16,
             quantity: quantity as u16,
             amounts: start..leader.record.len(),

@@ -1,0 +1,53 @@
+//! The temporary memory of a tick.
+//!
+//! All ticks of a thread share it, so that it stays in that thread's cache, and a tick allocates
+//! only its results. Invariant: the leader's open record keeps its contents when it changes buffers.
+
+use std::cell::Cell;
+
+use zinc_flux_prefetch::PrefetchQueue;
+
+use super::interior::InteriorLog;
+use super::output::LoggedSend;
+use crate::RegionLeader;
+use crate::leader::IDLE_RECORD_BYTES;
+
+#[derive(Default)]
+pub(super) struct TickBuffers {
+    pub interior_log: InteriorLog,
+    pub sends: Vec<LoggedSend>,
+    pub halo_quantities: Vec<usize>,
+    /// The live columns, indexed by quantity.
+    pub prefetch_queue: PrefetchQueue,
+    /// The sections of one link's output.
+    pub link_output: Vec<u8>,
+    /// During a tick, the leader's own buffer. Otherwise the one that ticks write their record to.
+    spare_record: Vec<u8>,
+}
+
+thread_local! {
+    static SPARE_BUFFERS: Cell<Option<Box<TickBuffers>>> = const { Cell::new(None) };
+}
+
+impl TickBuffers {
+    pub fn acquire(leader: &mut RegionLeader) -> Box<Self> {
+        let mut buffers = SPARE_BUFFERS.take().unwrap_or_default();
+        buffers.swap_record_buffer(leader);
+        buffers
+    }
+
+    pub fn release(mut self: Box<Self>, leader: &mut RegionLeader) {
+        self.swap_record_buffer(leader);
+        leader.record.shrink_to(IDLE_RECORD_BYTES);
+        self.interior_log.clear();
+        self.sends.clear();
+        self.halo_quantities.clear();
+        self.prefetch_queue.clear();
+        SPARE_BUFFERS.set(Some(self));
+    }
+
+    fn swap_record_buffer(&mut self, leader: &mut RegionLeader) {
+        self.spare_record.clone_from(&leader.record);
+        std::mem::swap(&mut self.spare_record, &mut leader.record);
+    }
+}
