@@ -46,19 +46,22 @@ pub(super) struct BlockSummary {
 }
 
 /// Appends the `encoding` of `values` and `bases`, and calls `visit(index, encoded_value)` for each
-/// non-zero result.
+/// non-zero result. Returns their number.
 #[inline(always)]
-pub(super) fn encode_block(
+pub(crate) fn encode_block(
     values: &[u64],
     bases: &[u64],
     encoding: Encoding,
     output: &mut Vec<u8>,
     mut visit: impl FnMut(usize, u64),
-) {
+) -> u32 {
     let bases = &bases[..values.len()];
     let BlockSummary { bitmap, all_bits } = scan_block(values, bases, encoding);
     let width = match (u64::BITS - all_bits.leading_zeros()) as usize {
-        0 => return output.push(0),
+        0 => {
+            output.push(0);
+            return 0;
+        }
         width @ ..=MAX_UNALIGNED_WIDTH => width,
         _ => 64,
     };
@@ -101,11 +104,12 @@ pub(super) fn encode_block(
         },
     );
     // SAFETY: the header and the overlapping stores have initialized the whole block.
-    unsafe { output.set_len(output.len() + byte_count) }
+    unsafe { output.set_len(output.len() + byte_count) };
+    bitmap.count_ones()
 }
 
 #[inline(always)]
-pub(super) fn scan_block(values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
+fn scan_block(values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
     #[cfg(target_arch = "x86_64")]
     if let Some(kernels) = Avx512::detect() {
         return kernels.scan_block(values, bases, encoding);

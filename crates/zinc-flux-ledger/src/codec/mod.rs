@@ -10,10 +10,8 @@ mod block;
 mod packed;
 mod unpack;
 
-pub(crate) use block::{BLOCK_LENGTH, Encoding};
-pub(crate) use packed::{
-    PackedVector, encode_and_visit, encode_signed_difference, encode_vector, for_each_nonzero,
-};
+pub(crate) use block::{BLOCK_LENGTH, Encoding, encode_block};
+pub(crate) use packed::{PackedVector, encode_and_overwrite, encode_vector};
 use serde::{Deserialize, Serialize};
 pub(crate) use unpack::Update;
 

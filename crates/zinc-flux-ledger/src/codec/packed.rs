@@ -8,7 +8,7 @@ use std::ops::Range;
 use multiversion::multiversion;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_item};
 
-use super::block::{BLOCK_LENGTH, Encoding, encode_block, for_each_set_bit, scan_block};
+use super::block::{BLOCK_LENGTH, Encoding, encode_block};
 use super::unpack::{PackedBlock, Update, UpdateTotals};
 use super::{DecodeError, Reader};
 
@@ -30,49 +30,36 @@ fn prefetch_later_block(values: &[u64]) {
 /// Appends `values`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
-    encode_and_visit(values, values, Encoding::Value, output, |_, _| {});
+    for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
+        prefetch_later_block(&values[index * BLOCK_LENGTH..]);
+        encode_block(block, block, Encoding::Value, output, |_, _| {});
+    }
 }
 
-/// Appends the differences `values - bases`, for [`Update::AddSignedDifference`].
+/// Appends the differences `values - bases`, for [`Update::AddSignedDifference`], and overwrites
+/// `bases` with `values`. Returns the exact change of their sum.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-pub(crate) fn encode_signed_difference(values: &[u64], bases: &[u64], output: &mut Vec<u8>) {
-    encode_and_visit(values, bases, Encoding::SignedDifference, output, |_, _| {});
-}
-
-/// Appends the `encoding` of `values` and `bases`, and calls `visit(index, encoded_value)` for each
-/// non-zero result.
-#[inline(always)]
-pub(crate) fn encode_and_visit(
+pub(crate) fn encode_and_overwrite(
     values: &[u64],
-    bases: &[u64],
-    encoding: Encoding,
+    bases: &mut [u64],
     output: &mut Vec<u8>,
-    mut visit: impl FnMut(usize, u64),
-) {
-    let mut first_index = 0;
-    for block in values.chunks(BLOCK_LENGTH) {
-        prefetch_later_block(&values[first_index..]);
-        prefetch_later_block(&bases[first_index..]);
-        encode_block(
-            block,
-            &bases[first_index..],
-            encoding,
-            output,
-            |index, value| visit(first_index + index, value),
-        );
-        first_index += BLOCK_LENGTH;
+) -> i128 {
+    let (mut low_change, mut high_change) = (0i64, 0i64);
+    for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
+        let bases = &mut bases[index * BLOCK_LENGTH..];
+        prefetch_later_block(&values[index * BLOCK_LENGTH..]);
+        prefetch_later_block(bases);
+        if encode_block(block, bases, Encoding::SignedDifference, output, |_, _| {}) == 0 {
+            continue;
+        }
+        // Summing the halves separately vectorizes, and is exact for fewer than 2^31 values.
+        for (base, &value) in bases.iter_mut().zip(block) {
+            low_change += i64::from(value as u32) - i64::from(*base as u32);
+            high_change += (value >> 32).cast_signed() - (*base >> 32).cast_signed();
+            *base = value;
+        }
     }
-}
-
-/// Calls `visit(index, value)` for each non-zero value, without a branch per zero.
-#[inline(always)]
-pub(crate) fn for_each_nonzero(values: &[u64], mut visit: impl FnMut(usize, u64)) {
-    let mut first_index = 0;
-    for block in values.chunks(BLOCK_LENGTH) {
-        let bitmap = scan_block(block, block, Encoding::Value).bitmap;
-        for_each_set_bit(bitmap, |index| visit(first_index + index, block[index]));
-        first_index += BLOCK_LENGTH;
-    }
+    (i128::from(high_change) << 32) + i128::from(low_change)
 }
 
 /// An encoded vector whose structure has been validated, so that reading it cannot fail.
@@ -251,7 +238,11 @@ mod tests {
         fn signed_differences_restore_the_values(pairs in vec(any::<(u64, u64)>(), 0..150)) {
             let (values, mut bases): (Vec<u64>, Vec<u64>) = pairs.into_iter().unzip();
             let mut bytes = Vec::new();
-            encode_signed_difference(&values, &bases, &mut bytes);
+            let mut overwritten_bases = bases.clone();
+            let change = encode_and_overwrite(&values, &mut overwritten_bases, &mut bytes);
+            let [value_sum, base_sum] = [&values, &bases]
+                .map(|values| values.iter().copied().map(i128::from).sum::<i128>());
+            prop_assert_eq!((change, &overwritten_bases), (value_sum - base_sum, &values));
             let differences = PackedVector::read(&mut Reader::new(&bytes), values.len())?;
             differences.update_targets(Update::AddSignedDifference, &mut bases);
             prop_assert_eq!(bases, values);

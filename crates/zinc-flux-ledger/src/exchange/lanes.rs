@@ -36,6 +36,18 @@ const PAIR_WEIGHTS: [u64; BLOCK_LENGTH] = {
     weights
 };
 
+/// Returns the part of a block's sum that `amount` on cell pair `pair` contributes.
+#[inline(always)]
+pub(crate) fn weigh_amount(pair: usize, amount: u64) -> u64 {
+    amount.wrapping_mul(PAIR_WEIGHTS[pair % BLOCK_LENGTH])
+}
+
+/// Returns the part of the checksum that a block contributes. `sum` is that of its weighted amounts.
+#[inline(always)]
+pub(crate) fn weigh_block(quantity: usize, block_index: usize, sum: u64) -> u64 {
+    sum.wrapping_mul(mix_bits((quantity as u64) << 32 | block_index as u64) | 1)
+}
+
 /// Validates `section` and computes its checksum.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 pub(crate) fn summarize_section(
@@ -52,15 +64,12 @@ pub(crate) fn summarize_section(
             amounts.for_each_block(
                 #[inline(always)]
                 |pairs, block| {
-                    let block_index = (pairs.start / BLOCK_LENGTH) as u64;
                     let mut sum = 0u64;
                     block.for_each_value(|pair, amount| {
-                        sum = sum
-                            .wrapping_add(amount.wrapping_mul(PAIR_WEIGHTS[pair % BLOCK_LENGTH]));
+                        sum = sum.wrapping_add(weigh_amount(pair, amount));
                     });
-                    let block_weight = mix_bits((quantity as u64) << 32 | block_index) | 1;
-                    summary.checksum =
-                        (summary.checksum).wrapping_add(sum.wrapping_mul(block_weight));
+                    let checksum = weigh_block(quantity, pairs.start / BLOCK_LENGTH, sum);
+                    summary.checksum = summary.checksum.wrapping_add(checksum);
                 },
             );
         },
@@ -69,7 +78,7 @@ pub(crate) fn summarize_section(
 }
 
 /// Returns the checksum of a `section` that this process has encoded.
-pub(crate) fn compute_checksum(section: &[u8], pair_count: usize) -> u64 {
+pub(super) fn compute_checksum(section: &[u8], pair_count: usize) -> u64 {
     let summary = summarize_section(section, pair_count);
     summary.expect("the section was encoded here").checksum
 }

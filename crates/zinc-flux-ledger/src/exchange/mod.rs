@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 pub(crate) use input::{Acknowledgement, ReceivedTransfers, encode_totals};
-pub(crate) use lanes::compute_checksum;
+pub(crate) use lanes::{weigh_amount, weigh_block};
 pub use receive::{FrameError, FrameReceipt};
 use schedule::TickSchedule;
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@
 //! non-negative and conserved after every record and at every marker.
 
 use super::RegionLeader;
-use crate::codec::{encode_signed_difference, mix_bits};
+use crate::codec::mix_bits;
 use crate::record::write_checkpoint_header;
 
 /// Settling reads a lane's flow as a signed 64-bit value, which is exact for twice this many units.
@@ -88,15 +88,14 @@ impl RegionLeader {
             if field.has_deferred_flow && is_selected(logged.quantities[quantity].checkpoint_group)
             {
                 (field.has_deferred_flow, field.border_margin) = (false, 0);
-                let start = self.record.len();
                 write_checkpoint_header(quantity, &mut self.record);
-                let logged_values = logged.columns.get_settled_values(quantity, &logged.links);
-                encode_signed_difference(
-                    &self.live_columns[quantity],
-                    logged_values,
+                let values = &self.live_columns[quantity];
+                (logged.columns).encode_checkpoint(
+                    quantity,
+                    values,
+                    &logged.links,
                     &mut self.record,
                 );
-                logged.apply_own_entries(&self.record[start..]);
             }
         }
     }

@@ -225,33 +225,27 @@ fn credit_lanes(
             write_lanes_header(link_index, Direction::Inbound, quantity, record);
             record.extend_from_slice(amounts.as_bytes());
             let (column, mut total) = (live_columns[quantity].as_mut_slice(), 0);
-            link.increase_lanes(
-                Direction::Inbound,
-                quantity,
+            let (lanes, cells) = link.get_lanes_mut(Direction::Inbound, quantity);
+            amounts.for_each_block(
                 #[inline(always)]
-                |lanes, cells| {
-                    amounts.for_each_block(
+                |pairs, block| {
+                    let (lanes, cells) = (&mut lanes[pairs.clone()], &cells[pairs]);
+                    block.for_each_value(
                         #[inline(always)]
-                        |pairs, block| {
-                            let (lanes, cells) = (&mut lanes[pairs.clone()], &cells[pairs]);
-                            block.for_each_value(
-                                #[inline(always)]
-                                |pair, amount| {
-                                    let balance = &mut column[cells[pair] as usize];
-                                    if balance.checked_add(amount).is_none() {
-                                        std::hint::cold_path();
-                                        overflow = Some((cells[pair], quantity, amount, *balance));
-                                    }
-                                    *balance = balance.wrapping_add(amount);
-                                    lanes[pair] = lanes[pair].wrapping_add(amount);
-                                    total += u128::from(amount);
-                                },
-                            );
+                        |pair, amount| {
+                            let balance = &mut column[cells[pair] as usize];
+                            if balance.checked_add(amount).is_none() {
+                                std::hint::cold_path();
+                                overflow = Some((cells[pair], quantity, amount, *balance));
+                            }
+                            *balance = balance.wrapping_add(amount);
+                            lanes[pair] = lanes[pair].wrapping_add(amount);
+                            total += u128::from(amount);
                         },
                     );
-                    total
                 },
             );
+            link.add_lane_total(Direction::Inbound, quantity, total);
             fields[quantity].count_logged_units(total);
         },
     )

@@ -119,17 +119,9 @@ fn apply_lane_writes<'a>(
 ) -> Result<(), DecodeError> {
     let shape = link.get_shape();
     loop {
-        link.increase_lanes(
-            write.direction,
-            write.quantity,
-            #[inline(always)]
-            |lanes, _| {
-                write
-                    .amounts
-                    .update_targets(Update::AddToCounter, lanes)
-                    .sum
-            },
-        );
+        let (lanes, _) = link.get_lanes_mut(write.direction, write.quantity);
+        let totals = write.amounts.update_targets(Update::AddToCounter, lanes);
+        link.add_lane_total(write.direction, write.quantity, totals.sum);
         if !write.read_successor(reader, shape)? {
             return Ok(());
         }

@@ -16,7 +16,7 @@ use zinc_flux_prefetch::{prefetch_item, prefetch_slice};
 
 use super::parallel::map_columns;
 use super::{Link, LoggedColumn};
-use crate::codec::{PackedVector, Update};
+use crate::codec::{PackedVector, Update, encode_and_overwrite};
 use crate::record::Sign;
 use crate::{QuantityId, RecordError};
 
@@ -200,6 +200,20 @@ impl Columns {
     pub fn get_settled_values(&mut self, quantity: usize, links: &[Link]) -> &[u64] {
         self.settle_column(quantity, links);
         &self.columns[quantity].stored_values
+    }
+
+    /// Makes `values` the logged values of `quantity`, and appends the differences to `record`.
+    pub fn encode_checkpoint(
+        &mut self,
+        quantity: usize,
+        values: &[u64],
+        links: &[Link],
+        record: &mut Vec<u8>,
+    ) {
+        self.settle_column(quantity, links);
+        let change =
+            encode_and_overwrite(values, &mut self.columns[quantity].stored_values, record);
+        self.record_imbalance(quantity, change, false);
     }
 
     /// Settles `quantity`. Returns how many units can be written before a border cell could wrap.

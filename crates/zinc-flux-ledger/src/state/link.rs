@@ -227,24 +227,25 @@ impl Link {
         }
     }
 
-    /// Lets `increase(lanes, local_cells)` add to the lanes of `quantity` at one end. It returns the
-    /// sum that it added.
+    /// Returns the lanes of `quantity` at one end, and the local cell of each. Report what is added
+    /// to them with [`add_lane_total`](Self::add_lane_total).
     #[inline(always)]
-    pub fn increase_lanes(
-        &mut self,
-        direction: Direction,
-        quantity: usize,
-        increase: impl FnOnce(&mut [u64], &[u32]) -> u128,
-    ) {
+    pub fn get_lanes_mut(&mut self, direction: Direction, quantity: usize) -> (&mut [u64], &[u32]) {
+        let lane_range = self.get_lane_range(quantity);
+        let end = match direction {
+            Direction::Outbound => &mut self.outbound,
+            Direction::Inbound => &mut self.inbound,
+        };
+        (&mut end.counters.lanes[lane_range], &self.local_cells)
+    }
+
+    /// Notes that the lanes of `quantity` at one end have increased by `total`.
+    #[inline(always)]
+    pub fn add_lane_total(&mut self, direction: Direction, quantity: usize, total: u128) {
         if direction == Direction::Outbound {
             self.bounds_at_send[quantity] = self.bounds[quantity];
         }
-        let lane_range = self.get_lane_range(quantity);
-        let counters = match direction {
-            Direction::Outbound => &mut self.outbound.counters,
-            Direction::Inbound => &mut self.inbound.counters,
-        };
-        let total = increase(&mut counters.lanes[lane_range], &self.local_cells);
+        let counters = &mut self.get_end_mut(direction).counters;
         adjust_total(&mut counters.lane_totals[quantity], Sign::Credit, total);
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use super::{OpenTick, TickBuffers};
 use crate::codec::write_index;
-use crate::exchange::{LinkOutput, TickOutput, compute_checksum, encode_totals};
+use crate::exchange::{LinkOutput, TickOutput, encode_totals};
 use crate::halo::encode_halo;
 
 /// An estimate of a link's output besides its lanes and halo.
@@ -18,6 +18,7 @@ pub(super) struct LoggedSend {
     pub quantity: u16,
     /// The position of its packed amounts in the record.
     pub amounts: Range<usize>,
+    pub checksum: u64,
 }
 
 impl OpenTick {
@@ -36,7 +37,9 @@ impl OpenTick {
         let mut sends = sends.iter().peekable();
         for (index, link) in (0..).zip(&leader.logged.links) {
             buffer.clear();
+            let mut lane_checksum = 0u64;
             while let Some(send) = sends.next_if(|send| send.link == index) {
+                lane_checksum = lane_checksum.wrapping_add(send.checksum);
                 write_index(send.quantity.into(), buffer);
                 buffer.extend_from_slice(&leader.record[send.amounts.clone()]);
             }
@@ -44,13 +47,12 @@ impl OpenTick {
             encode_totals(&link.inbound.counters, buffer);
             let totals_end = buffer.len();
             encode_halo(link, halo_quantities, &leader.live_columns, buffer);
-            let lanes = &buffer[..lanes_end];
             output.push_link(&LinkOutput {
                 sent_sequence: link.outbound.counters.sequence,
                 applied_sequence: link.inbound.counters.sequence,
                 applied_totals: &buffer[lanes_end..totals_end],
-                lanes,
-                lane_checksum: compute_checksum(lanes, link.get_pair_count()),
+                lanes: &buffer[..lanes_end],
+                lane_checksum,
                 halo: &buffer[totals_end..],
             });
         }

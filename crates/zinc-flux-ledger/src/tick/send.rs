@@ -6,7 +6,8 @@ use multiversion::multiversion;
 
 use super::OpenTick;
 use super::output::LoggedSend;
-use crate::codec::{Encoding, encode_and_visit, for_each_nonzero, mix_bits};
+use crate::codec::{BLOCK_LENGTH, Encoding, encode_block, mix_bits};
+use crate::exchange::{weigh_amount, weigh_block};
 use crate::leader::STEP_LINE_COUNT;
 use crate::record::{write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
@@ -58,26 +59,50 @@ impl OpenTick {
             accepted_amounts.fill(0);
             return Ok(SendSummary::default());
         }
-        self.buffers.prefetch_queue.prefetch_lines(STEP_LINE_COUNT);
-        let (column, cells) = (
-            leader.live_columns[quantity].as_mut_slice(),
-            state.local_cells.as_slice(),
-        );
-        let (total, mut transfer_count) = debit_cells(column, cells, amounts, accepted_amounts);
+        accepted_amounts.copy_from_slice(amounts);
         let capacity = state.get_capacity(quantity);
+        if capacity > 0
+            && let Some(summary) = self.send_unlimited(link_index, quantity, amounts, capacity)
+        {
+            return Ok(summary);
+        }
+        let refused_total = self.limit_amounts(link_index, quantity, accepted_amounts, capacity);
+        let summary = self
+            .send_unlimited(link_index, quantity, accepted_amounts, capacity)
+            .expect("the amounts are within the balances and the capacity");
+        Ok(SendSummary {
+            refused_total,
+            ..summary
+        })
+    }
+
+    /// Lowers `amounts` to their cells' balances, and then their sum to `capacity`. Returns the units
+    /// that the second step removed.
+    fn limit_amounts(
+        &mut self,
+        link_index: usize,
+        quantity: usize,
+        amounts: &mut [u64],
+        capacity: u64,
+    ) -> u128 {
+        let leader = &mut *self.leader;
+        let column = leader.live_columns[quantity].as_mut_slice();
+        let cells = &leader.logged.links[link_index].local_cells;
+        let mut total = 0u128;
+        // Several pairs may share a cell, so each amount is debited until all are limited.
+        for (amount, &cell) in amounts.iter_mut().zip(cells) {
+            *amount = column[cell as usize].min(*amount);
+            column[cell as usize] -= *amount;
+            total += u128::from(*amount);
+        }
+        for (amount, &cell) in amounts.iter().zip(cells) {
+            column[cell as usize] += amount;
+        }
         let refused_total = total.saturating_sub(capacity.into());
         if refused_total > 0 {
             let mut shares = ProportionalShares::new(capacity, total, leader.logged.tick);
-            transfer_count = 0;
-            for (amount, &cell) in accepted_amounts
-                .iter_mut()
-                .zip(cells)
-                .filter(|(amount, _)| **amount != 0)
-            {
-                let share = shares.take_share(*amount);
-                column[cell as usize] += *amount - share;
-                *amount = share;
-                transfer_count += u32::from(share != 0);
+            for amount in amounts.iter_mut().filter(|amount| **amount != 0) {
+                *amount = shares.take_share(*amount);
             }
             let throttled_quantities = &mut leader.links[link_index].throttled_quantities;
             let quantity = QuantityId(quantity as u16);
@@ -87,90 +112,117 @@ impl OpenTick {
             // While a tick is open, the link's status takes its escrow from the committed state.
             leader.is_record_deferrable = false;
         }
-        let accepted_total = (total - refused_total) as u64;
-        if accepted_total > 0 {
-            self.append_send(
-                link_index,
-                quantity,
-                accepted_amounts,
-                accepted_total.into(),
-            );
-        }
-        Ok(SendSummary {
-            transfer_count,
-            accepted_total,
-            refused_total,
-        })
+        refused_total
     }
 
-    fn append_send(&mut self, link_index: usize, quantity: usize, amounts: &[u64], total: u128) {
-        let leader = &mut *self.leader;
-        self.buffers.prefetch_queue.prefetch_lines(STEP_LINE_COUNT);
-        let link = &leader.logged.links[link_index];
+    /// Sends all of `amounts`. If they exceed a balance or `capacity`, it returns `None` and changes
+    /// nothing.
+    #[inline(always)]
+    fn send_unlimited(
+        &mut self,
+        link_index: usize,
+        quantity: usize,
+        amounts: &[u64],
+        capacity: u64,
+    ) -> Option<SendSummary> {
+        let (leader, queue) = (&mut *self.leader, &mut self.buffers.prefetch_queue);
+        queue.prefetch_lines(STEP_LINE_COUNT);
+        let (record, has_sent) = (&mut leader.record, &mut leader.links[link_index].has_sent);
+        let previous_length = record.len();
+        if !*has_sent {
+            write_advance(link_index, Direction::Outbound, 1, record);
+        }
+        write_lanes_header(link_index, Direction::Outbound, quantity, record);
+        let (start, link) = (record.len(), &mut leader.logged.links[link_index]);
+        let (lanes, cells) = link.get_lanes_mut(Direction::Outbound, quantity);
+        let column = leader.live_columns[quantity].as_mut_slice();
+        let totals = move_to_lanes(quantity, amounts, column, cells, lanes, record);
+        if totals.has_wrapped || totals.units > capacity {
+            for ((amount, lane), &cell) in amounts.iter().zip(lanes).zip(cells) {
+                *lane = lane.wrapping_sub(*amount);
+                column[cell as usize] = column[cell as usize].wrapping_add(*amount);
+            }
+            record.truncate(previous_length);
+            return None;
+        }
+        if totals.units == 0 {
+            record.truncate(previous_length);
+            return Some(SendSummary::default());
+        }
+        queue.prefetch_lines(STEP_LINE_COUNT);
+        let logged = &mut leader.logged;
+        let link = &logged.links[link_index];
         if link.bounds_at_send[quantity] != link.bounds[quantity] {
             leader
                 .undo_log
-                .push(leader.logged.save_bounds(link_index, quantity));
+                .push(logged.save_bounds(link_index, quantity));
         }
-        if !std::mem::replace(&mut leader.links[link_index].has_sent, true) {
-            write_advance(link_index, Direction::Outbound, 1, &mut leader.record);
-            leader
-                .logged
-                .advance_sequence(link_index, Direction::Outbound, 1);
+        if !std::mem::replace(has_sent, true) {
+            logged.advance_sequence(link_index, Direction::Outbound, 1);
         }
-        write_lanes_header(
-            link_index,
-            Direction::Outbound,
-            quantity,
-            &mut leader.record,
-        );
-        let start = leader.record.len();
-        leader.logged.links[link_index].increase_lanes(
-            Direction::Outbound,
-            quantity,
-            |lanes, _| {
-                log_sends(amounts, lanes, &mut leader.record);
-                total
-            },
-        );
-        leader.fields[quantity].count_logged_units(total);
+        logged.links[link_index].add_lane_total(Direction::Outbound, quantity, totals.units.into());
+        leader.fields[quantity].count_logged_units(totals.units.into());
         self.buffers.sends.push(LoggedSend {
             link: link_index as u16,
             quantity: quantity as u16,
-            amounts: start..leader.record.len(),
+            amounts: start..record.len(),
+            checksum: totals.checksum,
         });
+        Some(SendSummary {
+            transfer_count: totals.transfer_count,
+            accepted_total: totals.units,
+            refused_total: 0,
+        })
     }
 }
 
-/// Debits each amount, limited to its cell's balance. Returns the sum and the non-zero count.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn debit_cells(
-    column: &mut [u64],
-    cells: &[u32],
-    amounts: &[u64],
-    debited_amounts: &mut [u64],
-) -> (u128, u32) {
-    let (mut total, mut transfer_count) = (0, 0);
-    debited_amounts.copy_from_slice(amounts);
-    for_each_nonzero(amounts, |pair, mut amount| {
-        let balance = &mut column[cells[pair] as usize];
-        if amount > *balance {
-            amount = *balance;
-            debited_amounts[pair] = amount;
-        }
-        *balance -= amount;
-        total += u128::from(amount);
-        transfer_count += u32::from(amount != 0);
-    });
-    (total, transfer_count)
+#[derive(Default)]
+struct SendTotals {
+    units: u64,
+    transfer_count: u32,
+    checksum: u64,
+    /// Whether a cell was overdrawn, or `units` overflowed.
+    has_wrapped: bool,
 }
 
-/// Appends `amounts` to `record` and adds them to `sent_lanes`.
+/// Moves `amounts` from `cells` of `column` to `sent_lanes`, with wrapping arithmetic, and appends
+/// them to `record`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn log_sends(amounts: &[u64], sent_lanes: &mut [u64], record: &mut Vec<u8>) {
-    encode_and_visit(amounts, amounts, Encoding::Value, record, |pair, amount| {
-        sent_lanes[pair] = sent_lanes[pair].wrapping_add(amount);
-    });
+fn move_to_lanes(
+    quantity: usize,
+    amounts: &[u64],
+    column: &mut [u64],
+    cells: &[u32],
+    sent_lanes: &mut [u64],
+    record: &mut Vec<u8>,
+) -> SendTotals {
+    let mut totals = SendTotals::default();
+    for (block_index, amounts) in amounts.chunks(BLOCK_LENGTH).enumerate() {
+        let pairs = block_index * BLOCK_LENGTH..block_index * BLOCK_LENGTH + amounts.len();
+        let (cells, lanes, mut sum) = (&cells[pairs.clone()], &mut sent_lanes[pairs], 0u64);
+        totals.transfer_count += encode_block(
+            amounts,
+            amounts,
+            Encoding::Value,
+            record,
+            #[inline(always)]
+            |pair, amount| {
+                let balance = &mut column[cells[pair] as usize];
+                if amount > *balance || totals.units.checked_add(amount).is_none() {
+                    std::hint::cold_path();
+                    totals.has_wrapped = true;
+                }
+                *balance = balance.wrapping_sub(amount);
+                lanes[pair] = lanes[pair].wrapping_add(amount);
+                totals.units = totals.units.wrapping_add(amount);
+                sum = sum.wrapping_add(weigh_amount(pair, amount));
+            },
+        );
+        totals.checksum = totals
+            .checksum
+            .wrapping_add(weigh_block(quantity, block_index, sum));
+    }
+    totals
 }
 
 /// Divides `capacity` exactly among amounts that sum to `total`, by carrying the remainder from
