@@ -120,6 +120,21 @@ impl<'a> PackedVector<'a> {
         }
     }
 
+    /// Returns the value at `index`, or 0 past the end.
+    pub fn get_value(self, index: usize) -> u64 {
+        let mut result = 0;
+        self.for_each_block(|indexes, block| {
+            if indexes.contains(&index) {
+                block.for_each_value(|offset, value| {
+                    if indexes.start + offset == index {
+                        result = value;
+                    }
+                });
+            }
+        });
+        result
+    }
+
     /// Applies each value to the element of `targets` with the same index.
     #[inline(always)]
     pub fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
@@ -191,7 +206,14 @@ mod tests {
         let mut reader = Reader::new(bytes);
         let vector = PackedVector::read(&mut reader, length)?;
         reader.check_end()?;
-        Ok(vector.to_vec())
+        let values = vector.to_vec();
+        for index in 0..=length {
+            assert_eq!(
+                vector.get_value(index),
+                values.get(index).copied().unwrap_or(0)
+            );
+        }
+        Ok(values)
     }
 
     #[test]

@@ -47,6 +47,12 @@ impl Acknowledgement {
         self.totals.extend_from_slice(totals);
     }
 
+    /// Returns the total of `quantity`. A missing quantity is zero.
+    pub fn get_total(&self, quantity: usize) -> u64 {
+        let totals = read_totals(&self.totals).expect("the totals were validated on receipt");
+        totals.get_value(quantity)
+    }
+
     /// Returns `sent - acknowledged` for each quantity of `sent`. A missing quantity is zero.
     pub fn compute_escrow(&self, sent: &LinkCounters) -> QuantityValues {
         let totals = read_totals(&self.totals).expect("the totals were validated on receipt");

@@ -7,15 +7,15 @@ use multiversion::multiversion;
 use zinc_flux_prefetch::{PrefetchQueue, prefetch_slice};
 
 use super::{FieldStatus, RegionLeader, STEP_LINE_COUNT};
-use crate::codec::{encode_vector, read_quantity_vectors};
+use crate::codec::read_quantity_vectors;
 use crate::exchange::ReceivedTransfers;
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Event, write_acknowledge_header, write_advance, write_lanes_header};
+use crate::record::{Event, write_advance, write_lanes_header};
 use crate::state::Link;
 use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
-/// A slower region logs the release of its parcels at once, and not with its next tick.
-const MIN_FOLDED_RELEASE_HZ: f64 = 10.0;
+/// A slower region logs every acknowledgement, and that of a parcel without waiting for a tick.
+const MIN_FAST_HZ: f64 = 10.0;
 
 impl RegionLeader {
     /// Returns whether `exchange` holds input that must not wait for the next tick: a parcel, a
@@ -24,7 +24,7 @@ impl RegionLeader {
         if !exchange.may_have_urgent_input {
             return false;
         }
-        let is_slow = self.logged.tick_rate.get_hz() < MIN_FOLDED_RELEASE_HZ;
+        let is_slow = self.is_slow();
         let mut links = self.logged.links.iter().zip(&exchange.links).enumerate();
         exchange.marker.epoch > self.logged.marker.epoch
             || links.any(|(index, (link, session))| {
@@ -36,6 +36,10 @@ impl RegionLeader {
                             && link.outbound.halt_cause.is_none()
                             && link.has_parcel_up_to(session.acknowledgement.sequence)))
             })
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        self.logged.tick_rate.get_hz() < MIN_FAST_HZ
     }
 
     /// Appends the input that [`has_urgent_input`](Self::has_urgent_input) reports to the open
@@ -91,39 +95,12 @@ impl RegionLeader {
     /// of this is ever rolled back.
     pub(crate) fn apply_control_input(&mut self) {
         for link in 0..self.links.len() {
-            let logged = &self.logged.links[link];
-            if self.links[link].acknowledgement.sequence > logged.acknowledged_sequence
-                && logged.outbound.halt_cause.is_none()
-            {
+            if self.is_acknowledgement_due(link) {
                 self.append_acknowledgement(link);
             }
             if self.links[link].received.is_cumulative {
                 self.subtract_applied_lanes(link);
             }
-        }
-    }
-
-    fn append_acknowledgement(&mut self, index: usize) {
-        let (link, acknowledgement) = (
-            &mut self.logged.links[index],
-            &self.links[index].acknowledgement,
-        );
-        let sent = &link.outbound.counters;
-        let (lag, escrow) = (
-            sent.sequence - acknowledgement.sequence,
-            acknowledgement.compute_escrow(sent),
-        );
-        let max_escrow = escrow.iter().copied().max().unwrap_or(0);
-        if max_escrow > MAX_ESCROW_BOUND {
-            self.append_halt(index, Direction::Outbound, HaltCause::AppliedExceedsSent);
-        } else if lag == 0 && max_escrow != 0 {
-            self.append_halt(index, Direction::Outbound, HaltCause::CounterMismatch);
-        } else {
-            self.is_record_deferrable &= !link.has_parcel_up_to(acknowledgement.sequence);
-            self.append_entries(|record| {
-                write_acknowledge_header(index, lag, escrow.len(), record);
-                encode_vector(&escrow, record);
-            });
         }
     }
 

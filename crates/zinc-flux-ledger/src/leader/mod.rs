@@ -8,6 +8,7 @@
 mod administration;
 mod checkpoint;
 mod commands;
+mod escrow;
 mod inbound;
 mod prefetch;
 

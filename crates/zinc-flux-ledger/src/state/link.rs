@@ -249,17 +249,17 @@ impl Link {
         adjust_total(&mut counters.lane_totals[quantity], Sign::Credit, total);
     }
 
-    /// Returns `sent - acknowledged` over the lanes of `quantity`.
+    /// Returns `sent - acknowledged` over the lanes of `quantity`, by the logged acknowledgement.
     pub fn get_escrow(&self, quantity: usize) -> u64 {
         let sent_total = self.outbound.counters.lane_totals[quantity] as u64;
         sent_total.wrapping_sub(self.acknowledged_totals[quantity])
     }
 
-    /// Returns the units of `quantity` that the outbound lanes still accept.
-    pub fn get_capacity(&self, quantity: usize) -> u64 {
+    /// Returns the units of `quantity` that the outbound lanes accept in addition to `escrow`.
+    pub fn compute_capacity(&self, quantity: usize, escrow: u64) -> u64 {
         match self.outbound.halt_cause {
             Some(_) => 0,
-            None => self.bounds[quantity].saturating_sub(self.get_escrow(quantity)),
+            None => self.bounds[quantity].saturating_sub(escrow),
         }
     }
 

@@ -120,12 +120,16 @@ impl OpenTick {
 
     /// Returns the units on the outbound lanes that the neighbor has not acknowledged.
     pub fn get_escrow(&self, link: LinkId, quantity: QuantityId) -> u64 {
-        self.read_lanes(link, quantity, Link::get_escrow)
+        self.read_lanes(link, quantity, |_, quantity| {
+            self.leader.get_escrow(link.0.into(), quantity)
+        })
     }
 
     /// Returns the units that [`send`](Self::send) still accepts.
     pub fn get_link_capacity(&self, link: LinkId, quantity: QuantityId) -> u64 {
-        self.read_lanes(link, quantity, Link::get_capacity)
+        self.read_lanes(link, quantity, |_, quantity| {
+            self.leader.get_capacity(link.0.into(), quantity)
+        })
     }
 
     /// Returns the escrow bound of the outbound link.

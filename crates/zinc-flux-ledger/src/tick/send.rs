@@ -60,12 +60,14 @@ impl OpenTick {
             return Ok(SendSummary::default());
         }
         accepted_amounts.copy_from_slice(amounts);
-        let capacity = state.get_capacity(quantity);
+        // The logged acknowledgement is cheaper to read, and never overstates the capacity.
+        let capacity = state.compute_capacity(quantity, state.get_escrow(quantity));
         if capacity > 0
             && let Some(summary) = self.send_unlimited(link_index, quantity, amounts, capacity)
         {
             return Ok(summary);
         }
+        let capacity = self.leader.get_capacity(link_index, quantity);
         let refused_total = self.limit_amounts(link_index, quantity, accepted_amounts, capacity);
         let summary = self
             .send_unlimited(link_index, quantity, accepted_amounts, capacity)
