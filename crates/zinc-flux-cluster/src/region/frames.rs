@@ -108,16 +108,18 @@ impl RegionHost {
             leadership: Some(leadership),
             state,
             ..
-        }) = self.replicas.mark_dirty(to)
+        }) = self.replicas.by_region.get_mut(&to).map(Box::as_mut)
         else {
             context.metrics.misrouted_frame_count += 1;
             context.send_route(node, get_group_id(to));
             return Ok(());
         };
         let receipt =
-            leadership
-                .exchange
-                .handle_frame(context.now.monotonic, state, from, message)?;
+            (leadership.exchange).handle_frame(context.now.monotonic, state, from, message);
+        if leadership.exchange.has_pending_work() {
+            self.replicas.mark_dirty(to);
+        }
+        let receipt = receipt?;
         context
             .routes
             .observe_leader(get_group_id(from), sender_term, node);

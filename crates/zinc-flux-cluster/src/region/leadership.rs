@@ -46,6 +46,8 @@ pub(super) struct Leadership {
     pub term: u64,
     /// The speculative state, or `None` while it is lent to a tick.
     pub leader: Option<Box<RegionLeader>>,
+    /// Whether the replica has advanced during the open tick, and so may have postponed work.
+    pub has_advanced_in_tick: bool,
     pub exchange: LinkExchange,
     /// The rate at which the host was told to tick, or `None` while the region is released.
     pub host_tick_rate: Option<TickRate>,
@@ -83,6 +85,7 @@ impl Leadership {
             region: state.get_id(),
             term,
             leader: Some(Box::new(RegionLeader::new(state, config))),
+            has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
             host_tick_rate: None,
             next_tick_time: None,

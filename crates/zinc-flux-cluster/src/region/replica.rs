@@ -120,6 +120,7 @@ impl Replica {
         self.update_host(context, condition);
         self.update_electability(context, condition);
         let leadership = self.leadership.as_mut()?;
+        leadership.has_advanced_in_tick = leadership.leader.is_none();
         leadership.advance_handover(context);
         let marker_gate = &mut leadership.marker_gate;
         marker_gate.observe_marker(leadership.exchange.get_received_marker());

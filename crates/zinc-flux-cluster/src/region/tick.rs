@@ -268,7 +268,11 @@ impl RegionHost {
         let deferrable = tick.get_deferrable_record();
         let (leader, record) = tick.finish(&mut leadership.exchange);
         leadership.leader = Some(leader);
-        leadership.pause_deadline = None;
+        // Otherwise nothing is due before the tick commits, which advances the replica.
+        let requires_advance = std::mem::take(&mut leadership.has_advanced_in_tick)
+            | leadership.pause_deadline.take().is_some()
+            | leadership.fold_deadline.is_some()
+            | deferrable.is_none();
         let previous_cost = if leadership.tick_cost.is_zero() {
             cost
         } else {
@@ -276,19 +280,21 @@ impl RegionHost {
         };
         leadership.tick_cost =
             previous_cost - previous_cost / COST_SMOOTHING_DIVISOR + cost / COST_SMOOTHING_DIVISOR;
-        let id = leadership
+        let commit_id = leadership
             .propose_record(context, record, deferrable, Replication::stage_entry)
-            .ok_or(TickError::NotLeader { region })?;
-        let commit_id = CommitId {
-            region,
-            term,
-            index: id.index,
-        };
+            .map(|id| CommitId {
+                region,
+                term,
+                index: id.index,
+            });
         if unresolved_commits.is_empty() {
             *unresolved_since = context.now.monotonic.saturating_sub(cost);
         }
-        unresolved_commits.push_back(commit_id);
-        Ok(commit_id)
+        unresolved_commits.extend(commit_id);
+        if requires_advance || commit_id.is_none() {
+            self.replicas.mark_dirty(region);
+        }
+        commit_id.ok_or(TickError::NotLeader { region })
     }
 
     pub(crate) fn abort_tick(
@@ -314,6 +320,7 @@ impl RegionHost {
                 failures.record_failure(context, leadership, tick.get_tick(), TickFailure::Panic);
             }
             leadership.leader = Some(tick.roll_back());
+            self.replicas.mark_dirty(region);
         }
     }
 
@@ -338,6 +345,7 @@ impl RegionHost {
             }) = self.find_leader(region, term)
             {
                 failures.record_failure(context, leadership, tick, TickFailure::Hang);
+                self.replicas.mark_dirty(region);
             }
         }
     }
@@ -365,7 +373,7 @@ impl RegionHost {
 
     /// Returns the replica of `region` if it still leads in `term`.
     fn find_leader(&mut self, region: RegionId, term: u64) -> Option<&mut Replica> {
-        let replica = self.replicas.mark_dirty(region)?;
+        let replica = self.replicas.by_region.get_mut(&region)?;
         (replica.leadership.as_ref()?.term == term).then_some(replica)
     }
 }

@@ -140,6 +140,12 @@ impl LinkExchange {
         self.idle_until.filter(|&time| time != Duration::MAX)
     }
 
+    /// Returns whether the handled frames have left work for [`poll_frame`](Self::poll_frame), or
+    /// possibly for [`RegionLeader::apply_urgent_input`].
+    pub fn has_pending_work(&self) -> bool {
+        self.idle_until.is_none() || self.may_have_urgent_input
+    }
+
     /// Returns the marker that the leader logs before it uses the received frames.
     pub fn get_received_marker(&self) -> CutMarker {
         self.marker

@@ -16,6 +16,9 @@ use crate::limits::{MAX_ESCROW_BOUND, MAX_FRAME_BYTES, MAX_PARCEL_COUNT, MAX_QUA
 use crate::state::Parcel;
 use crate::{HaltCause, LinkId, QuantityDefinition, RegionId, RegionState};
 
+/// Half the shortest delay of a probe.
+const MAX_FAST_PERIOD: Duration = Duration::from_millis(100);
+
 /// The result of handling a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameReceipt {
@@ -109,10 +112,15 @@ impl LinkExchange {
             session.arm_probe_timer(now, self.schedule.period);
         }
         self.may_have_urgent_input |= session.may_have_urgent_input();
+        // The next commit of a fast region polls again before an obsolete timer could expire.
+        let is_timer_valid = session.probe_time == previous_probe_time
+            || (self.schedule.period <= MAX_FAST_PERIOD
+                && (session.probe_time.zip(self.idle_until))
+                    .is_none_or(|(time, idle_until)| time >= idle_until));
         if session.is_reply_due
             || session.is_full_frame_due
             || session.release_time.is_some()
-            || session.probe_time != previous_probe_time
+            || !is_timer_valid
         {
             self.idle_until = None;
         }
