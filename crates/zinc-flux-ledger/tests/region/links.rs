@@ -188,6 +188,46 @@ fn bound_counts_uncommitted_sends_and_survives_failover() {
     assert_eq!(sender.commit_send([0, 0, 1, 0]), [0; 4]);
 }
 
+/// Sends 7 units per tick, which the receiver credits and acknowledges at once.
+fn run_acknowledged_sends(world: &mut World, tick_count: usize) {
+    for _ in 0..tick_count {
+        assert_eq!(world.regions[0].commit_send([7, 0, 0, 0]), [7, 0, 0, 0]);
+        world.exchange_until_idle();
+        world.regions[1].run_tick(|_| ());
+        world.exchange_until_idle();
+    }
+}
+
+#[test]
+fn unlogged_acknowledgement_frees_capacity() {
+    let mut world = World::create_pair();
+    run_acknowledged_sends(&mut world, 10);
+    world.regions[0].commit_tick(|tick| {
+        assert_eq!(tick.get_escrow(LINK, ORE), 0);
+        tick.set_link_bound(LINK, ORE, 20).unwrap();
+        assert_eq!(tick.get_link_capacity(LINK, ORE), 20);
+        assert_eq!(send_ore(tick, [0, 15, 0, 0]), [0, 15, 0, 0]);
+        assert_eq!(send_ore(tick, [0, 15, 0, 0]), [0, 5, 0, 0]);
+    });
+    world.assert_balanced();
+    world.regions[0].fail_over();
+    world.drain_escrow();
+    assert_eq!(world.regions[0].commit_send([0, 30, 0, 0]), [0, 20, 0, 0]);
+    world.assert_balanced();
+}
+
+#[test]
+fn busy_link_logs_every_sixteenth_acknowledgement_and_the_last() {
+    for (idle_tick_count, expected_escrow) in [(0, 4 * 7), (2, 0)] {
+        let mut world = World::create_pair();
+        run_acknowledged_sends(&mut world, 20);
+        let sender = &mut world.regions[0];
+        (0..idle_tick_count).for_each(|_| sender.commit_tick(|_| ()));
+        sender.fail_over();
+        assert_eq!(sender.get_status().escrow[0], expected_escrow);
+    }
+}
+
 #[test]
 fn lowering_the_bound_below_the_escrow_keeps_the_escrow() {
     let mut world = World::create_pair();

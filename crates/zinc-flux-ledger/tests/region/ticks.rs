@@ -135,6 +135,26 @@ fn limited_fluxes_report_what_moved() {
 }
 
 #[test]
+fn flux_is_limited_at_any_index_of_a_long_list() {
+    for limited_index in 0..20 {
+        World::create_pair().regions[0].commit_tick(|tick| {
+            let mut fluxes = [Flux {
+                from: 2,
+                to: 3,
+                amount: 1,
+            }; 20];
+            fluxes[limited_index] = Flux {
+                amount: u64::MAX,
+                ..VALID_FLUX
+            };
+            tick.apply_limited_fluxes(ORE, &mut fluxes).unwrap();
+            assert_eq!(fluxes[limited_index].amount, INITIAL_BALANCE);
+            assert_eq!(tick.get_cells(ORE)[..4], [0, 2000, 981, 1019]);
+        });
+    }
+}
+
+#[test]
 fn several_links_cannot_overdraw_one_cell() {
     let mut world = World::new(3, LedgerConfig::default());
     world.regions[0].commit_tick(|tick| {
