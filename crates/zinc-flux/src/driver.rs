@@ -7,7 +7,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard, TryLockError};
+use std::sync::{Arc, Condvar, LockResult, MutexGuard};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -18,6 +18,7 @@ use crate::Clock;
 use crate::event_queue::EventQueue;
 use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::transport::{Transport, TransportEvent};
+use crate::turnstile_mutex::TurnstileMutex;
 
 pub(crate) const IO_THREAD_COUNT: usize = 2;
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
@@ -75,10 +76,8 @@ pub struct IoMetrics {
 pub(crate) struct Driver {
     pub clock: Arc<dyn Clock>,
     poller: Poller,
-    state: Mutex<DriverState>,
-    /// Held by an I/O thread while it waits for `state`, which is not a fair lock. Without it, a
-    /// thread with a series of long steps would keep packets and finished syncs from the core.
-    io_turnstile: Mutex<()>,
+    /// The I/O threads acquire it in order.
+    state: TurnstileMutex<DriverState>,
     /// Signals a stop, a lifecycle event, or any event while `event_waiter_count` is positive.
     state_changed: Condvar,
 }
@@ -122,8 +121,7 @@ impl Driver {
         Self {
             clock,
             poller,
-            state: Mutex::new(state),
-            io_turnstile: Mutex::new(()),
+            state: TurnstileMutex::new(state),
             state_changed: Condvar::new(),
         }
     }
@@ -136,7 +134,10 @@ impl Driver {
     ///
     /// The clock is read under the lock, so that the core's time never decreases.
     pub fn lock_running_state(&self) -> Option<(StateGuard<'_>, Now)> {
-        let state = self.lock_state();
+        self.read_clock_if_running(self.lock_state())
+    }
+
+    fn read_clock_if_running<'a>(&self, state: StateGuard<'a>) -> Option<(StateGuard<'a>, Now)> {
         state
             .exit_result
             .is_none()
@@ -192,7 +193,7 @@ impl Driver {
     /// Runs the node on a host thread, and leaves any disk write to an I/O thread. An I/O thread that
     /// already waits for the lock runs the node instead.
     pub fn process_host_input(&self, mut state: StateGuard<'_>, now: Now) {
-        if matches!(self.io_turnstile.try_lock(), Err(TryLockError::WouldBlock)) {
+        if self.state.has_ordered_waiter() {
             return;
         }
         let had_batch = state.pending_batch.is_some();
@@ -271,8 +272,7 @@ impl Driver {
     }
 
     fn lock_io_state(&self) -> Option<(StateGuard<'_>, Now)> {
-        let _turn = self.io_turnstile.lock();
-        self.lock_running_state()
+        self.read_clock_if_running(self.stop_if_poisoned(self.state.lock_in_order()))
     }
 
     fn run_io_loop(&self) -> Result<(), NodeFailure> {

@@ -25,6 +25,7 @@ mod scheduler;
 mod tick;
 mod token_hash;
 mod transport;
+mod turnstile_mutex;
 
 pub use certificates::{
     CertificateAuthority, CertificateError, NodeCertificate, get_certificate_name,
