@@ -7,6 +7,11 @@ const SMOOTHING_DIVISOR: u32 = 32;
 /// A longer commit, as during a failover, counts as this long.
 const MAX_SAMPLE: Duration = Duration::from_millis(20);
 
+/// Returns the moving `average` after `sample`, which contributes `1 / divisor`.
+pub(super) fn smooth_duration(average: Duration, sample: Duration, divisor: u32) -> Duration {
+    average - average / divisor + sample / divisor
+}
+
 #[derive(Default)]
 pub(crate) struct CommitLatency {
     mean: Duration,
@@ -15,12 +20,13 @@ pub(crate) struct CommitLatency {
 
 impl CommitLatency {
     pub fn record_sample(&mut self, latency: Duration) {
-        let smooth = |average: Duration, sample| {
-            average - average / SMOOTHING_DIVISOR + sample / SMOOTHING_DIVISOR
-        };
         let latency = latency.min(MAX_SAMPLE);
-        self.deviation = smooth(self.deviation, latency.abs_diff(self.mean));
-        self.mean = smooth(self.mean, latency);
+        self.deviation = smooth_duration(
+            self.deviation,
+            latency.abs_diff(self.mean),
+            SMOOTHING_DIVISOR,
+        );
+        self.mean = smooth_duration(self.mean, latency, SMOOTHING_DIVISOR);
     }
 
     /// Returns a latency that few commits exceed. Rare delays hardly show in the deviation, and

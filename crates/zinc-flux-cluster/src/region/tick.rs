@@ -11,6 +11,7 @@ use zinc_flux_ledger::{OpenTick, RegionId, RegionLeader, RegionState, SealedTick
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::Replication;
 
+use super::commit_latency::smooth_duration;
 use super::failure::TickFailure;
 use super::leadership::Leadership;
 use super::replica::Replica;
@@ -278,8 +279,7 @@ impl RegionHost {
         } else {
             leadership.tick_cost
         };
-        leadership.tick_cost =
-            previous_cost - previous_cost / COST_SMOOTHING_DIVISOR + cost / COST_SMOOTHING_DIVISOR;
+        leadership.tick_cost = smooth_duration(previous_cost, cost, COST_SMOOTHING_DIVISOR);
         let commit_id = leadership
             .propose_record(context, record, deferrable, Replication::stage_entry)
             .map(|id| CommitId {
