@@ -1,18 +1,19 @@
 //! Loads the state that a tick is likely to write into the CPU cache.
 
-use zinc_flux_prefetch::{PrefetchQueue, prefetch_item, prefetch_slice};
+use zinc_flux_prefetch::{PrefetchQueue, load_values, prefetch_item, prefetch_slice};
 
 use super::RegionLeader;
 
 /// The cache lines of live columns that are prefetched in each step of a send or a credit.
 pub(crate) const STEP_LINE_COUNT: usize = 24;
 /// The columns that one tick prefetches whole fit a level 2 cache.
-const MAX_QUEUED_BYTES: usize = 256 << 10;
+const MAX_DENSE_BYTES: usize = 256 << 10;
 const MAX_BORDER_LINE_COUNT: usize = 4096;
 
 impl RegionLeader {
-    /// Prefetches the counters and the border cells. `queue` gets one slice per quantity: the whole
-    /// column if the previous tick wrote it densely, and otherwise an empty one.
+    /// Prefetches the counters and the border cells, and each column that the previous tick wrote
+    /// densely. Physics that reads cells needs those columns first, so they are loaded at once.
+    /// Otherwise `queue` gets them, as one slice per quantity, which is empty for the others.
     pub(crate) fn prefetch_tick_state(&mut self, queue: &mut PrefetchQueue) {
         for (link, leader_link) in self.logged.links.iter().zip(&self.links) {
             prefetch_slice(&link.local_cells);
@@ -21,15 +22,20 @@ impl RegionLeader {
         }
         let has_small_border =
             self.live_columns.len() * self.border_line_cells.len() <= MAX_BORDER_LINE_COUNT;
-        let mut queued_bytes = 0;
+        let has_read_cells = std::mem::take(self.has_read_cells.get_mut());
+        let mut dense_bytes = 0;
         for (column, field) in self.live_columns.iter().zip(&mut self.fields) {
-            field.is_cached = false;
-            let is_queued = std::mem::take(&mut field.has_dense_writes)
-                && queued_bytes + size_of_val(column.as_slice()) <= MAX_QUEUED_BYTES;
-            let queued_values = if is_queued { column.as_slice() } else { &[] };
-            queued_bytes += size_of_val(queued_values);
-            queue.push_slice(queued_values);
-            if has_small_border {
+            let is_dense = std::mem::take(&mut field.has_dense_writes)
+                && dense_bytes + size_of_val(column.as_slice()) <= MAX_DENSE_BYTES;
+            let dense_values = if is_dense { column.as_slice() } else { &[] };
+            dense_bytes += size_of_val(dense_values);
+            field.is_cached = is_dense && has_read_cells;
+            if has_read_cells {
+                load_values(dense_values);
+            } else {
+                queue.push_slice(dense_values);
+            }
+            if has_small_border && !field.is_cached {
                 for &cell in &self.border_line_cells {
                     prefetch_item(&column[cell as usize]);
                 }
