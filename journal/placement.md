@@ -82,6 +82,60 @@ CPU at 1,000 nodes is 22% above that at 200, which misses 20%. It rose with the 
 (60, 99 and 196 s); the least contended round has 8%. Huge pages add about 15 MB per node: 47.8 against 33.2 MB at 50 nodes
 and 49.7 against 34.4 MB at 200, one run each with `MIMALLOC_ALLOW_THP=0`.
 
+### What still grew
+
+Nine more rounds of `8ce98e4` showed that the CPU miss came from the host. Rounds in which the vCPUs waited under 13 s had
+a spread of 2-19%, in no consistent direction; the others had 4-38%. A profile at 200 and 1,000 nodes had no user-space
+function that grew with the cluster. The one large difference was the kernel's zeroing of huge pages, 8% of a node's CPU
+at 1,000 nodes on a saturated host. Half of it came from a 1.5 MB allocation for each zero-filled segment, now a static buffer.
+
+A counting allocator gave a live heap of 9.4 MB at 50 nodes and 11.5 MB at 1,000, of which the benchmark's own plan
+had 1.0 MB. Huge pages and the allocator's size classes turned those 2.1 MB into 8 MB of RSS. Without spare capacity in
+the view, its stored pages and the plan, the difference is 1.6 MB. The two changes were measured together, alternately:
+
+| Commit | Nodes | Median CPU, millicores | Median RSS, MB | Median connections |
+|---|---|---|---|---|
+| `8ce98e4` | 50 | 9.06, 8.90, 9.30 | 48.7, 48.8, 48.7 | 13, 13, 13 |
+| | 200 | 8.67, 8.70, 8.61 | 50.6, 50.7, 50.7 | 12, 11, 12 |
+| | 1,000 | 10.10, 9.00, 8.44 | 57.0, 56.9, 56.9 | 13, 12, 11 |
+| `410d186` | 50 | 8.83, 8.85, 9.27 | 49.0, 49.0, 49.0 | 15, 13, 13 |
+| | 200 | 8.75, 8.95, 9.28 | 50.9, 51.0, 51.0 | 13, 12, 11 |
+| | 1,000 | 9.59, 8.98, 10.21 | 53.1, 54.5, 55.0 | 16, 12, 12 |
+
+Memory growth fell from 17% to 11%. CPU did not improve: both builds meet 20% on a quiet host. The other six rounds of
+`8ce98e4` had, at 1,000 nodes, 9.68, 8.94, 9.94, 10.58, 11.81 and 8.60 millicores with 75, 10, 81, 32, 108 and 1 s of waiting.
+In the third and fifth, 1,400 and 2,600 leaders changed and border p99 was 5 s; the connections doubled with the
+failovers. The probable cause is a stall of the host or its disk; it was not examined.
+
+The remaining megabyte is the view, about 170 bytes per region. Dropping it would make routing depend on the directory.
+
+## Slow nodes
+
+On 200 virtual machines, a few leaders with CPU steal had two thirds of the slow commits; see
+[separate machines](separate-machines.md).
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Measure | Time from a tick's due time to its commit | Steal from `/proc/stat` misses a busy neighbor process, a slow disk and a slow follower, and cannot be simulated. |
+| Statistic | The 95th percentile in two of three seconds | A mean moves regions after one long stall, which is over by then. |
+| Threshold | Twice the median node, and half a tick period | An absolute limit alone moves everything when the network or a shared disk is slow. |
+| Target | An idle replica set, for all of the node's fast regions | A partner already leads fast regions and would keep the slow node as a follower. One target per region triples the wake-ups. |
+| Slow follower | Its leader counts as slow, and leaves the set | Changing the eager follower needs a second measure; such leaders had 6% of the slow commits. |
+| Oscillation | Penalties of nodes and regions that double | A node without fast regions cannot be measured, so only a trial shows its recovery. |
+
+On one host, a 30-node variant of `zirconia.toml` ran with two leaders stopped for 5-25 ms at random, 12% of the time:
+
+| | Border p99, ms | Command p99, ms | Cores |
+|---|---|---|---|
+| `8ce98e4` | 15.8, 15.7, 15.8 | 32, 32, 33 | 2.40, 2.28, 2.42 |
+| `5d8ef97` | 9.7, 9.6, 10.0 | 26, 26, 26 | 2.27, 2.21, 2.34 |
+
+The 10-13 handovers of each run paused their regions for 3-6 ms at the median and 42 ms at most. Without stops,
+`zirconia.toml` on one host moved nothing and used 6.50, 6.86 and 7.20 cores at a p99 of 9.3-9.5 ms.
+
+When the new leader reports its replica later than its partner does, a move takes two handovers. Waiting for that report
+would keep the region on the slow node for up to a second longer, so it stays that way.
+
 ## The directory's leader
 
 It held two decoded audit reports per region, by calculation about 50 MB for 6,000 regions, and checked them

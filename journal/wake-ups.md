@@ -38,6 +38,12 @@ in undisturbed runs p99 rises from about 5 to 10 ms. It is the default because C
 Later runs on an idle host separated the ranges: 7.34, 7.00 and 7.45 cores with 8 ms, and 7.83, 7.68 and 7.96 with 0, at a
 p99 of 9.7 against 4.5 ms. On separate machines polling cost the latency target, so it now turns off when commits take over 4 ms.
 
+That limit applied to the mean plus two deviations of the last 32 commits, which on separate machines is 3-5 ms. Nodes
+therefore polled much of the time. On 30 one-core machines, the 95th percentile from commit to arrival was 5.5 ms with the
+default and 2.0 ms without polling, and border p99 was 11.8 and 12.4 against 9.6 ms, at equal CPU. The 99th percentile of
+a commit was about twice its mean, so the estimate is now at least that. Means are 2.2-4.5 ms there and about 1.5 ms on
+one host, where polling stays on.
+
 ## Commands
 
 Players add about 3 cores. The client first sent a region one batch per 2 ms whether or not earlier ones were answered,
