@@ -82,7 +82,7 @@ A tick on those machines already starts 10-14 ms late at p99, before the runtime
 within minutes, and the p99 followed time rather than the seed. The earlier network was another set of machines and
 another commit, so a regression between `1e8186e` and `0aa3de1` is not excluded.
 
-Two remedies were considered and not built:
+Two remedies were considered; the second was [built later](#with-moves-off-slow-nodes):
 
 - Hedging earlier than after 10 ms helps only a healthy leader with a slow eager follower. Those leaders had 6% of the
   slow commits of seed 4301, and eager followers gained nothing above.
@@ -105,6 +105,20 @@ A failed machine loses the observations that it has not uploaded, up to 1.3 s of
 `leader_change_pause_ms` therefore show pauses of up to 1.4 s that begin before the fault; `faults[]` counts from the
 observed fault. With players on the servers, the checker skipped the 9,500 accounts of the two failed machines; seed 4202
 checked all 40,000.
+
+## With moves off slow nodes
+
+Two changes followed: the directory [moves fast regions off slow nodes](placement.md#slow-nodes), and
+[frame polling](wake-ups.md#polling-frames) stays off across a network. The guess that polling was already off, and cost
+little, had been wrong. Each network had 257 machines: 200 servers, a 4-core host 0 and 56 spares. The load lasted 30 s, with
+the players on the servers unless stated. The rows are in the order of the runs, and none is omitted.
+
+| Network | Commit | Seed | Cores | Ticks on time | Border p99, ms | p999 | Command p99, ms | 60 Hz regions moved |
+|---|---|---|---|---|---|---|---|---|
+| A | `5d8ef97` | 5101 | 8.72 | 99.98% | 10.2 | 18.3 | 35 | 25 |
+| A | `8ce98e4` (before) | 5101 | 8.80 | 99.99% | 12.5 | 18.8 | 33 | 0 |
+| A | `5d8ef97` | 5102 | 9.05 | 99.99% | 11.4 | 18.1 | 37 | 14 |
+| A | `8ce98e4` (before) | 5102 | 8.98 | 99.99% | 12.7 | 21.0 | 38 | 0 |
 
 ## Errors of the measurement
 
