@@ -29,7 +29,11 @@ impl RegionLeader {
 
     /// Returns the units of `quantity` that the outbound lanes still accept.
     pub(crate) fn get_capacity(&self, index: usize, quantity: usize) -> u64 {
-        self.logged.links[index].compute_capacity(quantity, self.get_escrow(index, quantity))
+        let link = &self.logged.links[index];
+        let capacity = link.compute_capacity(quantity, self.get_escrow(index, quantity));
+        // The logged escrow may exceed the bound, but must not wrap. A send that this limit
+        // throttles makes the acknowledgement due.
+        capacity.min(u64::MAX - link.get_escrow(quantity))
     }
 
     /// Returns the number of acknowledged sends above the logged acknowledgement.

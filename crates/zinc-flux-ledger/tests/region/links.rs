@@ -217,6 +217,28 @@ fn unlogged_acknowledgement_frees_capacity() {
 }
 
 #[test]
+fn bound_holds_when_unlogged_acknowledgements_approach_u64_max() {
+    let mut world = World::create_pair();
+    let sender = &mut world.regions[0];
+    let sources = [0, 1, 2].map(|cell| create_ore(Location::Cell(cell), MAX_ESCROW_BOUND));
+    sender.commit_command(&sources).unwrap();
+    let leader = sender.get_leader();
+    leader.set_link_bound(LINK, ORE, MAX_ESCROW_BOUND).unwrap();
+    for amounts in [[MAX_ESCROW_BOUND, 0, 0, 0], [0, MAX_ESCROW_BOUND, 0, 0]] {
+        assert_eq!(world.regions[0].commit_send(amounts), amounts);
+        world.exchange_until_idle();
+        world.regions[1].run_tick(|_| ());
+        world.exchange_until_idle();
+    }
+    let accepted_amounts = [MAX_ESCROW_BOUND, 2, MAX_ESCROW_BOUND]
+        .map(|amount| world.regions[0].commit_send([0, 0, amount, 0])[2]);
+    assert_eq!(accepted_amounts.iter().sum::<u64>(), MAX_ESCROW_BOUND);
+    world.drain_escrow();
+    assert_eq!(world.regions[0].get_status().escrow[0], 0);
+    world.assert_balanced();
+}
+
+#[test]
 fn busy_link_logs_every_sixteenth_acknowledgement_and_the_last() {
     for (idle_tick_count, expected_escrow) in [(0, 4 * 7), (2, 0)] {
         let mut world = World::create_pair();
