@@ -161,58 +161,9 @@ outages of 12 nodes and 20 seeds, where the mean is 15 replicas:
 The cost is up to two more snapshots for the first region of a new set. Moving followers for their own sake was not
 built: it splits replica sets.
 
-## Memory and disk in long runs
+## Long runs
 
-`soak.toml` rises for most of its 30 minutes, which does not distinguish a slow warm-up from a leak. A build of `3dfb701`
-with a counting allocator therefore ran it without faults, and for an hour with its faults twice (one machine loss), both
-on tmpfs. The figures are sums over all nodes in MiB, as medians per 5 minutes, without quarantined logs.
-
-| Run | Measure | MiB |
-|---|---|---|
-| `0aa3de1`, seed 17 | RSS | 865, 974, 1,024, 1,146, 1,201, 1,244 |
-| | Disk | 470, 893, 1,023, 1,134, 1,192, 1,206 |
-| `cd85e7e`, seed 6211 | RSS | 860, 975, 1,045, 1,124, 1,145, 1,170 |
-| | Disk | 455, 884, 1,079, 1,146, 1,150, 1,220 |
-| `a87b54a`, seed 7321 | RSS | 858, 1,003, 1,065, 1,132, 1,134, 1,302 |
-| | Disk | 455, 914, 1,046, 1,159, 1,144, 1,197 |
-| No faults, 40 minutes | Allocated | 164, 249, 283, 289, 291, 294, 296, 298 |
-| | RSS | 781, 905, 1,000, 1,027, 1,026, 1,027, 1,031, 1,040 |
-| | Disk | 445, 880, 1,105, 1,124, 1,154, 1,168, 1,166, 1,170 |
-| Faults, 60 minutes | Allocated | 178, 269, 335, 357, 370, 382, 384, 366, 372, 375, 399, 384 |
-| | RSS | 838, 1,013, 1,042, 1,116, 1,127, 1,213, 1,282, 1,257, 1,291, 1,307, 1,251, 1,223 |
-| | Disk | 473, 909, 1,019, 1,119, 1,135, 1,175, 1,177, 1,207, 1,207, 1,204, 1,299, 1,257 |
-
-- The steep rise ends after 10 minutes, the retention time of idempotency keys. The log's limit is six times the
-  snapshots, which contain the keys, so the disk follows. The remaining 0.4 MiB per minute without faults fits regions
-  with few commands, which retain 4,096 keys of any age; that was not verified.
-- The peaks of one node (up to 180 MiB allocated and 276 MiB resident) are short. Those examined coincide with its
-  restarts, when it replays its log.
-- With faults, the second half hour stays within 7% in memory and 11% on disk, without a trend in memory. Quarantined logs
-  add up to 208 MiB to a node, which keeps only one.
-
-## Planned moves
-
-The pause is the time from the old leader's release to the new leader's acquisition, in the histories of the three
-30-minute runs above. Moves are the handovers outside any fault: failback and balancing. The disk was shared with other work.
-
-| Run | Moves: count, p50, maximum | Rolling restarts | Above 50 ms |
-|---|---|---|---|
-| Seed 17, beside the 1,000-node simulation | 280, 4.7 ms, **69 ms** | 166, 6.0 ms, 15 ms | 5 |
-| Seed 6211 | 278, 6.6 ms, 42 ms | 170, 8.9 ms, 23 ms | 0 |
-| Seed 7321 | 277, 7.9 ms, **56 ms** | 169, 9.0 ms, **150 ms** | 13 |
-| `5786e29` for 410 s on eight free vCPUs, with three times the commands and 32 kills or rollbacks of a 60 Hz leader | 127, 8.7 ms, 39 ms | | 0 |
-
-The 18 slow handovers were three events:
-
-- Nine regions at 130-150 ms: the commits of all busy nodes stopped for about 150 ms, from 100 ms before the handover. The
-  host or its disk stalled.
-- Five regions at 60-69 ms and four at 56 ms: failbacks to a node that had restarted 3 s earlier on an old disk, and 1.3 s
-  earlier on an empty one. Other nodes committed normally, so the target was slow, probably with the end of its
-  catch-up. The last row tried to reproduce this and did not, and no fix was made. A failback that waits some seconds
-  after a restart is the first thing to try.
-
-`max_region_pause_ms` of a rolling restart reached 172, 52 and 247 ms in the three runs, because it also counts the slow
-commits of every other region.
+Memory, disk use and the pause of planned moves in `soak.toml` are in [long-runs.md](long-runs.md).
 
 ## Without the directory
 
