@@ -48,5 +48,6 @@ timeouts probably left too little time for the shards, which start one after ano
 about Valkey. Its highest sustained rate was therefore not located, and an uncontended host may deliver more.
 
 With longer timeouts and a mostly idle host, 8 shards with 30 producers each sustained 10.7 million transfers/s of 8 KB records
-in two of three runs, and fell behind at 13.8. My earlier ratio of 3.3, from 7.0 million, was therefore too favorable. More shards
-and loads between those two were not tried. `docs/performance.md` has the runs.
+in two of three runs, and fell behind at 13.8. My earlier ratio of 3.3, from 7.0 million, was therefore too favorable. Loads between those two
+then showed that it delivers 99% of 12.8 million in two of three runs, at a p99 of 0.15-0.8 s; 12 shards deliver less. I count
+that as sustained, which favors Valkey. `docs/performance.md` has the runs.
