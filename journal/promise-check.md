@@ -94,3 +94,43 @@ that window would make every connection depend on the directory.
 
 The checker takes a 400 for a valid command as a violation, so no run set a clock back by more than the 60 s that a key may
 be ahead.
+
+## The check of `aba8907`
+
+It covers the changes since `8ce98e4`, from which the upgrades start. The runtime had its default settings, and no run
+reported a violation. Runs on one host took 300 s each.
+
+| Run | Seed | Faults | Commands | Reads | Exports | `region recover all` |
+|---|---|---|---|---|---|---|
+| 1 node | 467083 | 97 | 71,380 | 72,868 | 530 | 0 |
+| 3 nodes | 662111 | 74 | 49,415 | 51,712 | 469 | 3 |
+| 5 nodes | 537138 | 79 | 42,865 | 44,082 | 404 | 2 |
+| 3 nodes, busy | 870303 | 89 | 38,145 | 46,511 | 352 | 3 |
+| 5 nodes, busy | 504044 | 78 | 32,788 | 39,067 | 338 | 2 |
+| 3 nodes, upgrade | 731994 | 84 | 50,846 | 53,306 | 476 | 1 |
+| 5 nodes, upgrade | 317437 | 86 | 38,762 | 40,288 | 380 | 3 |
+| 5 nodes, busy, one slow node at a time | 9028 | See below | 54,432 | 66,134 | 572 | 0 |
+| 5 machines | 481207 | See below | 21,769 | 22,872 | 491 | 0 |
+| 3 machines, busy | 926534 | See below | 20,347 | 22,217 | 399 | 0 |
+
+The first seven had also passed on `9491b15`, before the fix below, with other seeds and 573 faults.
+
+The tool's own faults hardly reach the moves off slow nodes: one occurred in those 14 runs. In the extra run, `--cluster`
+checked a world in which one node after another was stopped for 40 ms of every 100 ms. That moved 12 regions off three nodes.
+
+The last two worlds ran at the same time for 390 s, on five two-core virtual machines with the client on a sixth. Their faults were
+five power losses of one machine and three of all, seven partitions (two-way, one-way, partial and total), packet loss,
+duplication and reordering, slow disks, a pause, a SIGTERM, a clock step of -45 s, and a destroyed machine that returned empty.
+
+| Other check | Result |
+|---|---|
+| `mutate`, on the history of seed 537138 | 22 of 22 detected |
+| Simulator, seeds 300,000 to 399,999 | None failed |
+| Deliberate bugs | 14 of 14 caught. The rarest fails 18 of 2,000 seeds |
+| Stored format | The encodings are unchanged, so no fixture was added. The upgrades open the data directories of `8ce98e4` |
+| The simulation sample that grows until it reaches every fault path | Seeds 0 to 199 must still pass, and every path must still be reached, now within 1,200 seeds. It would miss a path that becomes up to six times rarer |
+
+| Finding | How it was found | Change |
+|---|---|---|
+| Unlogged acknowledgements let the logged escrow grow to 16 sends above the real one. With a bound above about 2^60 it wrapped, and a send exceeded the bound | Reading the code, then a test; the runs above passed without the fix. The test's first version passed too, because its oversized request was throttled, which logs the acknowledgement | The capacity ends where the logged escrow would wrap |
+| A new leader starts from the logged acknowledgement, so it overstates the escrow until its neighbor answers | Reading the code | Listed as a limit in `docs/guarantees.md` |
