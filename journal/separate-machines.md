@@ -119,6 +119,34 @@ the players on the servers unless stated. The rows are in the order of the runs,
 | A | `8ce98e4` (before) | 5101 | 8.80 | 99.99% | 12.5 | 18.8 | 33 | 0 |
 | A | `5d8ef97` | 5102 | 9.05 | 99.99% | 11.4 | 18.1 | 37 | 14 |
 | A | `8ce98e4` (before) | 5102 | 8.98 | 99.99% | 12.7 | 21.0 | 38 | 0 |
+| B | `aba8907` | 5201 | 8.35 | 99.99% | 10.8 | 22.6 | 35 | 12 |
+| B | `8ce98e4` (before) | 5201 | 8.54 | 99.98% | 13.4 | 25.4 | 36 | 0 |
+| B | `aba8907` | 5202 | 8.54 | 99.97% | 11.3 | 19.8 | 34 | 20 |
+| B | `aba8907`; 14 s, then faults | 5301 | 8.79 | 99.99% | 10.8 | 17.0 | 35 | 12 |
+
+Every run carried 3.16 million transfers/s. A run with the players on the spares never started, because the spares had
+given up waiting for host 0.
+
+The gain is 1.3-2.6 ms in each pair. Most of it is probably polling: the 99th percentile from commit to arrival fell from 6.7-7.3
+to 3.3-3.9 ms, and that of a commit only from 8.8-9.0 to 7.8-9.0 ms. **These networks were quieter than the one above**: the old
+build met the target too, so they do not show that the moves rescue a run like seed 4103. They do show the mechanism. In seed
+5101, one leader stayed at a 95th percentile of 9-13 ms under the old build and had a fifth of the samples above 14 ms. The
+new build moved such leaders' regions to nodes with 4-6 ms. The moves paused their regions for 13-18 ms at the median, and
+for at most 45, 42, 41 and 74 ms in the four runs without faults.
+
+In seed 5301, the power loss and the destroyed machine each hit a leader of three 60 Hz regions:
+
+| Fault | Pause, ms | Catch-up, ms | Border p99 of unaffected regions, ms |
+|---|---|---|---|
+| Power loss | 370 | 9 | 10.0 |
+| Partition of nodes 62-102 for 30 s | 526 | 561 | 10.8 |
+| Destroyed machine; three replicas again after 11.0 s | 927 | 1,011 | **564** |
+
+The destroyed machine's regions had a new leader after 0.45 s. At the same time the whole network stalled for about 2 s,
+and regions of six unrelated nodes failed over. The probable cause is the test setup: 256 machines remained, at which size
+the provider opens tunnels between all of them. The earlier network had three more spares. Border p99 stayed at 12-35 ms
+per second for the last 13 s. The directory moved about 45 fast regions meanwhile, and pauses reached 133 ms. Whether
+those moves helped or hurt is unknown. No node led more than five 60 Hz regions.
 
 ## Errors of the measurement
 
