@@ -105,7 +105,8 @@ the view, its stored pages and the plan, the difference is 1.6 MB. The two chang
 Memory growth fell from 17% to 11%. CPU did not improve: both builds meet 20% on a quiet host. The other six rounds of
 `8ce98e4` had, at 1,000 nodes, 9.68, 8.94, 9.94, 10.58, 11.81 and 8.60 millicores with 75, 10, 81, 32, 108 and 1 s of waiting.
 In the third and fifth, 1,400 and 2,600 leaders changed and border p99 was 5 s; the connections doubled with the
-failovers. The probable cause is a stall of the host or its disk; it was not examined.
+failovers. The probable cause is a stall of the host or its disk; it was not examined. With only eight CPUs, the directory
+leader reached about 500 MB in two of three starts of 1,000 nodes. That was not examined either.
 
 The remaining megabyte is the view, about 170 bytes per region. Dropping it would make routing depend on the directory.
 
