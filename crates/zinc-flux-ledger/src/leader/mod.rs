@@ -35,7 +35,7 @@ const MAX_COPIED_RECORD_BYTES: usize = 64 << 10;
 
 /// What the leader knows about one border beyond the logged state.
 pub(crate) struct LeaderLink {
-    /// Whether the open tick has already advanced the outbound sequence number.
+    /// Whether the open tick, or else the latest one, has advanced the outbound sequence number.
     pub has_sent: bool,
     /// The quantities whose bound refused outflow in the latest tick, in ascending order.
     pub throttled_quantities: Vec<QuantityId>,
