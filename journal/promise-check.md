@@ -128,7 +128,7 @@ duplication and reordering, slow disks, a pause, a SIGTERM, a clock step of -45 
 | Simulator, seeds 300,000 to 399,999 | None failed |
 | Deliberate bugs | 14 of 14 caught. The rarest fails 18 of 2,000 seeds |
 | Stored format | The encodings are unchanged, so no fixture was added. The upgrades open the data directories of `8ce98e4` |
-| The simulation sample that grows until it reaches every fault path | Seeds 0 to 199 must still pass, and every path must still be reached, now within 1,200 seeds. It would miss a path that becomes up to six times rarer |
+| The simulation sample that grows until it reaches every fault path | Seeds 0 to 199 must still pass, and every path must still be reached, now within 1,200 seeds. It would miss a path that becomes up to six times rarer, so it was not as strict, and was replaced. The original 200 seeds fail the coverage assertion on this code. The test now runs 1,200 fixed seeds and requires six per path, which is the original frequency. An independent review found it as strict. About 0.6% of the seeds reach `TickOutcomeUnknown`, so a calculated 28% of timing changes still fail it. The fix for that is a generator that reaches the path more often, not another limit |
 
 | Finding | How it was found | Change |
 |---|---|---|

@@ -3,32 +3,37 @@
 use rayon::prelude::*;
 use zinc_flux_sim::{Coverage, Scenario};
 
-/// Only about 0.6% of the seeds reach the rarest path, and any change of timing selects others.
-/// The sample therefore grows by blocks until it has reached every path. Every seed must pass.
+const SEED_COUNT: usize = 1200;
+/// Each fault path must be reached by one seed in this many.
+const MAX_SEEDS_PER_PATH: usize = 200;
+
+/// A sample of only `MAX_SEEDS_PER_PATH` seeds would not measure that frequency.
 #[test]
 fn sample_passes_and_reaches_every_fault_path() {
-    const BLOCK_SEED_COUNT: usize = 200;
-    const MAX_SEED_COUNT: usize = 1200;
-    let mut coverage = Coverage::default();
-    for first_seed in (0..MAX_SEED_COUNT).step_by(BLOCK_SEED_COUNT) {
-        let outcomes: Vec<_> = (first_seed..first_seed + BLOCK_SEED_COUNT)
-            .into_par_iter()
-            .map(|seed| std::panic::catch_unwind(|| Scenario::generate(seed as u64).run().unwrap()))
-            .collect();
-        for (seed, outcome) in (first_seed..).zip(outcomes) {
-            let outcome = outcome.unwrap_or_else(|_| panic!("seed {seed} panicked"));
-            assert!(
-                outcome.failures.is_empty(),
-                "seed {seed}: {}",
-                outcome.failures.join("\n")
-            );
-            coverage.merge(&outcome.coverage);
-        }
-        if coverage.list_missing_paths().is_empty() {
-            break;
-        }
+    let outcomes: Vec<_> = (0..SEED_COUNT)
+        .into_par_iter()
+        .map(|seed| std::panic::catch_unwind(|| Scenario::generate(seed as u64).run().unwrap()))
+        .collect();
+    let mut missing_paths = Vec::new();
+    for (seed, outcome) in outcomes.into_iter().enumerate() {
+        let outcome = outcome.unwrap_or_else(|_| panic!("seed {seed} panicked"));
+        assert!(
+            outcome.failures.is_empty(),
+            "seed {seed}: {}",
+            outcome.failures.join("\n")
+        );
+        missing_paths.push(outcome.coverage.list_missing_paths());
     }
-    assert_eq!(coverage.list_missing_paths(), []);
+    for path in Coverage::default().list_missing_paths() {
+        let seed_count = missing_paths
+            .iter()
+            .filter(|paths| !paths.contains(&path))
+            .count();
+        assert!(
+            seed_count >= SEED_COUNT / MAX_SEEDS_PER_PATH,
+            "only {seed_count} of {SEED_COUNT} seeds reach {path:?}"
+        );
+    }
 }
 
 #[test]
