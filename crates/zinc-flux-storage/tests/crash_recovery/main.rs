@@ -1,5 +1,8 @@
 //! Random operations and crashes, compared with an in-memory model.
 
+mod recording_file_system;
+mod segment_reuse;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -123,15 +126,18 @@ fn apply_random_operation(wal: &mut Wal, model: &mut Model, rng: &mut Rng) {
     }
 }
 
-fn open_small_log(disk: &SimulatedFileSystem) -> (Wal, WalWriter, Recovered) {
-    let config = StorageConfig {
+fn create_small_config() -> StorageConfig {
+    StorageConfig {
         wal_max_bytes: 64 << 10,
         snapshot_size_multiple: 2,
         min_segment_bytes: 16 << 10,
         checkpoint_chunk_bytes: 1000,
         ..StorageConfig::new(1, 1)
-    };
-    open(Arc::new(disk.clone()), config).unwrap()
+    }
+}
+
+fn open_small_log(disk: &SimulatedFileSystem) -> (Wal, WalWriter, Recovered) {
+    open(Arc::new(disk.clone()), create_small_config()).unwrap()
 }
 
 /// Writes until a sync fails. Returns the model before the first batch and after each batch.
