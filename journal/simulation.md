@@ -54,6 +54,42 @@ while 0.1% of the seeds still failed without a bug.
 Two patches also disable a checksum or balance check of the runtime, so that the independent checker has
 to find the bug. One minute of libFuzzer per target, 0.3 to 5.9 million inputs each, found nothing.
 
+## Rare fault paths
+
+The fixed sample requires each path in 6 of 1,200 seeds, and every change of timing redraws it. Two paths
+were below 1.5%, because each needs a long fault on the right nodes. Two combinations are now drawn after
+all other draws, so 91% of the scenarios are unchanged and the rest only gain faults.
+
+| Path | Added combination | Share of seeds | Before | After |
+|---|---|---|---|---|
+| `TickOutcomeUnknown` | Region 0's leader loses all packets for 6 to 9 s, and is paused in half of the cases | 5% | 182 (0.9%) | 530 (2.7%) |
+| `TickBackpressure` | Every sync on every node takes 0.7 or 0.9 s longer, for 3 to 5 s | 4% | 275 (1.4%) | 471 (2.4%) |
+
+The figures are from `seeds 450000 20000`; tuning used seeds 10,000 to 12,999. No seed failed, and the CPU time
+stayed at 81 ms per seed. The next rarest path is `IdentityDuplicated`, at 3.5%. No other path lost more than
+0.8% of its seeds (`QuantityAdded` 1,886 to 1,872, `TickDiscarded` 2,131 to 2,116).
+
+The first attempt partitioned node 0, the first leader, for 5.5 to 8 s at any time. About 20% of the scenarios with
+it reached the path, probably because other faults move or restart that leader. The current leader as the target
+gave 31%, and a start in the last quarter of the load 39%. The pause made no difference (157 and 158 of 400); it is
+retained because the leader then resumes with expired timers.
+
+## Power loss during segment reuse
+
+The storage crate's first crash test stops only at a failed sync, loses all unsynced directory operations or
+none, and runs background tasks at once. `segment_reuse.rs` records the disk after every operation, loses any
+subset and delays tasks. It found no bug. Temporary bugs in `writer.rs`:
+
+| Bug | Earlier storage tests | `segment_reuse.rs` |
+|---|---|---|
+| A segment is recycled by the batch that declares it dead | Missed | Caught |
+| A segment is removed before that batch is synced | Caught | Caught |
+| No directory sync after a segment's creation | Caught | Caught |
+| No directory sync at a restart | Missed | Caught |
+| No sync of the last segment at a restart | Caught | Caught |
+
+Its first version always delayed tasks and missed the second bug, since the removal then ran after the sync.
+
 ## 1,000 nodes
 
 ```sh

@@ -46,6 +46,16 @@ fn run_seed(seed: u64) -> Outcome {
     }
 }
 
+/// Prints how many seeds reached each fault path, and how often it ran in total.
+fn print_coverage(coverages: &[Coverage]) {
+    for path in Coverage::default().list_missing_paths() {
+        let counts = coverages.iter().map(|coverage| coverage.get_count(path));
+        let seed_count = counts.clone().filter(|&count| count > 0).count();
+        let total_count: u64 = counts.sum();
+        println!("{path:?}: {seed_count} seeds, {total_count} times");
+    }
+}
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let filter =
@@ -57,7 +67,7 @@ fn main() -> ExitCode {
         .init();
     let (run_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let seeds = (u64::from(arguments.first_seed)..).take(arguments.seed_count as usize);
-    let coverage = seeds
+    let coverages: Vec<_> = seeds
         .take_while(|_| failure_count.load(Relaxed) < arguments.max_failures)
         .par_bridge()
         .map(|seed| {
@@ -73,14 +83,9 @@ fn main() -> ExitCode {
             }
             outcome.coverage
         })
-        .reduce(Coverage::default, |mut total, coverage| {
-            total.merge(&coverage);
-            total
-        });
+        .collect();
+    print_coverage(&coverages);
     let failure_count = failure_count.into_inner();
-    println!(
-        "{coverage:?}\n{failure_count} of {} seeds failed",
-        run_count.into_inner()
-    );
+    println!("{failure_count} of {} seeds failed", coverages.len());
     ExitCode::from(u8::from(failure_count > 0))
 }

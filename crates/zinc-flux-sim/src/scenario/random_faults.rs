@@ -111,6 +111,12 @@ pub(super) fn add_random_faults(scenario: &mut Scenario, rng: &mut Rng) {
     if generator.rng.u8(..10) == 0 {
         generator.add_creation_fault();
     }
+    // Independent draws rarely produce these combinations (journal/simulation.md).
+    match generator.rng.u8(..100) {
+        0..5 if node_count > 1 => generator.add_long_leader_isolation(),
+        5..9 => generator.add_slow_quorum(),
+        _ => {}
+    }
 }
 
 impl Generator<'_> {
@@ -137,6 +143,11 @@ impl Generator<'_> {
         [at_s, duration_s]
             .map(|time_s| (time_s * 1e4).floor() / 1e4)
             .into()
+    }
+
+    /// Returns a time in the last quarter of the load, where a long fault masks few others.
+    fn draw_late_time(&mut self) -> f64 {
+        self.scenario.workload.run.duration_s * (0.75 + self.rng.f64() / 4.0)
     }
 
     fn draw_node(&mut self) -> NodeId {
@@ -286,6 +297,44 @@ impl Generator<'_> {
             _ => return false,
         }
         true
+    }
+
+    /// Isolates the leader of region 0, and sometimes pauses it, for longer than the 5 s for which
+    /// its successor retains the log. A snapshot then replaces its unresolved ticks.
+    fn add_long_leader_isolation(&mut self) {
+        let at_s = self.draw_late_time();
+        let duration_s = self.draw_log_uniform(6.0, 9.0);
+        // Unlike a partition, a degradation can target whichever node leads at `at_s`.
+        let mut kinds = vec![FaultKind::NetworkDegradation(NetworkDegradation {
+            loss_percent: 100.0,
+            duplicate_percent: 0.0,
+            duplicate_frame_count: 0,
+            reorder_percent: 0.0,
+            jitter_ms: 0.0,
+            duration_s,
+        })];
+        if self.rng.bool() {
+            let duration_s = duration_s - 0.2;
+            kinds.push(FaultKind::ProcessPause { duration_s });
+        }
+        let target = Some(FaultTarget::OwnerOfRegion([0, 0]));
+        let faults = kinds.into_iter().map(|kind| Fault { at_s, target, kind });
+        self.scenario.workload.faults.extend(faults);
+    }
+
+    /// Slows every disk to just below `sync_timeout`, so that no leader hands over and
+    /// uncommitted records reach the bound.
+    fn add_slow_quorum(&mut self) {
+        let at_s = self.draw_late_time();
+        let kind = FaultKind::DiskLatency {
+            added_sync_latency_ms: choose_value(self.rng, &[700.0, 900.0]),
+            duration_s: self.draw_log_uniform(3.0, 5.0),
+        };
+        self.scenario.workload.faults.push(Fault {
+            at_s,
+            target: Some(FaultTarget::NodeRange([0, self.node_count - 1])),
+            kind,
+        });
     }
 
     fn add_creation_fault(&mut self) {
