@@ -74,11 +74,14 @@ it reached the path, probably because other faults move or restart that leader. 
 gave 31%, and a start in the last quarter of the load 39%. The pause made no difference (157 and 158 of 400); it is
 retained because the leader then resumes with expired timers.
 
+With one of the combinations forced into every scenario, 16,000 further seeds passed. `mutations/check` still catches
+all 14 bugs; the rarest, a follower that answers before its sync, fails 18 of 2,000 seeds.
+
 ## Power loss during segment reuse
 
 The storage crate's first crash test stops only at a failed sync, loses all unsynced directory operations or
 none, and runs background tasks at once. `segment_reuse.rs` records the disk after every operation, loses any
-subset and delays tasks. It found no bug. Temporary bugs in `writer.rs`:
+subset and delays tasks. It runs 12 seeds, and found no bug in 600. Temporary bugs in `writer.rs`:
 
 | Bug | Earlier storage tests | `segment_reuse.rs` |
 |---|---|---|
