@@ -1,4 +1,4 @@
-//! Length-prefixed binary messages, for pipes from nodes and connections between hosts.
+//! Length-prefixed binary messages, for the output of nodes and connections between hosts.
 //!
 //! Invariant: a partial message is never decoded, and a reader allocates only for received bytes.
 

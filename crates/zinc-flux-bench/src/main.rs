@@ -10,6 +10,7 @@ mod history_file;
 mod node;
 mod output;
 mod run;
+mod shared_ring;
 mod simulate;
 
 use std::process::ExitCode;

@@ -54,7 +54,7 @@ impl<'a> HostLoop<'a> {
             self.threads.join_batch()?;
             self.handle_events(clock);
             // An acquisition precedes its ticks in the output.
-            self.flush_output()?;
+            self.flush_output();
 
             if let Some(clock) = clock.filter(|clock| clock.has_reached(Duration::ZERO)) {
                 self.threads.run_batch(self.node, clock)?;
@@ -62,7 +62,7 @@ impl<'a> HostLoop<'a> {
                     next_sample_time = self.record_sample(clock.get_time());
                 }
             }
-            self.flush_output()?;
+            self.flush_output();
             if is_stopped {
                 return Ok(());
             }
@@ -105,10 +105,9 @@ impl<'a> HostLoop<'a> {
         }
     }
 
-    fn flush_output(&mut self) -> io::Result<()> {
-        self.threads.write_output(&self.output_buffer)?;
+    fn flush_output(&mut self) {
+        self.threads.write_output(&self.output_buffer);
         self.output_buffer.clear();
-        Ok(())
     }
 
     /// Records a sample, and returns the time of the next: each second and both ends of the load.

@@ -1,7 +1,7 @@
 //! One node process of a run: a game server with synthetic physics and injected faults.
 //!
 //! Invariant: the node reads JSON lines from its parent on standard input, writes observations to
-//! standard output, and never outlives its parent.
+//! the shared ring that is its standard output, and never outlives its parent.
 
 mod creation;
 mod disk;

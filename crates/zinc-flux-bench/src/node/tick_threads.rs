@@ -1,10 +1,9 @@
 //! Runs the due ticks of a benchmark node, on several threads if a frame has much work.
 //!
-//! Invariant: a tick's observation is in the parent's pipe before the tick is committed, so a kill
+//! Invariant: a tick's observation is in the parent's ring before the tick is committed, so a kill
 //! cannot hide a tick that took effect.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,6 +15,7 @@ use zinc_flux_workload::{DueTick, FrameLoop, GeneratorTimer, Observation, Plan, 
 use super::sampler::SampledTimer;
 use crate::clock::RunClock;
 use crate::framing::encode_message;
+use crate::shared_ring::RingWriter;
 
 /// Less work is not worth waking a thread, which starts with cold caches.
 const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(1250);
@@ -25,8 +25,7 @@ const COST_SMOOTHING_DIVISOR: u32 = 16;
 /// What all threads of a node share.
 struct SharedState {
     frame_loop: Mutex<FrameLoop>,
-    /// Standard output without its line buffer.
-    output: Mutex<File>,
+    output: Mutex<RingWriter>,
 }
 
 impl SharedState {
@@ -34,9 +33,9 @@ impl SharedState {
         self.frame_loop.lock().expect("no tick thread has panicked")
     }
 
-    fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+    fn write_output(&self, bytes: &[u8]) {
         let mut output = self.output.lock().expect("no tick thread has panicked");
-        output.write_all(bytes)
+        output.write_bytes(bytes);
     }
 }
 
@@ -94,7 +93,7 @@ impl Worker {
             self.output_buffer.clear();
             encode_message(&Observation::Tick(observation), &mut self.output_buffer);
             self.shared.write_output(&self.output_buffer)
-        })?;
+        });
         if let Err(error) = tick.commit() {
             tracing::info!(%error, "a tick was not proposed");
         }
@@ -113,9 +112,10 @@ pub struct TickThreads {
 
 impl TickThreads {
     pub fn new(plan: Arc<Plan>, node_index: u32, thread_count: usize) -> io::Result<Self> {
+        let output_file = io::stdout().as_fd().try_clone_to_owned()?.into();
         let shared = SharedState {
             frame_loop: Mutex::new(FrameLoop::new(plan.clone(), node_index)),
-            output: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
+            output: Mutex::new(RingWriter::open(&output_file)?),
         };
         let worker = Worker {
             shared: Arc::new(shared),
@@ -147,7 +147,7 @@ impl TickThreads {
         self.worker.shared.lock_frame_loop()
     }
 
-    pub fn write_output(&self, bytes: &[u8]) -> io::Result<()> {
+    pub fn write_output(&self, bytes: &[u8]) {
         self.worker.shared.write_output(bytes)
     }
 

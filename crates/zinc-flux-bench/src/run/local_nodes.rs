@@ -17,8 +17,8 @@ use crate::clock::RunClock;
 use crate::node::restore_point::{RestorePoint, remove_directory};
 use crate::node::{NodeSettings, NodeUpdate};
 
-/// Half of Linux's default limit on the pipe buffers of one user.
-const TOTAL_PIPE_BYTES: usize = 32 << 20;
+/// The memory of all output rings of a host. A node blocks if its ring fills between two polls.
+const TOTAL_RING_BYTES: usize = 32 << 20;
 const QUOTED_LOG_LINE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -170,8 +170,8 @@ impl LocalNodes {
     }
 
     fn start_node(&mut self, index: u32) -> anyhow::Result<()> {
-        let pipe_bytes =
-            (TOTAL_PIPE_BYTES / self.nodes.len().next_power_of_two()).clamp(64 << 10, 1 << 20);
+        let ring_bytes =
+            (TOTAL_RING_BYTES / self.nodes.len().next_power_of_two()).clamp(64 << 10, 1 << 20);
         let node = self.nodes.get_mut(&index).expect("the node is local");
         if node.process.is_some()
             && matches!(node.state, NodeState::Running | NodeState::DiskFailed)
@@ -180,7 +180,7 @@ impl LocalNodes {
         }
         node.reap_process(&mut self.observations)?;
         let process =
-            NodeProcess::spawn(&self.executable, &node.settings, &node.log_path, pipe_bytes);
+            NodeProcess::spawn(&self.executable, &node.settings, &node.log_path, ring_bytes);
         node.process = Some(process.with_context(|| format!("cannot start node {index}"))?);
         node.state = if node.is_disk_full(index) {
             NodeState::DiskFailed

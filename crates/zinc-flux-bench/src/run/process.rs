@@ -4,10 +4,10 @@
 //! processes that have not been reaped.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
+use std::process::{Child, ChildStdin, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
@@ -15,39 +15,38 @@ use zinc_flux_workload::Observation;
 
 use crate::framing::drain_messages;
 use crate::node::NodeSettings;
+use crate::shared_ring::RingReader;
 
 pub struct NodeProcess {
     child: Child,
     input: ChildStdin,
-    output: ChildStdout,
+    output: RingReader,
     output_buffer: Vec<u8>,
 }
 
 impl NodeProcess {
-    /// Starts a node whose log is appended to `log_path`, with an output pipe of about `pipe_bytes`.
+    /// Starts a node whose log is appended to `log_path`, with an output ring of `ring_bytes`.
     pub fn spawn(
         executable: &Path,
         settings: &NodeSettings,
         log_path: &Path,
-        pipe_bytes: usize,
+        ring_bytes: usize,
     ) -> io::Result<Self> {
+        let (output, ring_file) = RingReader::create(ring_bytes)?;
         let mut child = Command::new(executable)
             .arg("node")
             .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
+            .stdout(ring_file)
             .stderr(File::options().append(true).create(true).open(log_path)?)
             // Ctrl-C then reaches only the parent, which stops the nodes and removes their data.
             .process_group(0)
             .spawn()?;
         let mut process = Self {
             input: child.stdin.take().expect("stdin is piped"),
-            output: child.stdout.take().expect("stdout is piped"),
+            output,
             child,
             output_buffer: Vec::new(),
         };
-        // Polling spares the node a wake-up of the reader in every tick.
-        rustix::io::ioctl_fionbio(&process.output, true)?;
-        resize_pipe(&process.output, pipe_bytes);
         process.send_input(settings)?;
         Ok(process)
     }
@@ -67,17 +66,14 @@ impl NodeProcess {
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
     }
 
-    /// Appends the available observations. Returns whether the output has ended.
+    /// Appends the available observations. Returns whether the process has exited.
     pub fn read_observations(&mut self, observations: &mut Vec<Observation>) -> io::Result<bool> {
-        let has_ended = match self.output.read_to_end(&mut self.output_buffer) {
-            Ok(_) => true,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => false,
-            Err(error) => return Err(error),
-        };
+        let has_exited = self.child.try_wait()?.is_some();
+        self.output.read_available(&mut self.output_buffer);
         drain_messages(&mut self.output_buffer, |observation| {
             observations.push(observation)
         })?;
-        Ok(has_ended)
+        Ok(has_exited)
     }
 
     /// Kills the process unless it has exited, and appends its remaining observations.
@@ -95,10 +91,4 @@ impl Drop for NodeProcess {
             eprintln!("cannot stop node process {}: {error}", self.child.id());
         }
     }
-}
-
-/// A refusal is harmless unless the default capacity fills between two polls.
-fn resize_pipe(_pipe: &ChildStdout, _byte_count: usize) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::pipe::fcntl_setpipe_size(_pipe, _byte_count);
 }
