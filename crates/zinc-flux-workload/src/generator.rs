@@ -3,6 +3,7 @@
 //! Invariant: a tick's load depends only on the seed, the region and the frame. Amounts and cells
 //! are random windows of precomputed pools, so that drawing them costs far less than applying them.
 
+use std::mem::offset_of;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -256,11 +257,22 @@ fn get_mean_flux_count(plan: &Plan) -> f64 {
     world.interior_change_fraction * f64::from(world.cells_per_region) / 2.0
 }
 
+/// Replaces `fluxes` with one flux per amount. The compiler vectorizes stores of whole words, but
+/// not of the fields of a `Flux`, which differ in size.
 #[multiversion(targets("x86_64+avx2"))]
 fn fill_fluxes(fluxes: &mut Vec<Flux>, sources: &[u32], destinations: &[u32], amounts: &[u64]) {
+    const {
+        assert!(size_of::<Flux>() == 16 && align_of::<Flux>() == align_of::<u64>());
+        assert!(offset_of!(Flux, to) == 4 && offset_of!(Flux, amount) == 8);
+    }
+    fluxes.resize(amounts.len(), Flux::default());
+    // SAFETY: a `Flux` has the size and alignment of two words, no padding and only integer fields.
+    let words = unsafe { &mut *(std::ptr::from_mut(fluxes.as_mut_slice()) as *mut [[u64; 2]]) };
     let triples = sources.iter().zip(destinations).zip(amounts);
-    fluxes.clear();
-    fluxes.extend(triples.map(|((&from, &to), &amount)| Flux { from, to, amount }));
+    for (flux, ((&from, &to), &amount)) in words.iter_mut().zip(triples) {
+        let cells = u64::from(from.to_le()) | u64::from(to.to_le()) << 32;
+        *flux = [u64::from_le(cells), amount];
+    }
 }
 
 #[multiversion(targets("x86_64+avx2"))]
@@ -273,5 +285,27 @@ fn digest_lanes(amounts: &[u64], weights: &[u32]) -> LaneDigest {
     LaneDigest {
         units,
         checksum: checksum as u32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fills_each_field_of_each_flux() {
+        let sources: Vec<u32> = (0..40).collect();
+        let destinations: Vec<u32> = sources.iter().map(|cell| u32::MAX - cell).collect();
+        let amounts: Vec<u64> = (0..40).map(|shift| 0x01_0203 << shift).collect();
+        let mut fluxes = Vec::new();
+        for length in [3, 37, 0, 16] {
+            fill_fluxes(&mut fluxes, &sources, &destinations, &amounts[..length]);
+            let expected = (0..length).map(|index| Flux {
+                from: sources[index],
+                to: destinations[index],
+                amount: amounts[index],
+            });
+            assert_eq!(fluxes, Vec::from_iter(expected));
+        }
     }
 }
