@@ -10,6 +10,7 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 
 use crate::batch::LogEnd;
 use crate::error::{DATA_DIRECTORY, IoContext};
+use crate::file_system::get_zeros;
 use crate::identity::compute_identity_checksum;
 use crate::{
     FileSystem, IoError, SECTOR_BYTES, StorageConfig, WritableFile, WriteBatch, WriteError,
@@ -17,13 +18,6 @@ use crate::{
 
 /// Size of one zero-filling write, small enough not to delay commits on the same device.
 const ZERO_FILL_BYTES: u64 = 512 << 10;
-
-/// The source of every zero-filling write. A heap buffer per segment would fault in a huge page.
-static ZEROS: SectorAligned<[u8; ZERO_FILL_BYTES as usize]> = SectorAligned([0; _]);
-
-#[repr(align(4096))]
-struct SectorAligned<T>(T);
-const _: () = assert!(align_of::<SectorAligned<()>>() == SECTOR_BYTES);
 
 /// While most bytes arrive in batches of this size, bandwidth matters more than the cost per write,
 /// and new segments are not zero-filled (journal/storage.md).
@@ -300,9 +294,10 @@ fn create_segment(
     let mut file = file_system
         .open_file(&name)
         .with_operation("create", &name)?;
+    let zeros = get_zeros().with_operation("preallocate", &name)?;
     for offset in (0..filled_bytes).step_by(ZERO_FILL_BYTES as usize) {
         let length = ZERO_FILL_BYTES.min(filled_bytes - offset) as usize;
-        file.write_at(offset, &ZEROS.0[..length])
+        file.write_at(offset, &zeros[..length])
             .with_operation("preallocate", &name)?;
     }
     file.sync().with_operation("sync", &name)?;

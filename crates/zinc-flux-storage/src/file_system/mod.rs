@@ -5,12 +5,14 @@
 mod aligned_buffer;
 mod real;
 mod simulated;
+mod zeros;
 
 use std::io;
 
 pub(crate) use aligned_buffer::AlignedBuffer;
 pub use real::RealFileSystem;
 pub use simulated::{DiskImage, SimulatedFileSystem};
+pub(crate) use zeros::get_zeros;
 
 /// Alignment of every write's offset, length and memory address.
 pub const SECTOR_BYTES: usize = 4096;
