@@ -3,7 +3,7 @@
 //! Invariant: the thread that has an input runs the node and writes the sockets itself, under one
 //! lock, because waking another thread costs more than most inputs do. Disk writes, physics and
 //! callbacks run outside the lock. Either of two I/O threads writes the log while the other serves
-//! the network, so a stalled disk never silences the node.
+//! the network, so a stalled disk never silences the node. Between writes only one of them runs.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -20,11 +20,18 @@ use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::transport::{Transport, TransportEvent};
 use crate::turnstile_mutex::TurnstileMutex;
 
-pub(crate) const IO_THREAD_COUNT: usize = 2;
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
 type StateGuard<'a> = MutexGuard<'a, DriverState>;
+
+/// Which events an I/O thread receives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IoRole {
+    Primary,
+    /// Those that arrive while the primary thread writes the log, or after it has exited.
+    Standby,
+}
 
 /// Why a node stopped by itself. It acknowledged nothing that is not durable.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -257,12 +264,15 @@ impl Driver {
     }
 
     /// The body of an I/O thread. It returns when the node has stopped.
-    pub fn run_io_thread(&self) {
-        let result = catch_unwind(AssertUnwindSafe(|| self.run_io_loop()));
+    pub fn run_io_thread(&self, role: IoRole) {
+        let result = catch_unwind(AssertUnwindSafe(|| self.run_io_loop(role)));
         let mut state = self.lock_state();
         self.stop_node(&mut state, result.unwrap_or(Err(NodeFailure::Panic)));
         let callbacks = std::mem::take(&mut state.callbacks);
         drop(state);
+        if let Err(error) = self.poller.enable_standby() {
+            tracing::error!(%error, "cannot enable the standby I/O thread");
+        }
         self.wake_io_thread();
         run_callbacks(
             callbacks
@@ -275,16 +285,14 @@ impl Driver {
         self.read_clock_if_running(self.stop_if_poisoned(self.state.lock_in_order()))
     }
 
-    fn run_io_loop(&self) -> Result<(), NodeFailure> {
+    fn run_io_loop(&self, role: IoRole) -> Result<(), NodeFailure> {
         let mut socket_events = Vec::new();
         let mut completed_write = None;
         while let Some((mut state, now)) = self.lock_io_state() {
-            match completed_write.take() {
-                Some((writer, batch, duration)) => {
-                    state.handle_batch_synced(now, writer, batch, duration)
-                }
-                None => state.handle_poll_result(now, &mut socket_events),
+            if let Some((writer, batch, duration)) = completed_write.take() {
+                state.handle_batch_synced(now, writer, batch, duration);
             }
+            state.handle_poll_result(now, &mut socket_events);
             self.process_inputs(&mut state, now)?;
             let mut responses = state.take_responses();
             let is_idle =
@@ -300,18 +308,33 @@ impl Driver {
 
             drop(state);
             run_callbacks(responses);
-            if let Some((mut writer, mut batch)) = write {
-                let start_time = std::time::Instant::now();
-                writer
-                    .write_batch(&mut batch)
-                    .map_err(|error| NodeFailure::Storage(error.to_string()))?;
-                completed_write = Some((writer, batch, start_time.elapsed()));
-            } else {
-                self.poller.wait(&mut socket_events)?;
+            match (write, role) {
+                (Some((writer, batch)), IoRole::Primary) => {
+                    self.poller.enable_standby()?;
+                    completed_write = Some(write_batch(writer, batch)?);
+                    self.poller.disable_standby(&mut socket_events)?;
+                }
+                (Some((writer, batch)), IoRole::Standby) => {
+                    completed_write = Some(write_batch(writer, batch)?)
+                }
+                (None, IoRole::Primary) => self.poller.wait(&mut socket_events)?,
+                (None, IoRole::Standby) => self.poller.wait_on_standby(&mut socket_events)?,
             }
         }
         Ok(())
     }
+}
+
+/// Makes `batch` durable, and returns the arguments with the time that this took.
+fn write_batch(
+    mut writer: WalWriter,
+    mut batch: WriteBatch,
+) -> Result<(WalWriter, WriteBatch, Duration), NodeFailure> {
+    let start_time = std::time::Instant::now();
+    writer
+        .write_batch(&mut batch)
+        .map_err(|error| NodeFailure::Storage(error.to_string()))?;
+    Ok((writer, batch, start_time.elapsed()))
 }
 
 impl DriverState {

@@ -16,7 +16,7 @@ use zinc_flux_cluster::{NodeCore, RecoveryError};
 use zinc_flux_storage::{FileSystem, OpenError, Recovered, StorageConfig, Wal, WalWriter};
 
 use crate::certificates::Credentials;
-use crate::driver::{Driver, IO_THREAD_COUNT};
+use crate::driver::{Driver, IoRole};
 use crate::environment::generate_seed;
 use crate::http::HttpServer;
 use crate::poller::Poller;
@@ -136,11 +136,11 @@ impl Node {
             io_threads: Vec::new(),
             http_server: None,
         };
-        for index in 0..IO_THREAD_COUNT {
+        for (index, role) in [IoRole::Primary, IoRole::Standby].into_iter().enumerate() {
             let handle = node.get_handle();
             let builder = thread::Builder::new().name(format!("flux-io-{index}"));
             node.io_threads
-                .push(builder.spawn(move || handle.get_driver().run_io_thread())?);
+                .push(builder.spawn(move || handle.get_driver().run_io_thread(role))?);
         }
         if let Some(listener) = http_listener {
             node.http_server = Some(HttpServer::start(node.get_handle(), listener)?);

@@ -1,6 +1,7 @@
-//! The poller on Linux: all threads wait on one epoll instance, and the timer is a timerfd.
+//! The poller on Linux: one epoll instance holds the sockets, a waker and a timerfd. The standby
+//! thread waits on a second instance, which contains the first.
 //!
-//! Invariant: setting the timer wakes no thread before it expires.
+//! Invariant: setting the timer, or enabling the standby thread, wakes no thread before an event.
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -17,10 +18,13 @@ use rustix::time::{
 
 use super::{MAX_EVENT_COUNT, SocketEvent, TIMER_TOKEN, WAKER_TOKEN};
 
+const NO_DATA: epoll::EventData = epoll::EventData::new_u64(0);
+
 pub(crate) struct Poller {
     poll: Poll,
     waker: Waker,
     timer: OwnedFd,
+    standby_epoll: OwnedFd,
 }
 
 impl Poller {
@@ -33,7 +37,19 @@ impl Poller {
             TIMER_TOKEN,
             Interest::READABLE,
         )?;
-        Ok(Self { poll, waker, timer })
+        let standby_epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(
+            &standby_epoll,
+            poll.registry(),
+            NO_DATA,
+            EventFlags::empty(),
+        )?;
+        Ok(Self {
+            poll,
+            waker,
+            timer,
+            standby_epoll,
+        })
     }
 
     pub fn get_registry(&self) -> &Registry {
@@ -62,8 +78,46 @@ impl Poller {
 
     /// Blocks until a socket event, the timer or a wake-up, and appends the socket events.
     pub fn wait(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
+        self.collect_events(events, None)
+    }
+
+    /// Like `wait`, but only while the standby thread is enabled.
+    pub fn wait_on_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
+        let mut buffer = [MaybeUninit::<epoll::Event>::uninit(); 1];
+        match epoll::wait(&self.standby_epoll, &mut buffer, None) {
+            Ok(_) => self.collect_events(events, Some(&Timespec::default())),
+            Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Lets pending and future events end `wait_on_standby`.
+    pub fn enable_standby(&self) -> io::Result<()> {
+        self.set_standby_interest(EventFlags::IN)
+    }
+
+    /// Reverts `enable_standby`, and appends the events that the standby thread has not taken yet.
+    pub fn disable_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
+        self.set_standby_interest(EventFlags::empty())?;
+        self.collect_events(events, Some(&Timespec::default()))
+    }
+
+    fn set_standby_interest(&self, flags: EventFlags) -> io::Result<()> {
+        Ok(epoll::modify(
+            &self.standby_epoll,
+            self.poll.registry(),
+            NO_DATA,
+            flags,
+        )?)
+    }
+
+    fn collect_events(
+        &self,
+        events: &mut Vec<SocketEvent>,
+        timeout: Option<&Timespec>,
+    ) -> io::Result<()> {
         let mut buffer = [MaybeUninit::<epoll::Event>::uninit(); MAX_EVENT_COUNT];
-        let ready_events = match epoll::wait(self.poll.registry(), &mut buffer, None) {
+        let ready_events = match epoll::wait(self.poll.registry(), &mut buffer, timeout) {
             Ok((ready_events, _)) => ready_events,
             Err(rustix::io::Errno::INTR) => return Ok(()),
             Err(error) => return Err(error.into()),

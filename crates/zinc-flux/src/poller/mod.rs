@@ -1,8 +1,9 @@
-//! Lets several threads wait for sockets, a timer and explicit wake-ups.
+//! Lets a primary and a standby thread wait for sockets, a timer and explicit wake-ups.
 //!
-//! Invariant: each event wakes one waiting thread, so a thread can block in a disk write while
-//! another serves the network, without a hand-off between them. Events are edge-triggered and may
-//! be spurious.
+//! Invariant: each event reaches one thread. The primary thread enables the standby thread before
+//! it blocks elsewhere, so the network is always served. At other times an event does not wake the
+//! standby thread, which would only wait for the node's lock. Events are edge-triggered and may be
+//! spurious.
 
 #[cfg(target_os = "linux")]
 mod linux;
@@ -62,6 +63,17 @@ mod tests {
                 }
 
                 #[test]
+                fn enabled_standby_thread_receives_an_earlier_event() {
+                    let poller = <$poller>::new().unwrap();
+                    let mut events = Vec::new();
+                    poller.disable_standby(&mut events).unwrap();
+                    poller.set_timer(Duration::ZERO).unwrap();
+                    poller.enable_standby().unwrap();
+                    poller.wait_on_standby(&mut events).unwrap();
+                    assert_eq!(events[0].token, crate::poller::TIMER_TOKEN);
+                }
+
+                #[test]
                 fn reports_sockets_but_not_wake_ups() {
                     let poller = <$poller>::new().unwrap();
                     let mut events = Vec::new();
@@ -89,4 +101,26 @@ mod tests {
 
     define_poller_tests!(native, crate::poller::Poller);
     define_poller_tests!(portable, crate::poller::portable::Poller);
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn disabled_standby_thread_leaves_events_to_the_primary_thread() {
+        use std::time::Duration;
+
+        let poller = super::Poller::new().unwrap();
+        let mut events = Vec::new();
+        poller.enable_standby().unwrap();
+        poller.disable_standby(&mut events).unwrap();
+        std::thread::scope(|scope| {
+            let standby_thread = scope.spawn(|| poller.wait_on_standby(&mut Vec::new()).unwrap());
+            poller.set_timer(Duration::ZERO).unwrap();
+            std::thread::sleep(Duration::from_millis(50));
+            let has_woken = standby_thread.is_finished();
+            poller.disable_standby(&mut events).unwrap();
+            poller.enable_standby().unwrap();
+            poller.wake().unwrap();
+            assert!(!has_woken);
+        });
+        assert_eq!(events[0].token, super::TIMER_TOKEN);
+    }
 }

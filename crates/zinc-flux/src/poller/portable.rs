@@ -85,6 +85,19 @@ impl Poller {
         Ok(())
     }
 
+    /// Like `wait`. The standby thread is always enabled here.
+    pub fn wait_on_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
+        self.wait(events)
+    }
+
+    pub fn enable_standby(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn disable_standby(&self, _events: &mut Vec<SocketEvent>) -> io::Result<()> {
+        Ok(())
+    }
+
     fn lock_schedule(&self) -> MutexGuard<'_, WakeSchedule> {
         self.schedule.lock().unwrap_or_else(PoisonError::into_inner)
     }
