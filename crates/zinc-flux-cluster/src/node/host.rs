@@ -149,7 +149,9 @@ impl NodeCore {
         self.shutdown_deadline.is_some_and(|deadline| {
             self.context.now.monotonic >= deadline
                 || self.fatal_error.is_some()
-                || (self.context.replication.is_synced() && self.regions.is_drained())
+                || (self.context.replication.is_synced()
+                    && self.regions.is_drained()
+                    && !self.context.replication.has_handover())
         })
     }
 }

@@ -22,12 +22,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) enum Handover {
     /// The leader waits for its open tick to end.
     Requested { successor: Option<NodeId> },
-    /// The leader waits for its last record to commit.
-    Draining {
-        successor: Option<NodeId>,
-        deadline: Duration,
-    },
-    /// Replication is moving the leadership.
+    /// The successor is asked to campaign, and the leader's last record has not committed.
+    Draining { deadline: Duration },
+    /// The leader waits for the successor's term.
     Transferring { deadline: Duration },
 }
 
@@ -35,7 +32,7 @@ impl Handover {
     pub fn get_deadline(self) -> Option<Duration> {
         match self {
             Self::Requested { .. } => None,
-            Self::Draining { deadline, .. } | Self::Transferring { deadline } => Some(deadline),
+            Self::Draining { deadline } | Self::Transferring { deadline } => Some(deadline),
         }
     }
 }
@@ -58,20 +55,17 @@ impl Leadership {
         if let Some(Handover::Requested { successor }) = self.handover
             && self.leader.is_some()
         {
-            (context.replication).prepare_transfer(get_group_id(self.region));
             self.log_deferred_flow(context);
-            self.handover = Some(Handover::Draining {
-                successor,
+            let result =
+                (context.replication).hand_over_leadership(get_group_id(self.region), successor);
+            self.handover = result.is_ok().then_some(Handover::Draining {
                 deadline: now + DRAIN_TIMEOUT,
             });
         }
-        if let Some(Handover::Draining { successor, .. }) = self.handover
+        if matches!(self.handover, Some(Handover::Draining { .. }))
             && self.proposed_records.is_empty()
         {
-            let result = context
-                .replication
-                .transfer_leadership(get_group_id(self.region), successor);
-            self.handover = result.is_ok().then_some(Handover::Transferring {
+            self.handover = Some(Handover::Transferring {
                 deadline: now + TRANSFER_TIMEOUT,
             });
         }

@@ -11,7 +11,7 @@ use crate::operator::INITIAL_CELL_VALUE;
 use crate::player::{REGION_0, REGION_1, mine_ore};
 
 /// Asserts that the leader of region 0 has the interior flow of every committed tick.
-fn assert_nothing_rewound(cluster: &mut TestCluster, leader: u32) {
+pub fn assert_nothing_rewound(cluster: &mut TestCluster, leader: u32) {
     let state = cluster.get_core(leader).get_region_state(REGION_0).unwrap();
     assert_eq!(
         state.get_cells(ORE).unwrap()[6],

@@ -21,7 +21,8 @@ pub const ORE: QuantityId = QuantityId(0);
 struct Process {
     core: NodeCore,
     writer: WalWriter,
-    batch: Option<WriteBatch>,
+    /// The batch being synced, and the time at which the sync ends.
+    batch: Option<(Duration, WriteBatch)>,
     has_input: bool,
     next_tick_times: BTreeMap<RegionId, Duration>,
 }
@@ -35,6 +36,8 @@ pub struct TestNode {
     /// Packets between this node and these are dropped.
     pub blocked_peers: Vec<u32>,
     pub is_disk_stalled: bool,
+    /// The time that a sync takes in addition to one step.
+    pub sync_latency: Duration,
     /// The node does not run for this long in every 100 ms, as with CPU steal.
     pub stall_ms: u128,
     /// Every host event of this node.
@@ -54,10 +57,13 @@ pub struct TestCluster {
     pub is_ticking: bool,
     /// The share of packets that are dropped, and also the share that are duplicated.
     pub loss_fraction: f64,
+    /// Draws the time that a packet takes in addition to one step.
+    pub draw_delay: fn(&mut fastrand::Rng) -> Duration,
     random: fastrand::Rng,
     seed_count: u32,
     start_count: u64,
-    packets: Vec<(u32, u32, Vec<u8>)>,
+    /// The arrival time, sender, receiver and contents of each packet in flight.
+    packets: Vec<(Duration, u32, u32, Vec<u8>)>,
     responses: BTreeMap<RequestId, RequestResult>,
 }
 
@@ -77,6 +83,7 @@ impl TestCluster {
             },
             is_ticking: true,
             loss_fraction: 0.0,
+            draw_delay: |_| Duration::ZERO,
             random: fastrand::Rng::with_seed(7),
             start_count: 0,
             packets: Vec::new(),
@@ -219,7 +226,9 @@ impl TestCluster {
     pub fn run_step(&mut self) {
         self.time += STEP_DURATION;
         let now = self.get_now();
-        for (sender, receiver, packet) in std::mem::take(&mut self.packets) {
+        let is_due = |(arrival_time, ..): &mut (Duration, _, _, _)| *arrival_time <= now.monotonic;
+        let due_packets: Vec<_> = self.packets.extract_if(.., is_due).collect();
+        for (_, sender, receiver, packet) in due_packets {
             let (source, destination) =
                 (&self.nodes[sender as usize], &self.nodes[receiver as usize]);
             if destination.process.is_some()
@@ -249,6 +258,7 @@ impl TestCluster {
             process: Some(process),
             events,
             is_disk_stalled,
+            sync_latency,
             ..
         } = &mut self.nodes[node as usize]
         else {
@@ -258,7 +268,9 @@ impl TestCluster {
             process.run_due_ticks(now, &self.tick_costs);
         }
         let core = &mut process.core;
+        let is_syncing = process.batch.is_some() && !*is_disk_stalled && !sync_latency.is_zero();
         if !std::mem::take(&mut process.has_input)
+            && !is_syncing
             && core
                 .get_next_timeout()
                 .is_none_or(|time| time > now.monotonic)
@@ -275,7 +287,8 @@ impl TestCluster {
             core.get_fatal_error()
         );
         while let Some((peer, packet)) = core.poll_transmit() {
-            self.packets.push((node, peer.0, packet));
+            let delay = STEP_DURATION + (self.draw_delay)(&mut self.random);
+            self.packets.push((self.time + delay, node, peer.0, packet));
         }
         self.responses
             .extend(std::iter::from_fn(|| core.poll_response()));
@@ -293,8 +306,11 @@ impl TestCluster {
                 _ => None,
             };
         }
-        process.batch = process.batch.take().or_else(|| core.take_write_batch(now));
-        if let Some(mut batch) = process.batch.take_if(|_| !*is_disk_stalled) {
+        let start_sync = || Some((self.time + *sync_latency, core.take_write_batch(now)?));
+        process.batch = process.batch.take().or_else(start_sync);
+        let is_synced =
+            |(end_time, _): &mut (Duration, _)| !*is_disk_stalled && *end_time <= self.time;
+        if let Some((_, mut batch)) = process.batch.take_if(is_synced) {
             process.writer.write_batch(&mut batch).unwrap();
             core.handle_batch_synced(now, batch);
             process.has_input = true;

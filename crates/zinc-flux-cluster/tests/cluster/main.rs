@@ -6,6 +6,7 @@ mod audit;
 mod commands;
 mod creation;
 mod failover;
+mod handover;
 mod harness;
 mod healing;
 mod operator;

@@ -34,8 +34,12 @@ impl Replica {
                 self.check_log_bounds(&message)?;
                 self.remember_sender(sender);
                 self.set_follower_readiness(sender.replica, readiness);
-                self.step(context, message)?;
-                self.update_leadership(context);
+                if self.must_defer_message(context, context.now, &message) {
+                    self.defer_message(context, message);
+                } else {
+                    self.step(context, message)?;
+                    self.update_leadership(context);
+                }
             }
             ReplicaMessage::FollowerStatus {
                 readiness,
@@ -50,6 +54,18 @@ impl Replica {
             }
             ReplicaMessage::NotLeader => self.forget_leader_if(sender.replica),
         }
+        Ok(())
+    }
+
+    /// Processes a message that was deferred. The log may have changed since it arrived.
+    pub(super) fn process_deferred_message(
+        &mut self,
+        context: &mut Context,
+        message: Message,
+    ) -> Result<(), MessageError> {
+        self.check_log_bounds(&message)?;
+        self.step(context, message)?;
+        self.update_leadership(context);
         Ok(())
     }
 
@@ -112,7 +128,7 @@ impl Replica {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.handle_vote_request(context, message)
             }
-            MessageType::MsgTimeoutNow if !self.can_campaign(context) => {}
+            MessageType::MsgTimeoutNow => self.handle_timeout_now(context, message),
             _ => self.step_raft(message),
         }
         Ok(())
@@ -141,6 +157,9 @@ impl Replica {
 
     /// Returns whether the change concerns this replica.
     pub fn handle_peer_change(&mut self, node: NodeId, change: PeerChange) -> bool {
+        if change == PeerChange::Restarted {
+            self.discard_deferred_messages();
+        }
         if self.rejoin.is_finished()
             && !self.is_reconfiguring()
             && self.iter_nodes().all(|other| other != node)

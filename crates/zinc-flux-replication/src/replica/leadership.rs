@@ -198,7 +198,7 @@ impl Replica {
     }
 
     /// Returns the voter on `node`, or on any other node, that has `readiness` and the longest log.
-    fn find_successor(
+    pub(super) fn find_successor(
         &self,
         context: &Context,
         node: Option<NodeId>,
@@ -272,6 +272,9 @@ impl Replica {
     }
 
     pub(super) fn advance_transfer(&mut self, context: &mut Context) {
+        if self.is_handing_over() {
+            return;
+        }
         if let Some(leadership) = self
             .leadership
             .as_ref()

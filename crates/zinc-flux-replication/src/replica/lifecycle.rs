@@ -77,6 +77,7 @@ impl Replica {
             rejoin: Rejoin::default(),
             election_timer: Default::default(),
             leadership: None,
+            handover: None,
             snapshot: Default::default(),
             is_host_ready: context.config.is_host_initially_ready || group == GroupId::DIRECTORY,
             reported_readiness: None,
@@ -200,6 +201,7 @@ impl Replica {
         self.raft = build_raft(vote, log, &self.membership, id.index);
         self.rejoin = Rejoin::default();
         self.election_timer = Default::default();
+        self.handover = None;
         self.write_changes(context);
     }
 

@@ -7,6 +7,7 @@
 mod append;
 mod apply;
 mod election;
+mod handover;
 mod inbound;
 mod lazy;
 mod leadership;
@@ -21,6 +22,7 @@ use raft::eraftpb::MessageType;
 use raft::{Raft, StateRole};
 
 use self::election::ElectionTimer;
+use self::handover::Handover;
 pub(crate) use self::lazy::LazyScheduler;
 use self::leadership::Leadership;
 use self::rejoin::Rejoin;
@@ -42,6 +44,7 @@ pub(crate) struct Replica {
     rejoin: Rejoin,
     election_timer: ElectionTimer,
     leadership: Option<Leadership>,
+    handover: Option<Box<Handover>>,
     snapshot: SnapshotState,
     is_host_ready: bool,
     /// The readiness in the most recent message to the leader.
@@ -171,6 +174,9 @@ impl Replica {
         self.write_changes(context);
         self.apply_committed_entries(context);
         self.advance_rejoin(context);
+        if self.handover.is_some() {
+            self.advance_handover(context);
+        }
         if self.leadership.is_some() {
             self.reconfigure(context);
             self.write_changes(context);

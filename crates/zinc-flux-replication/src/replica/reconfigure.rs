@@ -55,7 +55,7 @@ impl Replica {
     }
 
     fn can_change_membership(&self) -> bool {
-        self.is_serving() && !self.raft.has_pending_conf()
+        self.is_serving() && !self.raft.has_pending_conf() && !self.is_handing_over()
     }
 
     fn is_follower_below(&self, member: &Member, readiness: Readiness) -> bool {

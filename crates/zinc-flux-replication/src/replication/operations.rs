@@ -154,6 +154,24 @@ impl Replication {
         replica.transfer_leadership(context, node)
     }
 
+    /// Like [`transfer_leadership`](Self::transfer_leadership), but faster, for a caller that has
+    /// stopped proposing: the election overlaps the commit of the last entries. A later proposal may
+    /// be discarded. If the successor does not campaign within 100 ms of that commit, this node
+    /// stays the leader.
+    pub fn hand_over_leadership(
+        &mut self,
+        group: GroupId,
+        node: Option<NodeId>,
+    ) -> Result<NodeId, GroupError> {
+        let (replica, context) = self.modify_replica(group)?;
+        replica.hand_over_leadership(context, node)
+    }
+
+    /// Whether a replica takes part in a handover, which stopping this node could delay.
+    pub fn has_handover(&self) -> bool {
+        (self.groups.replicas.values()).any(|replica| replica.has_handover())
+    }
+
     /// Returns when this node learned that `node` had restarted or was reachable again, if ever.
     pub fn get_peer_return_time(&self, node: NodeId) -> Option<Duration> {
         self.context.peers.get_return_time(node)

@@ -2,6 +2,7 @@
 //!
 //! `ZINC_FLUX_SEEDS=FIRST..END` selects other seeds than the default sample.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use zinc_flux_replication::{GroupError, NodeId, RejoinStatus, ReplicationCounters};
@@ -18,9 +19,19 @@ struct Schedule {
     old_disks: Vec<DiskImage>,
     /// The node whose disk fault is not yet repaired. The fault model permits one at a time.
     faulty_node: Option<NodeId>,
+    handover_count: u64,
 }
 
 impl Schedule {
+    fn start(seed: u64) -> Self {
+        Self {
+            cluster: Cluster::start(seed, NODE_COUNT, 2, Duration::from_millis(seed % 2 * 100)),
+            old_disks: vec![DiskImage::default(); NODE_COUNT as usize],
+            faulty_node: None,
+            handover_count: 0,
+        }
+    }
+
     fn run_action(&mut self) {
         let cluster = &mut self.cluster;
         let mut random = cluster.random.fork();
@@ -66,6 +77,32 @@ impl Schedule {
         self.cluster.run_for(random.u64(..512) >> random.u8(..8));
     }
 
+    /// Begins a handover, and restarts its group's voters within the next few milliseconds.
+    fn interrupt_handover(&mut self) {
+        let cluster = &mut self.cluster;
+        let mut random = cluster.random.fork();
+        let group = random.choice(cluster.groups.clone()).unwrap();
+        let Some((leader, status)) = cluster.find_leader(group) else {
+            return;
+        };
+        let result = cluster
+            .get_replication(leader)
+            .hand_over_leadership(group, None);
+        self.handover_count += u64::from(result.is_ok());
+        for _ in 0..random.u8(..3) {
+            cluster.run_for(random.u64(..8));
+            let node = *random.choice(&status.route.voters).unwrap();
+            cluster.stop_node(node, random.bool());
+            if self.faulty_node.is_none() && random.bool() {
+                self.faulty_node = Some(node);
+                cluster.get_machine(node).disk =
+                    SimulatedFileSystem::from_image(self.old_disks[node.0 as usize].clone());
+            }
+            cluster.start_node(node);
+        }
+        cluster.run_for(random.u64(..256));
+    }
+
     fn clear_faults(&mut self, node: NodeId) {
         self.cluster.start_node(node);
         let machine = self.cluster.get_machine(node);
@@ -102,12 +139,7 @@ impl Schedule {
 }
 
 fn run_schedule(seed: u64) -> (u64, Vec<ReplicationCounters>) {
-    let cluster = Cluster::start(seed, NODE_COUNT, 2, Duration::from_millis(seed % 2 * 100));
-    let mut schedule = Schedule {
-        cluster,
-        old_disks: vec![DiskImage::default(); NODE_COUNT as usize],
-        faulty_node: None,
-    };
+    let mut schedule = Schedule::start(seed);
     (0..ACTION_COUNT).for_each(|_| schedule.run_action());
     schedule.repair();
     let cluster = schedule.cluster;
@@ -120,14 +152,18 @@ fn run_schedule(seed: u64) -> (u64, Vec<ReplicationCounters>) {
     )
 }
 
-#[test]
-fn keeps_every_committed_entry_and_recovers() {
+fn list_seeds() -> Range<u64> {
     let seeds = std::env::var("ZINC_FLUX_SEEDS").unwrap_or_else(|_| "0..40".to_owned());
     let (first_seed, end_seed) = seeds
         .split_once("..")
         .expect("ZINC_FLUX_SEEDS is FIRST..END");
+    first_seed.parse().unwrap()..end_seed.parse().unwrap()
+}
+
+#[test]
+fn keeps_every_committed_entry_and_recovers() {
     let (mut read_count, mut counters, mut failed_seeds) = (0, Vec::new(), Vec::new());
-    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
+    for seed in list_seeds() {
         match std::thread::Builder::new()
             .name(format!("seed {seed}"))
             .spawn(move || run_schedule(seed))
@@ -157,6 +193,35 @@ fn keeps_every_committed_entry_and_recovers() {
         counters
             .iter()
             .any(|counters| counters.installed_snapshot_count > 0)
+    );
+}
+
+#[test]
+fn keeps_every_committed_entry_when_voters_restart_during_handovers() {
+    let (mut handover_count, mut failed_seeds) = (0, Vec::new());
+    for seed in list_seeds() {
+        let result = std::panic::catch_unwind(|| {
+            let mut schedule = Schedule::start(seed);
+            for _ in 0..ACTION_COUNT {
+                schedule.run_action();
+                schedule.interrupt_handover();
+                if schedule.cluster.random.u8(..8) == 0 {
+                    schedule.repair();
+                }
+            }
+            schedule.repair();
+            schedule.handover_count
+        });
+        match result {
+            Ok(count) => handover_count += count,
+            Err(_) => failed_seeds.push(seed),
+        }
+    }
+    assert_eq!(failed_seeds, [] as [u64; 0]);
+    let min_count = 10 * list_seeds().count() as u64;
+    assert!(
+        handover_count >= min_count,
+        "handover_count {handover_count}"
     );
 }
 
