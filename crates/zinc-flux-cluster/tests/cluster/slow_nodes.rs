@@ -6,6 +6,7 @@ use std::time::Duration;
 use zinc_flux_cluster::{CoreConfig, NodeId};
 use zinc_flux_ledger::{RegionId, TickRate};
 
+use crate::handover::degrade_network;
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots};
 
@@ -73,6 +74,20 @@ fn a_short_or_common_delay_moves_nothing() {
     cluster.run_for(Duration::from_secs(10));
     (0..9).for_each(|node| cluster.nodes[node].stall_ms = STALL_MS);
     cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+}
+
+#[test]
+fn packet_loss_in_the_whole_network_moves_nothing() {
+    let mut cluster = start_world(9, |_| {});
+    let version = cluster.get_core(0).get_cluster_view().version;
+    for duration_ms in [2000, 4300, 7600, 30_000] {
+        degrade_network(&mut cluster);
+        cluster.run_for(Duration::from_millis(duration_ms));
+        cluster.loss_fraction = 0.0;
+        cluster.draw_delay = |_| Duration::ZERO;
+        cluster.run_for(Duration::from_secs(8));
+    }
     assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
 }
 

@@ -16,6 +16,9 @@ use crate::request::compute_backoff;
 
 /// A slow node's delay exceeds this multiple of the median node's.
 const MIN_DELAY_RATIO: u32 = 2;
+/// The median is the highest of this many rounds, because nodes do not recover from a common delay
+/// in the same second.
+const MEDIAN_ROUND_COUNT: usize = 3;
 /// At most one member in this many is slow. A more common delay is not a fault of the nodes.
 const MEMBERS_PER_SLOW_NODE: usize = 4;
 /// The time for which a slow node receives no region to lead, at first.
@@ -62,6 +65,9 @@ impl<Key: Copy + Ord> Penalties<Key> {
 pub(super) struct SlowNodes {
     nodes: Penalties<NodeId>,
     regions: Penalties<GroupId>,
+    /// The median delays of the latest rounds, newest first.
+    median_delays: [Duration; MEDIAN_ROUND_COUNT],
+    previous_outliers: Vec<NodeId>,
 }
 
 impl SlowNodes {
@@ -69,11 +75,14 @@ impl SlowNodes {
         Self {
             nodes: Penalties::new(MIN_NODE_PENALTY),
             regions: Penalties::new(MIN_REGION_PENALTY),
+            median_delays: Default::default(),
+            previous_outliers: Vec::new(),
         }
     }
 
     /// Marks the slow nodes in `planner`, and plans at most `max_move_count` moves of the regions
-    /// that they delay by over half of a tick period. Returns the number of moves.
+    /// that they delay by over half of a tick period. A region stays if the median node would delay
+    /// it by a whole period. Returns the number of moves.
     pub fn plan_moves(
         &mut self,
         view: &ClusterView,
@@ -84,11 +93,13 @@ impl SlowNodes {
         let now = observations.now;
         let max_node_count = (view.iter_members().count() / MEMBERS_PER_SLOW_NODE).max(1);
         let mut sources = Vec::new();
-        for (delay, node) in list_outliers(view, observations) {
+        let (median_delay, outliers) = self.update_outliers(view, observations);
+        for (delay, node) in outliers {
             let is_delayed = |group: &GroupId| {
                 let status = observations.get_region_status(*group);
                 status.is_some_and(|status| {
-                    status.tick_rate.get_period() <= MAX_FAST_TICK_PERIOD.min(2 * delay)
+                    (median_delay..=MAX_FAST_TICK_PERIOD.min(2 * delay))
+                        .contains(&status.tick_rate.get_period())
                 }) && planner.is_movable(*group)
                     && !self.regions.is_active(now, *group)
             };
@@ -117,18 +128,29 @@ impl SlowNodes {
         }
         move_count
     }
-}
 
-/// Returns the nodes whose delay is an outlier, the slowest first.
-fn list_outliers(view: &ClusterView, observations: &Observations) -> Vec<(Duration, NodeId)> {
-    let mut delays: Vec<_> = (view.members.keys())
-        .filter_map(|&node| Some((compute_delay(observations, node)?, node)))
-        .collect();
-    delays.sort_unstable_by(|first, second| second.cmp(first));
-    if let Some(&(median_delay, _)) = delays.get(delays.len() / 2) {
+    /// Returns the median delay, and the nodes whose delay is an outlier for the second round in a
+    /// row, the slowest first. In one round, a node may just be the first to report a common delay.
+    fn update_outliers(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+    ) -> (Duration, Vec<(Duration, NodeId)>) {
+        let mut delays: Vec<_> = (view.members.keys())
+            .filter_map(|&node| Some((compute_delay(observations, node)?, node)))
+            .collect();
+        delays.sort_unstable_by(|first, second| second.cmp(first));
+        self.median_delays.rotate_right(1);
+        self.median_delays[0] = delays
+            .get(delays.len() / 2)
+            .map_or(Duration::ZERO, |&(delay, _)| delay);
+        let median_delay = self.median_delays.into_iter().max().unwrap_or_default();
         delays.retain(|&(delay, _)| delay > median_delay * MIN_DELAY_RATIO);
+        let outliers = delays.iter().map(|&(_, node)| node).collect();
+        let previous_outliers = std::mem::replace(&mut self.previous_outliers, outliers);
+        delays.retain(|(_, node)| previous_outliers.contains(node));
+        (median_delay, delays)
     }
-    delays
 }
 
 /// Returns the tick latency of `node` without the physics of one frame, which would move with the
