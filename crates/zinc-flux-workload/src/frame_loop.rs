@@ -3,7 +3,8 @@
 //! Invariant: each scheduled tick is returned at most once, and a tick whose successor is already
 //! due is skipped, so a late node never bursts to catch up.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub struct FrameLoop {
     plan: Arc<Plan>,
     timing: NodeTiming,
     /// The next due frame of each region.
-    queue: BTreeSet<(u64, RegionId)>,
+    queue: BinaryHeap<Reverse<(u64, RegionId)>>,
 }
 
 impl FrameLoop {
@@ -38,7 +39,7 @@ impl FrameLoop {
         Self {
             timing: plan.get_node_timing(node),
             plan,
-            queue: BTreeSet::new(),
+            queue: BinaryHeap::new(),
         }
     }
 
@@ -49,35 +50,36 @@ impl FrameLoop {
             .plan
             .schedule
             .find_due_frame(region, self.timing.find_next_frame(now));
-        self.queue.insert((frame, region));
+        self.queue.push(Reverse((frame, region)));
     }
 
     /// Stops scheduling `region`.
     pub fn remove_region(&mut self, region: RegionId) {
         self.queue
-            .retain(|&(_, queued_region)| queued_region != region);
+            .retain(|&Reverse((_, queued_region))| queued_region != region);
     }
 
     /// Returns the run time of the next tick.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.queue
-            .first()
-            .map(|&(frame, _)| self.timing.get_frame_time(frame))
+            .peek()
+            .map(|&Reverse((frame, _))| self.timing.get_frame_time(frame))
     }
 
     /// Returns the number of regions that have a tick due at run time `now`.
     pub fn count_due_ticks(&self, now: Duration) -> usize {
-        let is_due = |&&(frame, _): &&(u64, RegionId)| self.timing.get_frame_time(frame) <= now;
-        self.queue.iter().take_while(is_due).count()
+        let is_due = |&&Reverse((frame, _)): &&_| self.timing.get_frame_time(frame) <= now;
+        self.queue.iter().filter(is_due).count()
     }
 
     /// Returns the next tick that is due at run time `now`.
     pub fn poll_tick(&mut self, now: Duration) -> Option<DueTick> {
         loop {
             let scheduled_time = self.get_next_timeout().filter(|time| *time <= now)?;
-            let (frame, region) = self.queue.pop_first()?;
+            let mut first = self.queue.peek_mut()?;
+            let Reverse((frame, region)) = *first;
             let next_frame = self.plan.schedule.find_due_frame(region, frame + 1);
-            self.queue.insert((next_frame, region));
+            *first = Reverse((next_frame, region));
             if self.timing.get_frame_time(next_frame) > now {
                 return Some(DueTick {
                     region,
