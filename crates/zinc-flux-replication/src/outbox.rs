@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use bytes::Buf;
 use rustc_hash::FxHashMap;
+use zinc_flux_prefetch::prefetch_spare_capacity;
 
 use crate::{MessageError, NodeId};
 
@@ -50,6 +51,7 @@ impl Outbox {
         encode(packet);
         let length = u32::try_from(packet.len() - start).expect("a payload is below 4 GiB");
         packet[start - 4..start].copy_from_slice(&length.to_le_bytes());
+        prefetch_spare_capacity(packet, length as usize);
         if packet.len() >= FULL_PACKET_BYTES {
             self.open_packets.remove(&peer);
         }
