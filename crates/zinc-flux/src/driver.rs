@@ -217,6 +217,15 @@ impl Driver {
         run_callbacks(responses);
     }
 
+    /// Like `process_host_input`, but always leaves the processing to an I/O thread.
+    pub fn delegate_host_input(&self, state: StateGuard<'_>) {
+        let has_waiter = self.state.has_ordered_waiter();
+        drop(state);
+        if !has_waiter && let Err(error) = self.poller.wake() {
+            self.stop_node(&mut self.lock_state(), Err(error.into()));
+        }
+    }
+
     /// Runs the core, sends its packets, and collects its batch and its events.
     fn process_inputs(&self, state: &mut DriverState, now: Now) -> io::Result<()> {
         if let Some(transport) = &mut state.transport {

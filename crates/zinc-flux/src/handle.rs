@@ -20,6 +20,8 @@ use crate::{Batch, CertificateError, IoMetrics, NodeConfig, NodeFailure, Tick};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FlushMode {
     Immediate,
+    /// At once, but on an I/O thread.
+    Delegated,
     /// At the latest when the enclosing [`Batch`] is dropped.
     Deferred,
 }
@@ -64,8 +66,10 @@ impl NodeHandle {
     ) -> Option<T> {
         let (mut state, now) = self.get_driver().lock_running_state()?;
         let output = input(&mut state, now);
-        if flush_mode == FlushMode::Immediate {
-            self.get_driver().process_host_input(state, now);
+        match flush_mode {
+            FlushMode::Immediate => self.get_driver().process_host_input(state, now),
+            FlushMode::Delegated => self.get_driver().delegate_host_input(state),
+            FlushMode::Deferred => {}
         }
         Some(output)
     }

@@ -3,6 +3,7 @@
 //! Invariant: every tick returns to its node, committed or rolled back, even if physics panics.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,6 +12,10 @@ use zinc_flux_ledger::{OpenTick, RegionId};
 
 use crate::NodeHandle;
 use crate::handle::FlushMode;
+
+/// An I/O thread replicates a batch of at least this many ticks. It also handles the replies, so the
+/// replicas stay in one core's cache, which outweighs a wake-up (journal/io-cost.md).
+const MIN_DELEGATED_TICK_COUNT: usize = 8;
 
 /// One open tick of one region. It dereferences to [`OpenTick`], which reads and writes the cells.
 ///
@@ -123,6 +128,7 @@ pub struct Batch {
     node: NodeHandle,
     /// Its weak references tell ticks whether the batch is still open.
     open_marker: Option<Arc<()>>,
+    tick_count: AtomicUsize,
 }
 
 impl Batch {
@@ -130,11 +136,13 @@ impl Batch {
         Self {
             node,
             open_marker: Some(Arc::default()),
+            tick_count: AtomicUsize::new(0),
         }
     }
 
     /// Like [`NodeHandle::begin_tick`]. A tick that outlives the batch is replicated by itself.
     pub fn begin_tick(&self, region: RegionId) -> Result<Tick, TickError> {
+        self.tick_count.fetch_add(1, Ordering::Relaxed);
         Tick::begin(
             &self.node,
             region,
@@ -158,7 +166,12 @@ impl Batch {
 impl Drop for Batch {
     fn drop(&mut self) {
         self.open_marker = None;
+        let flush_mode = if *self.tick_count.get_mut() >= MIN_DELEGATED_TICK_COUNT {
+            FlushMode::Delegated
+        } else {
+            FlushMode::Immediate
+        };
         self.node
-            .apply_input(FlushMode::Immediate, |state, _| state.core.flush_ticks());
+            .apply_input(flush_mode, |state, _| state.core.flush_ticks());
     }
 }

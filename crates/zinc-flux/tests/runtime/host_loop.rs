@@ -1,6 +1,6 @@
 //! The API of a host that owns its tick loop.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use zinc_flux::storage::SimulatedFileSystem;
 use zinc_flux::*;
@@ -75,6 +75,50 @@ fn ticks_commit_inside_and_after_their_batch() {
         node.begin_tick(RegionId(1)).unwrap().get_cells(ORE)[1],
         INITIAL_CELL_UNITS + FLUX.amount
     );
+}
+
+/// The system clock until `frozen_time` is set. After that no new timer expires.
+#[derive(Default)]
+struct FreezableClock {
+    system_clock: SystemClock,
+    frozen_time: OnceLock<Now>,
+}
+
+impl Clock for FreezableClock {
+    fn get_time(&self) -> Now {
+        let frozen_time = self.frozen_time.get().copied();
+        frozen_time.unwrap_or_else(|| self.system_clock.get_time())
+    }
+
+    fn get_rate(&self) -> f64 {
+        self.frozen_time.get().map_or(1.0, |_| 1e-6)
+    }
+}
+
+#[test]
+fn io_thread_processes_large_batch_without_a_timer() {
+    let clock = Arc::new(FreezableClock::default());
+    let config = NodeConfig::new(generate_world_id(), NodeId(0), "unused");
+    let environment = Environment {
+        clock: clock.clone(),
+        file_system: Arc::new(SimulatedFileSystem::new()),
+        packet_filter: None,
+    };
+    let node = Node::start_with_environment(config, environment).unwrap();
+    create_world(&node, 1);
+    wait_for_events(&node, REGION_COUNT, |kind| {
+        matches!(kind, HostEventKind::RegionAcquired { .. })
+    });
+    node.inspect_core(|_| clock.frozen_time.set(clock.get_time()).unwrap());
+    // A timer that was set earlier can serve only one round.
+    for _ in 0..3 {
+        let batch = node.begin_batch();
+        for region in (0..REGION_COUNT as u32).flat_map(|index| [RegionId(index); 2]) {
+            batch.begin_tick(region).unwrap().commit().unwrap();
+        }
+        drop(batch);
+        wait_for_events(&node, 2 * REGION_COUNT, is_committed);
+    }
 }
 
 #[test]
