@@ -1,10 +1,12 @@
-//! Cache prefetch hints.
+//! Cache prefetch hints, and storage that keeps related data together.
 //!
 //! A node cycles through far more region state than its caches hold, so each tick finds its
 //! counters in main memory. Requesting them together overlaps misses that would otherwise be serial.
 
+mod arena;
 mod queue;
 
+pub use arena::RecordArena;
 pub use queue::PrefetchQueue;
 
 /// The size of a cache line.

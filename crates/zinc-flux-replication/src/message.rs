@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zinc_flux_prefetch::RecordArena;
 
 use crate::membership::Membership;
 use crate::{GroupId, LogId, ReplicaId};
@@ -54,9 +55,9 @@ pub(crate) fn decode_membership(data: &[u8]) -> Result<Membership, MessageError>
         .ok_or(MessageError::InvalidField("membership"))
 }
 
-/// A message between two nodes.
+/// A message between two nodes. `Data` holds an entry, which a received message borrows.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum NodeMessage {
+pub(crate) enum NodeMessage<Data = Bytes> {
     Hello(Hello),
     /// The sender has accepted a newer incarnation of the receiver than `incarnation`.
     Superseded {
@@ -71,7 +72,7 @@ pub(crate) enum NodeMessage {
         #[serde(with = "postcard::fixint::le")]
         session: u64,
         group: GroupId,
-        message: GroupMessage,
+        message: GroupMessage<Data>,
     },
 }
 
@@ -97,11 +98,11 @@ pub(crate) struct Hello {
 
 /// A message about one group.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum GroupMessage {
+pub(crate) enum GroupMessage<Data = Bytes> {
     Replica {
         from: ReplicaId,
         to: ReplicaId,
-        message: ReplicaMessage,
+        message: ReplicaMessage<Data>,
     },
     /// Asks for the durable state of the receiver's replica and tombstone.
     Probe {
@@ -131,10 +132,10 @@ pub(crate) enum GroupMessage {
 
 /// A message between two replicas.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ReplicaMessage {
+pub(crate) enum ReplicaMessage<Data = Bytes> {
     Raft {
         readiness: Readiness,
-        message: RaftMessage,
+        message: RaftMessage<Data>,
     },
     /// Reports a follower's state to the presumed leader.
     FollowerStatus {
@@ -187,7 +188,7 @@ const MESSAGE_TYPES: [MessageType; 10] = [
 const MAX_COUNTER: u64 = 1 << 62;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct RaftMessage {
+pub(crate) struct RaftMessage<Data = Bytes> {
     type_index: u8,
     term: u64,
     log_id: LogId,
@@ -195,15 +196,15 @@ pub(crate) struct RaftMessage {
     reject_hint: Option<u64>,
     /// For a snapshot, the encoded membership.
     context: Bytes,
-    entries: SmallVec<[WireEntry; 1]>,
+    entries: SmallVec<[WireEntry<Data>; 1]>,
     snapshot: Option<Box<(LogId, Bytes)>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct WireEntry {
+struct WireEntry<Data> {
     term: u64,
     is_membership: bool,
-    data: Bytes,
+    data: Data,
 }
 
 pub(crate) fn is_membership_entry(entry: &Entry) -> bool {
@@ -264,11 +265,12 @@ impl From<eraftpb::Message> for RaftMessage {
     }
 }
 
-impl RaftMessage {
+impl RaftMessage<&[u8]> {
     pub fn into_raft(
         self,
         from: ReplicaId,
         to: ReplicaId,
+        arena: &mut RecordArena,
     ) -> Result<eraftpb::Message, MessageError> {
         let msg_type = MESSAGE_TYPES.get(usize::from(self.type_index));
         let snapshot_index = self
@@ -298,7 +300,7 @@ impl RaftMessage {
                 return Err(MessageError::InvalidField("entry term"));
             }
             if entry.is_membership {
-                decode_membership(&entry.data)?;
+                decode_membership(entry.data)?;
             }
             entries.push(build_entry(
                 LogId {
@@ -306,7 +308,7 @@ impl RaftMessage {
                     index,
                 },
                 entry.is_membership,
-                entry.data,
+                arena.copy_record(entry.data),
             ));
         }
         message.entries = entries.into();
@@ -336,7 +338,7 @@ mod tests {
     #[test]
     fn peeks_only_at_group_messages() {
         let (session, group) = (u64::MAX, GroupId(300));
-        let message = GroupMessage::Probe { round: 1 };
+        let message: GroupMessage = GroupMessage::Probe { round: 1 };
         assert_eq!(
             peek_group(&encode_value(&NodeMessage::Group {
                 session,
@@ -346,7 +348,7 @@ mod tests {
             Some(group)
         );
         assert_eq!(
-            peek_group(&encode_value(&NodeMessage::Heartbeat {
+            peek_group(&encode_value(&NodeMessage::<Bytes>::Heartbeat {
                 session,
                 is_reply: true
             })),

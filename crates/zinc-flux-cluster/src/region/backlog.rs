@@ -125,6 +125,7 @@ impl RegionHost {
             }
             return Ok(());
         }
+        replica.state.prefetch_counters(record.len());
         self.apply_backlog(context, region)?;
         let applied = self.apply_record(context, region, id, &record)?;
         if let Some(replica) = self.replicas.mark_dirty(region)
@@ -169,6 +170,7 @@ impl RegionHost {
         let records = if is_copied {
             &[]
         } else {
+            replica.state.prefetch_counters(backlog.byte_count);
             backlog.records.as_slice()
         };
         for (index, (id, record)) in records.iter().enumerate() {

@@ -174,12 +174,12 @@ impl Leadership {
     pub fn propose_record(
         &mut self,
         context: &mut Context,
-        record: Vec<u8>,
+        record: Bytes,
         deferrable: Option<DeferrableRecord>,
         propose: ProposeFunction,
     ) -> Option<LogId> {
         let (group, byte_count) = (get_group_id(self.region), record.len());
-        match propose(&mut context.replication, group, record.into()) {
+        match propose(&mut context.replication, group, record) {
             Ok(id) => {
                 assert_eq!(
                     id.term, self.term,

@@ -3,7 +3,7 @@
 //! Invariant: a tick is proposed only in the term in which it began, so a leader that stalls in
 //! a tick and is replaced cannot write afterwards.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -121,6 +121,7 @@ pub enum TickError {
 }
 
 struct Checkout {
+    id: u64,
     region: RegionId,
     term: u64,
     tick: u64,
@@ -133,7 +134,7 @@ pub(super) struct Checkouts {
     last_id: u64,
     last_region: RegionId,
     /// Ordered by ID, and therefore by deadline.
-    open: BTreeMap<u64, Checkout>,
+    open: VecDeque<Checkout>,
     hung_ids: BTreeSet<u64>,
 }
 
@@ -227,15 +228,13 @@ impl RegionHost {
         self.checkouts.last_id += 1;
         self.checkouts.last_region = region;
         let checkout_id = self.checkouts.last_id;
-        self.checkouts.open.insert(
-            checkout_id,
-            Checkout {
-                region,
-                term,
-                tick: leader.get_tick() + 1,
-                deadline,
-            },
-        );
+        self.checkouts.open.push_back(Checkout {
+            id: checkout_id,
+            region,
+            term,
+            tick: leader.get_tick() + 1,
+            deadline,
+        });
         Ok(RegionCheckout {
             term,
             checkout_id,
@@ -327,16 +326,17 @@ impl RegionHost {
     /// A hung tick usually blocks the loop that ticks the node's other regions too, so the node
     /// becomes unelectable for all of them, and replication moves their leadership.
     pub(super) fn detect_hung_ticks(&mut self, context: &mut Context) {
-        while let Some(entry) = self.checkouts.open.first_entry()
-            && entry.get().deadline <= context.now.monotonic
+        let now = context.now.monotonic;
+        let is_overdue = |checkout: &mut Checkout| checkout.deadline <= now;
+        while let Some(Checkout {
+            id,
+            region,
+            term,
+            tick,
+            ..
+        }) = self.checkouts.open.pop_front_if(is_overdue)
         {
-            let (
-                checkout_id,
-                Checkout {
-                    region, term, tick, ..
-                },
-            ) = entry.remove_entry();
-            self.checkouts.hung_ids.insert(checkout_id);
+            self.checkouts.hung_ids.insert(id);
             self.update_hung_condition();
             if let Some(Replica {
                 leadership: Some(leadership),
@@ -358,7 +358,10 @@ impl RegionHost {
     }
 
     fn end_checkout(&mut self, checkout_id: u64) {
-        if self.checkouts.open.remove(&checkout_id).is_none() {
+        let open = &mut self.checkouts.open;
+        if let Ok(index) = open.binary_search_by_key(&checkout_id, |checkout| checkout.id) {
+            open.remove(index);
+        } else {
             self.checkouts.hung_ids.remove(&checkout_id);
             self.update_hung_condition();
         }

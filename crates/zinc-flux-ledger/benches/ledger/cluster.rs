@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use fastrand::Rng;
 use zinc_flux_ledger::*;
 
@@ -218,7 +219,7 @@ impl Cluster {
     pub fn run_round(&mut self) {
         self.now += FRAME_PERIOD;
         self.phase_start = Instant::now();
-        let records: Vec<Vec<u8>> = (0..self.regions.len())
+        let records: Vec<Bytes> = (0..self.regions.len())
             .map(|index| self.run_tick(index))
             .collect();
         for replica in [2, 1] {
@@ -285,13 +286,14 @@ impl Cluster {
 
     fn apply_record(&mut self, index: usize, replica: usize, record: &[u8]) {
         let state = &mut self.regions[index].replicas[replica];
+        state.prefetch_counters(record.len());
         state
             .apply_record(state.get_applied_index() + 1, record)
             .unwrap();
         self.end_phase(Phase::Apply);
     }
 
-    fn run_tick(&mut self, index: usize) -> Vec<u8> {
+    fn run_tick(&mut self, index: usize) -> Bytes {
         let shape = self.shape;
         let quantities = (0..shape.quantity_count as u16).map(QuantityId);
         let region = &mut self.regions[index];

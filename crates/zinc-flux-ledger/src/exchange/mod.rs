@@ -100,6 +100,8 @@ pub struct LinkExchange {
     last_tick_time: Option<Duration>,
     /// The output of each sealed tick, which waits for it to commit.
     uncommitted_ticks: VecDeque<TickOutput>,
+    /// The memory of the latest committed output, until the leader collects it.
+    pub(crate) spare_output: Vec<u8>,
     /// Whether there may be urgent input. While it is false, the leader is not examined.
     pub(crate) may_have_urgent_input: bool,
     /// No frame is due before this time. It is `None` when the sessions must be examined.
@@ -129,6 +131,7 @@ impl LinkExchange {
             },
             last_tick_time: None,
             uncommitted_ticks: VecDeque::new(),
+            spare_output: Vec::new(),
             may_have_urgent_input: false,
             idle_until: None,
             poll_cursor: 0,
@@ -323,6 +326,7 @@ impl LinkExchange {
                 session.follow_committed_tick(&link_output, state.quantities.len());
                 session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
             }
+            self.spare_output = output.bytes;
         }
     }
 

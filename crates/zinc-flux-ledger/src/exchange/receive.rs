@@ -9,15 +9,13 @@ use super::frame::Frame;
 use super::input::read_totals;
 use super::lanes::summarize_section;
 use super::schedule::TickSchedule;
+use super::transmit::PROBE_INTERVAL;
 use super::{LinkExchange, LinkSession};
 use crate::codec::{DecodeError, Reader, check_field};
 use crate::halo::read_halo;
 use crate::limits::{MAX_ESCROW_BOUND, MAX_FRAME_BYTES, MAX_PARCEL_COUNT, MAX_QUANTITY_COUNT};
 use crate::state::Parcel;
 use crate::{HaltCause, LinkId, QuantityDefinition, RegionId, RegionState};
-
-/// Half the shortest delay of a probe.
-const MAX_FAST_PERIOD: Duration = Duration::from_millis(100);
 
 /// The result of handling a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,7 +112,7 @@ impl LinkExchange {
         self.may_have_urgent_input |= session.may_have_urgent_input();
         // The next commit of a fast region polls again before an obsolete timer could expire.
         let is_timer_valid = session.probe_time == previous_probe_time
-            || (self.schedule.period <= MAX_FAST_PERIOD
+            || (self.schedule.period <= PROBE_INTERVAL / 2
                 && (session.probe_time.zip(self.idle_until))
                     .is_none_or(|(time, idle_until)| time >= idle_until));
         if session.is_reply_due

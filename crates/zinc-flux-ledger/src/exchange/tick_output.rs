@@ -39,10 +39,14 @@ pub(crate) struct TickOutput {
 }
 
 impl TickOutput {
-    pub fn with_capacity(tick: u64, capacity_bytes: usize) -> Self {
+    /// Reuses the memory of `buffer`, unless that is far larger than `capacity_bytes`.
+    pub fn new(tick: u64, mut buffer: Vec<u8>, capacity_bytes: usize) -> Self {
+        buffer.clear();
+        buffer.shrink_to(4 * capacity_bytes);
+        buffer.reserve(capacity_bytes);
         Self {
             tick,
-            bytes: Vec::with_capacity(capacity_bytes),
+            bytes: buffer,
         }
     }
 

@@ -15,7 +15,7 @@ use crate::state::Link;
 use crate::{LinkId, RegionId, RegionState};
 
 /// The time after which an unanswered probe is repeated, and the slack on an expected answer.
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// The random extra on `PROBE_INTERVAL`, which spreads the full frames after a heal.
 const MAX_PROBE_JITTER_US: u64 = 50_000;
 /// If the acknowledgement is due later than this, the sender confirms the delivery with a probe.

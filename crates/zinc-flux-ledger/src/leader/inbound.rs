@@ -62,6 +62,9 @@ impl RegionLeader {
         prefetch_slice(&self.fields);
         prefetch_slice(&self.links);
         prefetch_slice(&self.logged.links);
+        if self.spare_output.capacity() == 0 {
+            std::mem::swap(&mut self.spare_output, &mut exchange.spare_output);
+        }
         self.append_marker(exchange.marker);
         self.append_registry(&exchange.peer_registry);
         for (index, session) in exchange.links.iter_mut().enumerate() {

@@ -14,9 +14,10 @@ mod prefetch;
 
 use std::sync::atomic::AtomicBool;
 
+use bytes::Bytes;
 use checkpoint::FieldStatus;
 pub(crate) use prefetch::STEP_LINE_COUNT;
-use zinc_flux_prefetch::CACHE_LINE_BYTES;
+use zinc_flux_prefetch::{CACHE_LINE_BYTES, RecordArena};
 
 use crate::codec::FORMAT_VERSION;
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
@@ -90,6 +91,9 @@ pub struct RegionLeader {
     pub(crate) record: Vec<u8>,
     /// Whether the open record qualifies as a [`DeferrableRecord`].
     pub(crate) is_record_deferrable: bool,
+    /// Memory for the next tick's output.
+    pub(crate) spare_output: Vec<u8>,
+    sealed_records: RecordArena,
     sealed_record_count: u64,
     pub(crate) undo_log: Vec<Undo>,
 }
@@ -117,6 +121,8 @@ impl RegionLeader {
             border_line_cells,
             record: vec![FORMAT_VERSION],
             is_record_deferrable: true,
+            spare_output: Vec::new(),
+            sealed_records: RecordArena::default(),
             sealed_record_count: 0,
             undo_log: Vec::new(),
         }
@@ -191,13 +197,13 @@ impl RegionLeader {
     }
 
     /// Seals and returns the open record, unless it is empty.
-    pub fn take_record(&mut self) -> Option<Vec<u8>> {
+    pub fn take_record(&mut self) -> Option<Bytes> {
         let record = (self.get_open_record_bytes() > 0).then(|| self.seal_record());
         self.record.shrink_to(IDLE_RECORD_BYTES);
         record
     }
 
-    pub(crate) fn seal_record(&mut self) -> Vec<u8> {
+    pub(crate) fn seal_record(&mut self) -> Bytes {
         self.checkpoint_wrapped_fields();
         self.logged.keys.evict_keys();
         self.undo_log.clear();
@@ -205,9 +211,9 @@ impl RegionLeader {
         self.sealed_record_count += 1;
         if self.record.len() > MAX_COPIED_RECORD_BYTES {
             self.record.shrink_to_fit();
-            return std::mem::replace(&mut self.record, vec![FORMAT_VERSION]);
+            return std::mem::replace(&mut self.record, vec![FORMAT_VERSION]).into();
         }
-        let record = self.record.clone();
+        let record = self.sealed_records.copy_record(&self.record);
         self.record.truncate(size_of_val(&FORMAT_VERSION));
         record
     }

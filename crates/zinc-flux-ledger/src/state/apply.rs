@@ -138,16 +138,21 @@ impl RegionState {
         index: u64,
         record: &[u8],
     ) -> Result<AppliedRecord, RecordError> {
-        if record.len() > self.links.len() * MIN_BUSY_LINK_BYTES {
-            prefetch_slice(&self.links);
-            self.links.iter().for_each(Link::prefetch_counters);
-        }
         let mut summary = AppliedRecord::default();
         apply_entries(self, Reader::open_versioned(record)?, &mut summary)?;
         self.columns.check_balance(&self.links)?;
         self.keys.evict_keys();
         self.applied_index = index;
         Ok(summary)
+    }
+
+    /// Loads the link counters into the CPU cache, if records of `record_bytes` in total are likely
+    /// to write most of them. It has no observable effect.
+    pub fn prefetch_counters(&self, record_bytes: usize) {
+        if record_bytes > self.links.len() * MIN_BUSY_LINK_BYTES {
+            prefetch_slice(&self.links);
+            self.links.iter().for_each(Link::prefetch_counters);
+        }
     }
 
     /// Applies entries that the leader has just encoded to its speculative state.

@@ -34,7 +34,6 @@ pub struct Flux {
     pub amount: u64,
 }
 
-#[derive(Clone)]
 enum Segment {
     Fluxes {
         quantity: usize,
@@ -62,8 +61,8 @@ impl InteriorLog {
         self.deltas.clear();
     }
 
-    pub fn revert(&self, live_columns: &mut [Vec<u64>]) {
-        for segment in self.segments.iter().cloned() {
+    pub fn revert(&mut self, live_columns: &mut [Vec<u64>]) {
+        for segment in self.segments.drain(..) {
             match segment {
                 Segment::Fluxes { quantity, range } => {
                     revert_fluxes(&mut live_columns[quantity], &self.fluxes[range]);

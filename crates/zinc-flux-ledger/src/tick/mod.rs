@@ -13,6 +13,7 @@ mod sources;
 use std::time::Duration;
 
 use buffers::TickBuffers;
+use bytes::Bytes;
 pub use interior::Flux;
 pub use send::SendSummary;
 
@@ -37,7 +38,7 @@ pub struct OpenTick {
 pub struct SealedTick {
     leader: Box<RegionLeader>,
     start_time: Duration,
-    record: Vec<u8>,
+    record: Bytes,
     output: TickOutput,
     deferrable_record: Option<DeferrableRecord>,
 }
@@ -134,7 +135,7 @@ impl OpenTick {
     }
 
     /// Reverts the tick, its credits included. Writes from before the tick stay in the open record.
-    pub fn roll_back(self) -> Box<RegionLeader> {
+    pub fn roll_back(mut self) -> Box<RegionLeader> {
         let mut leader = self.leader;
         self.buffers.interior_log.revert(&mut leader.live_columns);
         leader.roll_back_to(self.savepoint);
@@ -155,7 +156,7 @@ impl SealedTick {
     }
 
     /// Returns the leader and the record to propose.
-    pub fn finish(self, exchange: &mut LinkExchange) -> (Box<RegionLeader>, Vec<u8>) {
+    pub fn finish(self, exchange: &mut LinkExchange) -> (Box<RegionLeader>, Bytes) {
         exchange.handle_sealed_tick(&self.leader, self.start_time, self.output);
         (self.leader, self.record)
     }

@@ -23,6 +23,7 @@ pub(super) struct LoggedSend {
 
 impl OpenTick {
     pub(super) fn encode_output(&mut self) -> TickOutput {
+        let spare_output = std::mem::take(&mut self.leader.spare_output);
         let leader = &*self.leader;
         let TickBuffers {
             sends,
@@ -33,7 +34,7 @@ impl OpenTick {
         sends.sort_by_key(|send| send.link);
         let lane_bytes: usize = sends.iter().map(|send| send.amounts.len() + 2).sum();
         let capacity_bytes = lane_bytes + leader.links.len() * LINK_OVERHEAD_BYTES;
-        let mut output = TickOutput::with_capacity(leader.logged.tick, capacity_bytes);
+        let mut output = TickOutput::new(leader.logged.tick, spare_output, capacity_bytes);
         let mut sends = sends.iter().peekable();
         for (index, link) in (0..).zip(&leader.logged.links) {
             buffer.clear();

@@ -139,7 +139,7 @@ impl Region {
             .push_back(tick.get_deferrable_record());
         let (leader, record) = tick.finish(&mut self.exchange);
         self.leader = Some(leader);
-        self.uncommitted_records.push_back(record);
+        self.uncommitted_records.push_back(record.to_vec());
         result
     }
 
@@ -190,7 +190,7 @@ impl Region {
         }
         let deferrable_record = leader.get_deferrable_record();
         if let Some(record) = leader.take_record() {
-            self.uncommitted_records.push_back(record);
+            self.uncommitted_records.push_back(record.to_vec());
             self.deferrable_records.push_back(deferrable_record);
         }
     }

@@ -18,7 +18,7 @@ impl Replica {
         &mut self,
         context: &mut Context,
         sender: Member,
-        message: ReplicaMessage,
+        message: ReplicaMessage<&[u8]>,
     ) -> Result<(), MessageError> {
         if sender.replica.0 == raft::INVALID_ID || sender.replica == self.get_id() {
             return Err(MessageError::InvalidField("sender"));
@@ -30,7 +30,8 @@ impl Replica {
                 self.send_follower_status(context, sender);
             }
             ReplicaMessage::Raft { readiness, message } => {
-                let message = message.into_raft(sender.replica, self.get_id())?;
+                let message =
+                    message.into_raft(sender.replica, self.get_id(), &mut self.received_entries)?;
                 self.check_log_bounds(&message)?;
                 self.remember_sender(sender);
                 self.set_follower_readiness(sender.replica, readiness);

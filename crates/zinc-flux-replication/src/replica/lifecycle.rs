@@ -86,6 +86,7 @@ impl Replica {
             last_write_batch: 0,
             leader_barrier_batch: 0,
             unneeded_index: 0,
+            received_entries: Default::default(),
             has_received_message: true,
             is_dirty: false,
             is_retransmit_queued: false,

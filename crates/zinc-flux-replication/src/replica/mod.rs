@@ -20,6 +20,7 @@ mod snapshot;
 
 use raft::eraftpb::MessageType;
 use raft::{Raft, StateRole};
+use zinc_flux_prefetch::RecordArena;
 
 use self::election::ElectionTimer;
 use self::handover::Handover;
@@ -59,6 +60,7 @@ pub(crate) struct Replica {
     leader_barrier_batch: u64,
     /// The index up to which no follower needs entries, according to the leader.
     unneeded_index: u64,
+    received_entries: RecordArena,
     /// Whether a message arrived since the last idle check.
     has_received_message: bool,
     /// Whether the replica is queued for `advance`.

@@ -102,7 +102,7 @@ impl Replication {
         &mut self,
         node: NodeId,
         group: GroupId,
-        message: GroupMessage,
+        message: GroupMessage<&[u8]>,
     ) -> Result<(), MessageError> {
         match (message, self.groups.mark_dirty(group)) {
             (GroupMessage::Replica { from, to, message }, Some(replica))
@@ -173,7 +173,7 @@ impl Replication {
         node: NodeId,
         group: GroupId,
         replica: ReplicaId,
-        message: &ReplicaMessage,
+        message: &ReplicaMessage<&[u8]>,
     ) {
         if !matches!(message, ReplicaMessage::NotLeader) {
             self.context

@@ -48,7 +48,7 @@ fn build_ledger_samples() -> LedgerSamples {
         let mut tick = OpenTick::begin(leader, exchange, now);
         write_tick(&mut tick, peer_state.get_id(), index);
         let (_, record) = tick.seal().finish(exchange);
-        samples.records.push((state.clone(), record.clone()));
+        samples.records.push((state.clone(), record.to_vec()));
         state
             .apply_record(index, &record)
             .expect("a leader's record is valid");
