@@ -1,16 +1,17 @@
 //! The poller on Linux: one epoll instance holds the sockets, a waker and a timerfd. The standby
-//! thread waits on a second instance, which contains the first.
+//! thread waits on a second instance, which contains the first and another timerfd.
 //!
 //! Invariant: setting the timer, or enabling the standby thread, wakes no thread before an event.
 
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Registry, Token, Waker};
-use rustix::event::epoll::{self, EventFlags};
+use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -18,13 +19,18 @@ use rustix::time::{
 
 use super::{MAX_EVENT_COUNT, SocketEvent, TIMER_TOKEN, WAKER_TOKEN};
 
-const NO_DATA: epoll::EventData = epoll::EventData::new_u64(0);
+/// The entries of the standby epoll instance.
+const POLL_DATA: EventData = EventData::new_u64(0);
+const TIMER_DATA: EventData = EventData::new_u64(1);
 
 pub(crate) struct Poller {
     poll: Poll,
     waker: Waker,
     timer: OwnedFd,
     standby_epoll: OwnedFd,
+    /// Enables the standby thread when it expires.
+    standby_timer: OwnedFd,
+    is_standby_enabled: AtomicBool,
 }
 
 impl Poller {
@@ -41,14 +47,23 @@ impl Poller {
         epoll::add(
             &standby_epoll,
             poll.registry(),
-            NO_DATA,
+            POLL_DATA,
             EventFlags::empty(),
+        )?;
+        let standby_timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        epoll::add(
+            &standby_epoll,
+            &standby_timer,
+            TIMER_DATA,
+            EventFlags::IN | EventFlags::ET,
         )?;
         Ok(Self {
             poll,
             waker,
             timer,
             standby_epoll,
+            standby_timer,
+            is_standby_enabled: AtomicBool::new(false),
         })
     }
 
@@ -64,16 +79,7 @@ impl Poller {
     /// Ends one `wait` after `delay`, and cancels the previous timer.
     pub fn set_timer(&self, delay: Duration) -> io::Result<()> {
         // A zero value would disarm the timer.
-        let it_value = delay
-            .max(Duration::from_nanos(1))
-            .try_into()
-            .map_err(io::Error::other)?;
-        let setting = Itimerspec {
-            it_interval: Timespec::default(),
-            it_value,
-        };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
-        Ok(())
+        program_timer(&self.timer, delay.max(Duration::from_nanos(1)))
     }
 
     /// Blocks until a socket event, the timer or a wake-up, and appends the socket events.
@@ -84,21 +90,36 @@ impl Poller {
     /// Like `wait`, but only while the standby thread is enabled.
     pub fn wait_on_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
         let mut buffer = [MaybeUninit::<epoll::Event>::uninit(); 1];
-        match epoll::wait(&self.standby_epoll, &mut buffer, None) {
-            Ok(_) => self.collect_events(events, Some(&Timespec::default())),
-            Err(rustix::io::Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
+        loop {
+            match epoll::wait(&self.standby_epoll, &mut buffer, None) {
+                Ok(([event], _)) if { event.data } == TIMER_DATA => {
+                    self.enable_standby(Duration::ZERO)?
+                }
+                Ok(_) => return self.collect_events(events, Some(&Timespec::default())),
+                Err(rustix::io::Errno::INTR) => return Ok(()),
+                Err(error) => return Err(error.into()),
+            }
         }
     }
 
-    /// Lets pending and future events end `wait_on_standby`.
-    pub fn enable_standby(&self) -> io::Result<()> {
-        self.set_standby_interest(EventFlags::IN)
+    /// Lets pending and future events end `wait_on_standby`, once `delay` has passed.
+    pub fn enable_standby(&self, delay: Duration) -> io::Result<()> {
+        if !delay.is_zero() {
+            return program_timer(&self.standby_timer, delay);
+        }
+        self.set_standby_interest(EventFlags::IN)?;
+        self.is_standby_enabled.store(true, Ordering::SeqCst);
+        Ok(())
     }
 
     /// Reverts `enable_standby`, and appends the events that the standby thread has not taken yet.
+    /// If the delay ends during this call, the standby thread may stay enabled until the next.
     pub fn disable_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
-        self.set_standby_interest(EventFlags::empty())?;
+        if self.is_standby_enabled.swap(false, Ordering::SeqCst) {
+            self.set_standby_interest(EventFlags::empty())?;
+        } else {
+            program_timer(&self.standby_timer, Duration::ZERO)?;
+        }
         self.collect_events(events, Some(&Timespec::default()))
     }
 
@@ -106,7 +127,7 @@ impl Poller {
         Ok(epoll::modify(
             &self.standby_epoll,
             self.poll.registry(),
-            NO_DATA,
+            POLL_DATA,
             flags,
         )?)
     }
@@ -136,4 +157,14 @@ impl Poller {
         }
         Ok(())
     }
+}
+
+/// Makes `timer` expire after `delay`, or disarms it if that is zero.
+fn program_timer(timer: &OwnedFd, delay: Duration) -> io::Result<()> {
+    let setting = Itimerspec {
+        it_interval: Timespec::default(),
+        it_value: delay.try_into().map_err(io::Error::other)?,
+    };
+    timerfd_settime(timer, TimerfdTimerFlags::empty(), &setting)?;
+    Ok(())
 }
