@@ -20,8 +20,6 @@ use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::transport::{Transport, TransportEvent};
 use crate::turnstile_mutex::TurnstileMutex;
 
-/// How long input waits for the write of a large batch of ticks, if the previous write was faster.
-const STANDBY_DELAY: Duration = Duration::from_micros(1500);
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
@@ -103,8 +101,6 @@ pub(crate) struct DriverState {
     /// `None` during a write, and after the node has stopped.
     writer: Option<WalWriter>,
     pending_batch: Option<WriteBatch>,
-    /// Whether the next write holds a large batch of ticks.
-    has_delegated_ticks: bool,
     timer_deadline: Duration,
     disk_metrics: IoMetrics,
 }
@@ -126,7 +122,6 @@ impl Driver {
             exit_result: None,
             writer: Some(writer),
             pending_batch: None,
-            has_delegated_ticks: false,
             timer_deadline: Duration::MAX,
             disk_metrics: IoMetrics::default(),
         };
@@ -223,11 +218,7 @@ impl Driver {
     }
 
     /// Like `process_host_input`, but always leaves the processing to an I/O thread.
-    pub fn delegate_host_input(&self, mut state: StateGuard<'_>, now: Now) {
-        state.has_delegated_ticks = true;
-        if state.writer.is_none() {
-            return self.process_host_input(state, now);
-        }
+    pub fn delegate_host_input(&self, state: StateGuard<'_>) {
         let has_waiter = self.state.has_ordered_waiter();
         drop(state);
         if !has_waiter && let Err(error) = self.poller.wake() {
@@ -288,7 +279,7 @@ impl Driver {
         self.stop_node(&mut state, result.unwrap_or(Err(NodeFailure::Panic)));
         let callbacks = std::mem::take(&mut state.callbacks);
         drop(state);
-        if let Err(error) = self.poller.enable_standby(Duration::ZERO) {
+        if let Err(error) = self.poller.enable_standby() {
             tracing::error!(%error, "cannot enable the standby I/O thread");
         }
         self.wake_io_thread();
@@ -306,10 +297,8 @@ impl Driver {
     fn run_io_loop(&self, role: IoRole) -> Result<(), NodeFailure> {
         let mut socket_events = Vec::new();
         let mut completed_write = None;
-        let mut write_duration = Duration::MAX;
         while let Some((mut state, now)) = self.lock_io_state() {
             if let Some((writer, batch, duration)) = completed_write.take() {
-                write_duration = duration;
                 state.handle_batch_synced(now, writer, batch, duration);
             }
             state.handle_poll_result(now, &mut socket_events);
@@ -325,18 +314,12 @@ impl Driver {
                 .pending_batch
                 .take()
                 .and_then(|batch| Some((state.writer.take()?, batch)));
-            let writes_ticks = write.is_some() && std::mem::take(&mut state.has_delegated_ticks);
 
             drop(state);
             run_callbacks(responses);
             match (write, role) {
                 (Some((writer, batch)), IoRole::Primary) => {
-                    let is_delayed = writes_ticks && write_duration < STANDBY_DELAY;
-                    self.poller.enable_standby(if is_delayed {
-                        STANDBY_DELAY
-                    } else {
-                        Duration::ZERO
-                    })?;
+                    self.poller.enable_standby()?;
                     completed_write = Some(write_batch(writer, batch)?);
                     self.poller.disable_standby(&mut socket_events)?;
                 }

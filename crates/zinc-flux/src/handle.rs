@@ -68,7 +68,7 @@ impl NodeHandle {
         let output = input(&mut state, now);
         match flush_mode {
             FlushMode::Immediate => self.get_driver().process_host_input(state, now),
-            FlushMode::Delegated => self.get_driver().delegate_host_input(state, now),
+            FlushMode::Delegated => self.get_driver().delegate_host_input(state),
             FlushMode::Deferred => {}
         }
         Some(output)

@@ -1,17 +1,16 @@
 //! The poller on Linux: one epoll instance holds the sockets, a waker and a timerfd. The standby
-//! thread waits on a second instance, which contains the first and another timerfd.
+//! thread waits on a second instance, which contains the first.
 //!
 //! Invariant: setting the timer, or enabling the standby thread, wakes no thread before an event.
 
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Registry, Token, Waker};
-use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::epoll::{self, EventFlags};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -19,18 +18,13 @@ use rustix::time::{
 
 use super::{MAX_EVENT_COUNT, SocketEvent, TIMER_TOKEN, WAKER_TOKEN};
 
-/// The entries of the standby epoll instance.
-const POLL_DATA: EventData = EventData::new_u64(0);
-const TIMER_DATA: EventData = EventData::new_u64(1);
+const NO_DATA: epoll::EventData = epoll::EventData::new_u64(0);
 
 pub(crate) struct Poller {
     poll: Poll,
     waker: Waker,
     timer: OwnedFd,
     standby_epoll: OwnedFd,
-    /// Enables the standby thread when it expires.
-    standby_timer: OwnedFd,
-    is_standby_enabled: AtomicBool,
 }
 
 impl Poller {
@@ -47,23 +41,14 @@ impl Poller {
         epoll::add(
             &standby_epoll,
             poll.registry(),
-            POLL_DATA,
+            NO_DATA,
             EventFlags::empty(),
-        )?;
-        let standby_timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        epoll::add(
-            &standby_epoll,
-            &standby_timer,
-            TIMER_DATA,
-            EventFlags::IN | EventFlags::ET,
         )?;
         Ok(Self {
             poll,
             waker,
             timer,
             standby_epoll,
-            standby_timer,
-            is_standby_enabled: AtomicBool::new(false),
         })
     }
 
@@ -79,7 +64,16 @@ impl Poller {
     /// Ends one `wait` after `delay`, and cancels the previous timer.
     pub fn set_timer(&self, delay: Duration) -> io::Result<()> {
         // A zero value would disarm the timer.
-        program_timer(&self.timer, delay.max(Duration::from_nanos(1)))
+        let it_value = delay
+            .max(Duration::from_nanos(1))
+            .try_into()
+            .map_err(io::Error::other)?;
+        let setting = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value,
+        };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+        Ok(())
     }
 
     /// Blocks until a socket event, the timer or a wake-up, and appends the socket events.
@@ -90,36 +84,21 @@ impl Poller {
     /// Like `wait`, but only while the standby thread is enabled.
     pub fn wait_on_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
         let mut buffer = [MaybeUninit::<epoll::Event>::uninit(); 1];
-        loop {
-            match epoll::wait(&self.standby_epoll, &mut buffer, None) {
-                Ok(([event], _)) if { event.data } == TIMER_DATA => {
-                    self.enable_standby(Duration::ZERO)?
-                }
-                Ok(_) => return self.collect_events(events, Some(&Timespec::default())),
-                Err(rustix::io::Errno::INTR) => return Ok(()),
-                Err(error) => return Err(error.into()),
-            }
+        match epoll::wait(&self.standby_epoll, &mut buffer, None) {
+            Ok(_) => self.collect_events(events, Some(&Timespec::default())),
+            Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
         }
     }
 
-    /// Lets pending and future events end `wait_on_standby`, once `delay` has passed.
-    pub fn enable_standby(&self, delay: Duration) -> io::Result<()> {
-        if !delay.is_zero() {
-            return program_timer(&self.standby_timer, delay);
-        }
-        self.set_standby_interest(EventFlags::IN)?;
-        self.is_standby_enabled.store(true, Ordering::SeqCst);
-        Ok(())
+    /// Lets pending and future events end `wait_on_standby`.
+    pub fn enable_standby(&self) -> io::Result<()> {
+        self.set_standby_interest(EventFlags::IN)
     }
 
     /// Reverts `enable_standby`, and appends the events that the standby thread has not taken yet.
-    /// If the delay ends during this call, the standby thread may stay enabled until the next.
     pub fn disable_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
-        if self.is_standby_enabled.swap(false, Ordering::SeqCst) {
-            self.set_standby_interest(EventFlags::empty())?;
-        } else {
-            program_timer(&self.standby_timer, Duration::ZERO)?;
-        }
+        self.set_standby_interest(EventFlags::empty())?;
         self.collect_events(events, Some(&Timespec::default()))
     }
 
@@ -127,7 +106,7 @@ impl Poller {
         Ok(epoll::modify(
             &self.standby_epoll,
             self.poll.registry(),
-            POLL_DATA,
+            NO_DATA,
             flags,
         )?)
     }
@@ -157,14 +136,4 @@ impl Poller {
         }
         Ok(())
     }
-}
-
-/// Makes `timer` expire after `delay`, or disarms it if that is zero.
-fn program_timer(timer: &OwnedFd, delay: Duration) -> io::Result<()> {
-    let setting = Itimerspec {
-        it_interval: Timespec::default(),
-        it_value: delay.try_into().map_err(io::Error::other)?,
-    };
-    timerfd_settime(timer, TimerfdTimerFlags::empty(), &setting)?;
-    Ok(())
 }

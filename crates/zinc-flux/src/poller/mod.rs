@@ -68,7 +68,7 @@ mod tests {
                     let mut events = Vec::new();
                     poller.disable_standby(&mut events).unwrap();
                     poller.set_timer(Duration::ZERO).unwrap();
-                    poller.enable_standby(Duration::ZERO).unwrap();
+                    poller.enable_standby().unwrap();
                     poller.wait_on_standby(&mut events).unwrap();
                     assert_eq!(events[0].token, crate::poller::TIMER_TOKEN);
                 }
@@ -109,7 +109,7 @@ mod tests {
 
         let poller = super::Poller::new().unwrap();
         let mut events = Vec::new();
-        poller.enable_standby(Duration::ZERO).unwrap();
+        poller.enable_standby().unwrap();
         poller.disable_standby(&mut events).unwrap();
         std::thread::scope(|scope| {
             let standby_thread = scope.spawn(|| poller.wait_on_standby(&mut Vec::new()).unwrap());
@@ -117,7 +117,7 @@ mod tests {
             std::thread::sleep(Duration::from_millis(50));
             let has_woken = standby_thread.is_finished();
             poller.disable_standby(&mut events).unwrap();
-            poller.enable_standby(Duration::ZERO).unwrap();
+            poller.enable_standby().unwrap();
             poller.wake().unwrap();
             assert!(!has_woken);
         });

@@ -90,7 +90,7 @@ impl Poller {
         self.wait(events)
     }
 
-    pub fn enable_standby(&self, _delay: Duration) -> io::Result<()> {
+    pub fn enable_standby(&self) -> io::Result<()> {
         Ok(())
     }
 
