@@ -5,9 +5,11 @@
 
 mod arena;
 mod queue;
+mod successor;
 
 pub use arena::RecordArena;
 pub use queue::PrefetchQueue;
+pub use successor::{LineList, SuccessorPrefetcher};
 
 /// The size of a cache line.
 pub const CACHE_LINE_BYTES: usize = 64;
@@ -17,7 +19,7 @@ const MAX_PREFETCH_BYTES: usize = 4 << 10;
 /// Starts loading `item` into the cache. It has no observable effect.
 #[inline(always)]
 pub fn prefetch_item(item: &u64) {
-    prefetch_line(std::ptr::from_ref(item).cast());
+    prefetch_line(std::ptr::from_ref(item).addr());
 }
 
 /// Loads all of `values` into the cache. Sequential loads engage the hardware prefetcher, which
@@ -38,35 +40,34 @@ pub fn prefetch_struct<T>(value: &T) {
 #[inline(always)]
 pub fn prefetch_spare_capacity<T>(items: &Vec<T>, count: usize) {
     let count = count.min(items.capacity() - items.len());
-    prefetch_bytes(items.as_ptr_range().end.cast(), count * size_of::<T>());
+    prefetch_bytes(items.as_ptr_range().end.addr(), count * size_of::<T>());
 }
 
 /// Starts loading the beginning of `items` into the cache. It has no observable effect.
 #[inline(always)]
 pub fn prefetch_slice<T>(items: &[T]) {
-    prefetch_bytes(items.as_ptr().cast(), size_of_val(items));
+    prefetch_bytes(items.as_ptr().addr(), size_of_val(items));
 }
 
 #[inline(always)]
-fn prefetch_bytes(start: *const i8, byte_count: usize) {
+fn prefetch_bytes(start: usize, byte_count: usize) {
+    list_line_addresses(start, byte_count.min(MAX_PREFETCH_BYTES)).for_each(prefetch_line);
+}
+
+#[inline(always)]
+fn list_line_addresses(start: usize, byte_count: usize) -> impl Iterator<Item = usize> {
     // An empty vector has an unmapped address, whose page table walk is never cached.
-    if byte_count == 0 {
-        return;
-    }
-    let misalignment = start.addr() % CACHE_LINE_BYTES;
-    let byte_count = misalignment + byte_count.min(MAX_PREFETCH_BYTES);
-    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
-    }
+    let misalignment = start % CACHE_LINE_BYTES * usize::from(byte_count > 0);
+    (start - misalignment..start + byte_count).step_by(CACHE_LINE_BYTES)
 }
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn prefetch_line(address: *const i8) {
+fn prefetch_line(address: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch never faults, whatever the address.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address)) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line(_address: *const i8) {}
+fn prefetch_line(_address: usize) {}

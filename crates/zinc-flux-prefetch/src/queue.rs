@@ -1,6 +1,6 @@
 //! Prefetches long slices in small steps, so that their transfer overlaps with computation.
 
-use crate::{CACHE_LINE_BYTES, prefetch_line};
+use crate::{CACHE_LINE_BYTES, SuccessorPrefetcher, prefetch_line};
 
 struct QueuedSlice {
     address: usize,
@@ -13,6 +13,8 @@ struct QueuedSlice {
 pub struct PrefetchQueue {
     slices: Vec<QueuedSlice>,
     current_index: usize,
+    /// What callers may prefetch after the last slice.
+    pub successor: SuccessorPrefetcher,
 }
 
 impl PrefetchQueue {
@@ -31,21 +33,23 @@ impl PrefetchQueue {
         });
     }
 
-    /// Starts loading up to `line_count` further cache lines of the first unfinished slice.
+    /// Starts loading up to `line_count` further cache lines of the first unfinished slice. Returns
+    /// whether there is one.
     #[inline(always)]
-    pub fn prefetch_lines(&mut self, line_count: usize) {
+    pub fn prefetch_lines(&mut self, line_count: usize) -> bool {
         while let Some(slice) = self.slices.get_mut(self.current_index) {
             let start = slice.prefetched_bytes;
             if start < slice.size_bytes {
                 let end = slice.size_bytes.min(start + line_count * CACHE_LINE_BYTES);
                 for offset in (start..end).step_by(CACHE_LINE_BYTES) {
-                    prefetch_line(std::ptr::without_provenance(slice.address + offset));
+                    prefetch_line(slice.address + offset);
                 }
                 slice.prefetched_bytes = end;
-                return;
+                return true;
             }
             self.current_index += 1;
         }
+        false
     }
 
     /// Stops prefetching the slice at `index`. Returns the number of values that were prefetched.
@@ -67,10 +71,11 @@ mod tests {
         for length in [20, 0, 100, 100] {
             queue.push_slice(&values[..length]);
         }
-        (0..3).for_each(|_| queue.prefetch_lines(2));
+        assert!((0..3).all(|_| queue.prefetch_lines(2)));
         assert_eq!(queue.cancel_slice(2), 16);
         queue.prefetch_lines(1);
         let counts = [0, 1, 2, 3, 4].map(|index| queue.cancel_slice(index));
         assert_eq!(counts, [20, 0, 16, 8, 0]);
+        assert!(!queue.prefetch_lines(1));
     }
 }

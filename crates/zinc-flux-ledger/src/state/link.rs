@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_prefetch::{load_values, prefetch_slice};
+use zinc_flux_prefetch::{LineList, load_values, prefetch_slice};
 
 use super::execution::measure_state;
 use crate::codec::mix_bits;
@@ -277,6 +277,18 @@ impl Link {
             if end.counters.lanes.len() <= MAX_LOADED_LANE_COUNT {
                 load_values(&end.counters.lanes);
             }
+        }
+    }
+
+    /// Appends the border cells and what [`prefetch_counters`](Self::prefetch_counters) covers.
+    pub fn list_counter_lines(&self, lines: &mut LineList) {
+        lines.push_slice(&self.local_cells);
+        for values in [&self.acknowledged_totals, &self.bounds, &self.bounds_at_send] {
+            lines.push_slice(values);
+        }
+        for end in [&self.inbound, &self.outbound] {
+            lines.push_slice(&end.counters.lane_totals);
+            lines.push_slice(&end.counters.lanes);
         }
     }
 

@@ -17,6 +17,8 @@ use crate::{Location, QuantityId, Refusal, WriteError};
 const PREFETCH_DISTANCE: usize = 24;
 /// How many fluxes are applied between two steps of the prefetch queue.
 const STEP_FLUX_COUNT: usize = 8;
+/// The cache lines of the next tick that a step prefetches once the queue is empty.
+const STEP_SUCCESSOR_LINE_COUNT: usize = 12;
 /// With one flux per this many cells, loading the whole column is faster than prefetching each cell.
 const MAX_CELLS_PER_DENSE_FLUX: usize = 32;
 /// A larger column would leave the cache before its fluxes are applied.
@@ -251,7 +253,9 @@ fn move_until_failure(
                 .position(|&flux| move_units(column, flux).is_none())
         };
         for step in steps {
-            queue.prefetch_lines(2 * STEP_FLUX_COUNT);
+            if !queue.prefetch_lines(2 * STEP_FLUX_COUNT) {
+                queue.successor.prefetch_lines(STEP_SUCCESSOR_LINE_COUNT);
+            }
             if let Some(offset) = move_fluxes(step) {
                 return Some(first_index + offset);
             }

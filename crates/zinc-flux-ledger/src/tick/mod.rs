@@ -58,7 +58,7 @@ impl OpenTick {
     /// the work, and needs no access to the exchange.
     pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Self {
         let mut buffers = TickBuffers::acquire(&mut leader);
-        leader.prefetch_tick_state(&mut buffers.prefetch_queue);
+        leader.prefetch_tick_state(&mut buffers.prefetch_queue, now);
         leader.apply_control_input();
         let savepoint = leader.create_savepoint();
         leader.append_entries(write_tick);
