@@ -94,7 +94,10 @@ mod tests {
         };
         let [new, repeated, reordered] = [[1, 2, 3], [1, 2, 3], [1, 3, 2]].map(&mut run_frame);
         assert_eq!(new, [(None, false), (None, true), (None, true)]);
-        assert_eq!(repeated, [(Some(2), false), (Some(3), false), (None, false)]);
+        assert_eq!(
+            repeated,
+            [(Some(2), false), (Some(3), false), (None, false)]
+        );
         assert_eq!(reordered, [(Some(2), false), (None, true), (Some(3), true)]);
     }
 

@@ -283,7 +283,11 @@ impl Link {
     /// Appends the border cells and what [`prefetch_counters`](Self::prefetch_counters) covers.
     pub fn list_counter_lines(&self, lines: &mut LineList) {
         lines.push_slice(&self.local_cells);
-        for values in [&self.acknowledged_totals, &self.bounds, &self.bounds_at_send] {
+        for values in [
+            &self.acknowledged_totals,
+            &self.bounds,
+            &self.bounds_at_send,
+        ] {
             lines.push_slice(values);
         }
         for end in [&self.inbound, &self.outbound] {

@@ -84,6 +84,8 @@ pub struct Replication {
     groups: ReplicaSet,
     /// Leaders with entries that wait for `flush_staged_entries`.
     staged_groups: Vec<GroupId>,
+    /// Leaders whose staged entries the next `process` writes and sends.
+    flushed_groups: Vec<GroupId>,
     are_checkpoints_paused: bool,
     /// Leaders that wait for a reply.
     retransmit_groups: Vec<GroupId>,
@@ -124,6 +126,7 @@ impl Replication {
             context,
             groups: ReplicaSet::default(),
             staged_groups: Vec::new(),
+            flushed_groups: Vec::new(),
             are_checkpoints_paused: false,
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),

@@ -108,11 +108,8 @@ impl Replication {
         if !self.staged_groups.is_empty() {
             self.context.disk.sync_merger.record_flush();
         }
-        self.groups
-            .prefetch_replicas(self.staged_groups.iter().copied());
-        for group in self.staged_groups.drain(..) {
-            self.groups.mark_dirty(group);
-        }
+        // The replicas are left to `process`, which may run on another core.
+        self.flushed_groups.append(&mut self.staged_groups);
     }
 
     /// Confirms leadership with a quorum, then delivers `ReadReady` with `token`. A loss of

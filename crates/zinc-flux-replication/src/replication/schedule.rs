@@ -72,7 +72,9 @@ impl Replication {
     /// Whether a call since the last `process` has left work for the next one.
     pub fn has_pending_work(&self) -> bool {
         !self.is_superseded
-            && (!self.groups.dirty_groups.is_empty() || !self.context.peers.changes.is_empty())
+            && (!self.groups.dirty_groups.is_empty()
+                || !self.flushed_groups.is_empty()
+                || !self.context.peers.changes.is_empty())
     }
 
     /// Returns the time at which `process` must run even without input.
@@ -147,6 +149,11 @@ impl Replication {
     }
 
     fn advance_dirty_replicas(&mut self) {
+        self.groups
+            .prefetch_replicas(self.flushed_groups.iter().copied());
+        for group in self.flushed_groups.drain(..) {
+            self.groups.mark_dirty(group);
+        }
         while let Some(&(deadline, group)) = self.context.timers.first()
             && deadline <= self.context.now
         {
