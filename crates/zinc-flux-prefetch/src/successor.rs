@@ -1,6 +1,6 @@
 //! Prefetches the memory of a thread's next task during the current one.
 //!
-//! A frame loop runs its ticks in the same order in every frame, so the task that followed last time
+//! A frame loop runs its ticks in the same order in every frame, so the task that followed before
 //! predicts the next one. Invariant: only addresses are kept, so a wrong or outdated prediction
 //! costs time and has no other effect.
 
@@ -46,8 +46,9 @@ pub struct SuccessorPrefetcher {
 }
 
 impl SuccessorPrefetcher {
-    /// Records that the task `id` begins at `now`. If that was not predicted, `list_lines` is called
-    /// to list its memory. A task whose memory has moved should use another `id`.
+    /// Records that the task `id` begins at `now`. When it follows the same task for the second time
+    /// in a row, `list_lines` is called to list its memory, so a random order costs little. A task
+    /// whose memory has moved should use another `id`.
     pub fn begin_task(&mut self, id: usize, now: Duration, list_lines: impl FnOnce(&mut LineList)) {
         let mut prediction = std::mem::take(&mut self.current_prediction);
         if let Some((previous_id, start_time)) = self.current_task.replace((id, now))
@@ -55,6 +56,7 @@ impl SuccessorPrefetcher {
         {
             if prediction.successor_id.replace(id) != Some(id) {
                 prediction.lines.0.clear();
+            } else if prediction.lines.0.is_empty() {
                 list_lines(&mut prediction.lines);
             }
             if self.predictions.len() == MAX_PREDICTION_COUNT {
@@ -82,35 +84,38 @@ mod tests {
     use super::*;
 
     #[test]
-    fn predicts_the_task_that_followed_promptly_last_time() {
+    fn predicts_the_task_that_followed_promptly_twice() {
         let (mut prefetcher, mut now) = (SuccessorPrefetcher::default(), Duration::ZERO);
+        let tasks = [[0u8; 200]; 3];
+        // Returns the tasks that were predicted during each one.
         let mut run_frame = |ids: [usize; 3]| {
             now += 10 * MAX_TASK_INTERVAL;
             ids.map(|id| {
-                let mut is_listed = false;
-                prefetcher.begin_task(id, now, |_| is_listed = true);
-                (prefetcher.current_prediction.successor_id, is_listed)
+                prefetcher.begin_task(id, now, |lines| lines.push_slice(&tasks[id][100..101]));
+                let address = *prefetcher.current_prediction.lines.0.first()?;
+                Some((address - tasks.as_ptr().addr()) / 200)
             })
         };
-        let [new, repeated, reordered] = [[1, 2, 3], [1, 2, 3], [1, 3, 2]].map(&mut run_frame);
-        assert_eq!(new, [(None, false), (None, true), (None, true)]);
-        assert_eq!(
-            repeated,
-            [(Some(2), false), (Some(3), false), (None, false)]
-        );
-        assert_eq!(reordered, [(Some(2), false), (None, true), (Some(3), true)]);
+        assert_eq!(run_frame([0, 1, 2]), [None; 3]);
+        assert_eq!(run_frame([0, 1, 2]), [None; 3]);
+        assert_eq!(run_frame([0, 1, 2]), [Some(1), Some(2), None]);
+        assert_eq!(run_frame([0, 2, 1]), [Some(1), None, Some(2)]);
+        assert_eq!(run_frame([0, 1, 2]), [None; 3]);
     }
 
     #[test]
     fn bounds_its_memory() {
         let (mut prefetcher, values) = (SuccessorPrefetcher::default(), vec![0u8; 1 << 20]);
-        for id in 0..3 * MAX_PREDICTION_COUNT {
+        let mut list_count = 0;
+        for id in (0..3 * MAX_PREDICTION_COUNT).flat_map(|id| [id; 3]) {
             prefetcher.begin_task(id, Duration::ZERO, |lines| {
                 lines.push_slice(&values);
                 lines.push_slice(&values);
                 assert_eq!(lines.0.len(), MAX_LINE_COUNT);
+                list_count += 1;
             });
             assert!(prefetcher.predictions.len() <= MAX_PREDICTION_COUNT);
         }
+        assert_eq!(list_count, 3 * MAX_PREDICTION_COUNT);
     }
 }
