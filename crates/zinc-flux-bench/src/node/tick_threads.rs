@@ -17,8 +17,9 @@ use crate::clock::RunClock;
 use crate::framing::encode_message;
 use crate::shared_ring::RingWriter;
 
-/// Less work is not worth waking a thread, which starts with cold caches.
-const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(1250);
+/// Less work is not worth a further thread: regions then move between the caches of several cores,
+/// which makes each tick a third slower.
+const MIN_WORK_PER_THREAD: Duration = Duration::from_micros(2500);
 /// Each job contributes this fraction, inverted, to the smoothed tick cost.
 const COST_SMOOTHING_DIVISOR: u32 = 16;
 
