@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use multiversion::multiversion;
 use zinc_flux_ledger::{Flux, OpenTick, QuantityId, WriteError};
-use zinc_flux_prefetch::{load_values, prefetch_slice};
+use zinc_flux_prefetch::prefetch_slice;
 
 use crate::frame_loop::DueTick;
 use crate::history::{LaneDigest, TickObservation, to_microseconds};
@@ -19,10 +19,6 @@ use crate::tick_schedule::LINK_COUNT;
 
 /// Distinct windows per amount pool.
 const POOL_LENGTH: usize = 2048;
-/// Fewer ticks read only a small part of the pools.
-const MIN_PRELOADED_TICK_COUNT: usize = 12;
-/// Larger pools do not stay in the level 2 cache.
-const MAX_PRELOADED_AMOUNT_COUNT: usize = 32 << 10;
 
 /// Measures the generator's own work, as opposed to its calls into the runtime.
 pub trait GeneratorTimer {
@@ -119,16 +115,6 @@ impl TickGenerator {
             pools: Arc::new(pools),
             accepted_amounts: vec![0; LINK_COUNT * lane_count],
             fluxes: Vec::new(),
-        }
-    }
-
-    /// Loads the amount pools into the cache, if that costs less than the misses of `tick_count` ticks.
-    pub fn load_pools(&self, tick_count: usize) {
-        let border_pools = self.pools.border_amounts.iter().flatten();
-        let pools = border_pools.chain(&self.pools.interior_amounts);
-        let amount_count: usize = pools.clone().map(|pool| pool.0.len()).sum();
-        if tick_count >= MIN_PRELOADED_TICK_COUNT && amount_count <= MAX_PRELOADED_AMOUNT_COUNT {
-            pools.for_each(|pool| load_values(&pool.0));
         }
     }
 

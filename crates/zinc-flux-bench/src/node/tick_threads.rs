@@ -45,7 +45,6 @@ struct Job {
     batch: Batch,
     clock: RunClock,
     end_time: Duration,
-    ticks_per_thread: usize,
 }
 
 /// The time that a thread spent in the generator.
@@ -63,8 +62,6 @@ struct Worker {
 impl Worker {
     fn run_job(&mut self, job: Arc<Job>) -> JobResult {
         let (mut timer, start_time, mut tick_count) = (SampledTimer::default(), Instant::now(), 0);
-        timer.begin_tick();
-        timer.measure_work(|| self.generator.load_pools(job.ticks_per_thread));
         while let Some(due) = self.poll_tick(&job) {
             // Backpressure or a lost leadership skips the tick, which the report counts as late.
             if let Ok(tick) = job.batch.begin_tick(due.region) {
@@ -163,17 +160,16 @@ impl TickThreads {
         if due_count == 0 {
             return Ok(());
         }
+        let job = Arc::new(Job {
+            batch: node.begin_batch(),
+            clock,
+            end_time: now + SchedulerOptions::default().max_batch_duration,
+        });
         let work = self.worker.tick_cost * due_count as u32;
         self.active_count = (work.div_duration_f64(MIN_WORK_PER_THREAD) as usize)
             .min(due_count)
             .saturating_sub(1)
             .min(self.channels.len());
-        let job = Arc::new(Job {
-            batch: node.begin_batch(),
-            clock,
-            end_time: now + SchedulerOptions::default().max_batch_duration,
-            ticks_per_thread: due_count / (self.active_count + 1),
-        });
         for (job_sender, _) in &self.channels[..self.active_count] {
             job_sender.send(job.clone())?;
         }
