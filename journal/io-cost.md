@@ -51,7 +51,7 @@ on the host's thread, so nodes with a few regions get no further wake-up.
 | mimalloc with `page_reclaim_on_free=1`, or `page_full_retain=-1` | 2-3% more |
 | Reno instead of the host's BBR | Equal |
 | Prefetching the log buffer after each entry, or the observation ring after each write | No gain |
-| Loading the generator's pools before a batch (`60ca187`) | No gain: the ticks save 0.55% and the load costs 0.5%. I first counted only the ticks |
+| Loading the generator's pools before a batch (`60ca187`, reverted) | No gain: the ticks save 0.55% and the load costs 0.5%. I first counted only the ticks |
 | Not prefetching the generator's windows | 2% more (one pair) |
 | One digest call per link instead of per quantity; a postcard sink that appends byte by byte | 0.2% more; equal |
 | rustls' unbuffered API | Not built. In 0.23.49 it still allocates and copies each record in both directions |

@@ -5,4 +5,5 @@ mod failures;
 mod host_loop;
 mod http;
 mod scheduler;
+mod stalled_disk;
 mod support;
