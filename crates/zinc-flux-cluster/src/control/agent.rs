@@ -32,6 +32,9 @@ const CHANGE_REPORT_DELAY: Duration = Duration::from_millis(50);
 /// Building the report of this many replicas would delay a commit noticeably.
 const MIN_LONG_REPORT_REPLICA_COUNT: usize = 100;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Further requests for a whole view within `REPORT_INTERVAL` are ignored; their senders repeat
+/// them. Every node without a view asks a seed when the directory is overloaded.
+const MAX_SHARED_VIEW_COUNT: u32 = 16;
 
 pub(super) struct Agent {
     /// Distinguishes this process from earlier ones with the same node ID.
@@ -43,6 +46,9 @@ pub(super) struct Agent {
     executor: DirectiveExecutor,
     next_report_time: Duration,
     pending_report: Option<RequestId>,
+    /// The whole views that peers have fetched, and when that count is reset.
+    shared_view_count: u32,
+    shared_view_reset_time: Duration,
     /// Latched, so that a replica which moves here later does not make the node unready.
     has_been_ready: bool,
     is_stopping: bool,
@@ -59,6 +65,8 @@ impl Agent {
             executor: DirectiveExecutor::default(),
             next_report_time: context.now.monotonic,
             pending_report: None,
+            shared_view_count: 0,
+            shared_view_reset_time: Duration::ZERO,
             has_been_ready: false,
             is_stopping: false,
             has_started_regions: false,
@@ -233,7 +241,17 @@ impl Agent {
     }
 
     /// Sends `peer` the changes after `base_version`, if this node has any.
-    pub fn share_view(&self, context: &mut Context, peer: NodeId, base_version: LogId) {
+    pub fn share_view(&mut self, context: &mut Context, peer: NodeId, base_version: LogId) {
+        if base_version == LogId::default() {
+            let now = context.now.monotonic;
+            if now >= self.shared_view_reset_time {
+                (self.shared_view_count, self.shared_view_reset_time) = (0, now + REPORT_INTERVAL);
+            }
+            if self.shared_view_count == MAX_SHARED_VIEW_COUNT {
+                return;
+            }
+            self.shared_view_count += 1;
+        }
         let update = self.cache.view.encode_update(base_version);
         if !update.pages.is_empty() {
             context.send_notification(peer, PeerRequest::PushView(update));

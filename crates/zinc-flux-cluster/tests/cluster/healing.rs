@@ -143,6 +143,22 @@ fn spreads_expensive_regions_and_then_stops_moving() {
 }
 
 #[test]
+fn a_seed_shares_16_whole_views_per_second_while_the_directory_is_stopped() {
+    let mut cluster = start_world(3, 3);
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    let nodes: Vec<_> = (0..90).map(|_| cluster.add_node()).collect();
+    let count_views = |cluster: &mut TestCluster| {
+        let has_view = |&&node: &&u32| cluster.get_core(node).get_cluster_view().world.is_some();
+        nodes.iter().filter(has_view).count()
+    };
+    cluster.wait_until(5, |cluster| count_views(cluster) > 0);
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!(count_views(&mut cluster), 16);
+    cluster.wait_until(60, |cluster| count_views(cluster) == nodes.len());
+}
+
+#[test]
 fn regions_fail_over_and_restart_while_the_directory_is_stopped() {
     let mut cluster = start_world(12, 12);
     [0, 3, 6]
