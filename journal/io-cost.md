@@ -38,7 +38,8 @@ its writes. This takes three more system calls per write (0.3%) and no hand-off.
 20/s, and in epoll from 1,150/s to 910/s. I had estimated 1.1% from the wake-ups alone; the remainder is probably cache locality.
 
 That suggested moving the end of a batch to the same thread, which later handles the replies for the same replicas. Small batches stay
-on the host's thread, so nodes with a few regions get no further wake-up.
+on the host's thread, so nodes with a few regions get no further wake-up. With one tick thread per node (`d70b3c2`), twelve more pairs gave
+0.7% less CPU. The p99 was 0-2.9 ms lower (median 0.5) in the nine pairs that other load did not push above 80 ms.
 
 ## Failed or rejected
 
