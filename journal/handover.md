@@ -47,3 +47,77 @@ For the fourth, let C request votes in term T.
 The wire format is unchanged. The named entry uses two fields that `MsgTimeoutNow` left at zero, and zero names no entry.
 An older successor ignores them and campaigns at once. On one connection the record precedes the request, so it can lack the record only
 after a reconnect; it then loses, or the region rewinds as in a failover.
+
+## Each change
+
+These figures are in virtual time. "Lossy" is 2,000 handovers with 5% packet loss, 1-5 ms per message and 25 ms more for one packet in ten.
+"Quiet" is one handover with 3 ms per message and per sync.
+
+| Variant | Lossy: p50, p99, maximum, ms | Above 50 ms | Quiet, ms |
+|---|---|---|---|
+| Before | 29, 222, 382 | 477 | 33 |
+| Now | 18, 35, 48 | 0 | 21 |
+| Retransmission after 100 ms | 20, 159, 317 | 246 | 21 |
+| Vote requests after the candidate's sync | 18, 34, 53 | 1 | 24 |
+| The old leader accepts the new term at once | 17, 31, 43 | 0 | 21 |
+
+The last variant is faster, because the old leader's vote and acknowledgement can replace lost ones. It was rejected: the commands in the last records
+were then answered as duplicates by the new leader, and their arrivals had no event. An interval of 3 ms instead of 2 gave a p99 of 36 ms instead of 33 in another sample.
+
+Shutdowns under the same loss needed two more changes. Of 1,000:
+
+| Version | Above 50 ms | Longest, ms |
+|---|---|---|
+| The node exits on seeing the new term | 21 | 466 |
+| It stays until it hears from the new leader, for at most 100 ms | 9 | 624 |
+| A follower that has just missed an append may be the successor; there was none in six of those nine | 1 | 53 |
+| Retransmission every 2 ms instead of 3 | 0 | 50 |
+
+## Real processes
+
+"Before" is `d50efbc` and "after" is `9ed0661`, which also has unrelated changes of the I/O path. Every run passed its checks.
+Cells are the p50, p90 and maximum in ms, from release to acquisition.
+
+**Separate machines.** A 30-node variant of `zirconia.toml` ran for 20 s on 31 one-core virtual machines with a round trip of 2-3 ms, alternately.
+Four leaders were stopped for 8-35 ms about every 100 ms, so that the directory moved their regions. Each run had 17-30 handovers.
+
+| Seed | Before | After | Border p99 before, ms | After |
+|---|---|---|---|---|
+| 51 | 11.6, 26, **69** | 9.3, 22, 25 | 17.9 | 19.2 |
+| 52 | 15.0, 34, **51** | 8.5, 18, 28 | 15.9 | 20.0 |
+| 53 | 13.5, 37, 39 | 11.4, 29, 32 | 19.6 | 18.8 |
+| 54 | 12.3, 25, 38 | 8.1, 17, 26 | 18.0 | 22.4 |
+| 55 | 12.1, 25, 30 | 8.1, 21, 21 | 16.5 | 19.7 |
+| 56 | 15.2, 42, **71** | 8.2, 23, 24 | 19.0 | 19.5 |
+| 57 | 10.3, 32, 39 | 12.6, 22, 47 | 18.5 | 22.7 |
+
+The 84 handovers off a stopped node took at most 32 ms. The border p99 of these short runs is 2 ms worse, probably because the moves
+[start a second later](placement.md#a-delay-of-the-whole-cluster). The 200-machine run was not repeated.
+
+**One host, loaded by other work.** The world of `soak.toml` ran for 65 s while each node was restarted once. Both builds ran at the same time, on four vCPUs each.
+
+| Conditions | Seed | Before | Above 50 ms | After | Above 50 ms |
+|---|---|---|---|---|---|
+| The soak's `network_degradation` throughout; a shared disk | 11 | 32, 177, 367 | 56 of 164 | 18, 34, 48 | 0 of 131 |
+| | 12 | 36, 161, 272 | 53 of 169 | 16, 28, **73** | 5 of 135 |
+| | 13 | 32, 148, 378 | 33 of 144 | 15, 23, 39 | 0 of 129 |
+| Four nodes stopped as above; 3 ms round trip, 1 ms syncs | 31 | 16, 23, 59 | 1 of 167 | 13, 36, **62** | 2 of 163 |
+| | 32 | 16, 29, 63 | 1 of 146 | 13, 23, 41 | 0 of 160 |
+| | 33 | 17, 30, 58 | 1 of 161 | 12, 20, 44 | 0 of 156 |
+
+The five misses of seed 12 include four regions of one shutdown, whose cause was not examined. The two of seed 31 were a shutdown whose successor was
+a stopped node: the successor is always on the critical path. The separate-machine workload on this host, with no network delay, showed no gain in three
+alternating pairs: maxima of 13, 19 and 22 ms before, and 21, 37 and 31 ms after.
+
+**Mixed versions.** Twelve nodes alternated between the two builds through a rolling restart, with and without the degradation. Both runs passed.
+Without it, each of the four combinations of leader and successor paused for at most 17 ms.
+
+**Simulation.** No seed failed of 400,000 to 449,999, nor of 1,600 schedules that restart or roll back voters within milliseconds of a handover.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| The old leader requests the votes for its successor, saving a message and the third sync | A voter would vote in a term that no candidate has entered, which rejoin cannot read from anyone. An older successor would also count that vote without checking its own log. |
+| Ticking before the new term's first commit | The host would resume two messages earlier, but no frame or reply would leave sooner. |
+| A field checkpoint, or the successor's state, before the pause | The checkpoint's cost is the comparison of all cells, which the last one needs again. The state needs a new message, and was not the cause of the misses above. |

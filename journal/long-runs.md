@@ -33,10 +33,8 @@ two other runs. Cells are p50, p90 and the maximum in ms, for 52-75 handovers.
 | | 102 | 6.0, 24, 33 | 2.2, 15, **53** | 7.4, 32, **64** | 8.8, 20, 24 |
 | | 103, beside a compiler on the same vCPUs | 10.1, 40, **130** | 3.9, 16, **137** | 10.6, 30, 38 | 13.0, 29, 39 |
 
-Not built:
+[A later change](handover.md) shortened the protocol itself. Not built:
 
-- **Sending the vote request while the candidate's own vote is synced** would save one of four syncs. Rejoin relies on reading
-  a candidate's term from that peer, so it would need a new safety argument.
 - **Pacing a shutdown.** The host may have stopped ticking already, and pacing would then lengthen every pause.
 - **Building the leader's state before the pause** would remove its page faults, which caused the 53 ms above. The successor
   would need a new message.
@@ -91,8 +89,42 @@ outside faults other than rolling restarts. Every run passed.
 | `470f619` | Own | 7321 | 489, 0, 26 ms | 994, 1,089, 1,103, 1,114 | 923, 987, 991, 1,012 |
 
 The last four also move regions off slow nodes. That rule fires during `network_degradation`: the last three runs had 60 handovers
-under its 5% packet loss, of which 18 exceeded 50 ms, and the longest took 321 ms. No run of the final code lasted longer than 30 minutes,
-so the remaining 0.3% of disk growth per minute was not followed to its end.
+under its 5% packet loss, of which 18 exceeded 50 ms, and the longest took 321 ms.
+
+## The growth after minute 20
+
+A build of `d50efbc` that logged the parts of each snapshot ran the soak's faults twice, for an hour on tmpfs (seed 8101). Figures are MiB. Snapshots
+count each region once; the others are sums over the nodes, as medians of the preceding 5 minutes.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Snapshots of the 14 busy regions | 32.97 | 35.37 | 35.42 | 35.43 | 35.39 | 35.44 |
+| Snapshots of the other 46 | 4.45 | 5.27 | 6.04 | 6.77 | 7.65 | 8.34 |
+| Their feeds | 0.41 | 0.88 | 1.34 | 1.78 | 2.32 | 2.77 |
+| Their keys | 0.27 | 0.57 | 0.87 | 1.15 | 1.44 | 1.66 |
+| Log limits | 597 | 748 | 751 | 773 | 788 | 795 |
+| Disk | 753 | 992 | 1,004 | 1,062 | 1,057 | 1,092 |
+| Disk divided by the limits | 1.26 | 1.33 | 1.34 | 1.37 | 1.34 | 1.38 |
+| RSS | 1,016 | 1,207 | 1,224 | 1,286 | 1,334 | 1,228 |
+
+The earlier explanation was half of the answer. There are two causes, and neither is a leak:
+
+1. **Retained commands, 1.6% per 10 minutes.** Carries bring 0.2-1.8 commands/s to 24 quiet regions, which must retain 4,096 keys and 2 MiB of feed.
+   Three replicas, the limit of six snapshots and the spare segments multiply each byte by 24. At these rates the feeds fill after 3 to 30 hours,
+   at a calculated 1,750 MiB of disk.
+2. **Segment files approach their bound from below, 4% from minute 20 to 60.** A node creates a segment only when none is free, so its files follow the highest peak of its log, up to
+   9/8 of the limit plus two of its largest snapshots and three segments. Restarts begin that approach again.
+
+A run without carries (`9ed0661`, seed 8102), in which no quiet region gets commands, still had 951, 969 and 991 MiB at minutes 20, 25 and 30. The first cause alone was thus a wrong guess.
+
+Nothing was changed, because each remedy costs more than it saves:
+
+| Option | Why not |
+|---|---|
+| Evicting old commands of quiet regions | It breaks the documented retention. |
+| A lower multiple for quiet groups, or a limit by time | Every group is rewritten once per cycle of the log. A node with much quiet state would double its writes and triple its snapshot pauses. |
+| Raising the limit in steps, or allocating all segments at once | It flattens a 30-minute curve and saves no byte. |
+| Storing feeds and keys outside the snapshots | This is the real remedy for the first cause, and needs a new disk format and a new snapshot transfer. |
 
 ## First measurements
 

@@ -106,7 +106,7 @@ Memory growth fell from 17% to 11%. CPU did not improve: both builds meet 20% on
 `8ce98e4` had, at 1,000 nodes, 9.68, 8.94, 9.94, 10.58, 11.81 and 8.60 millicores with 75, 10, 81, 32, 108 and 1 s of waiting.
 In the third and fifth, 1,400 and 2,600 leaders changed and border p99 was 5 s; the connections doubled with the
 failovers. The probable cause is a stall of the host or its disk; it was not examined. With only eight CPUs, the directory
-leader reached about 500 MB in two of three starts of 1,000 nodes. That was not examined either.
+leader reached about 500 MB in two of three starts of 1,000 nodes; [see below](#memory-in-a-slow-start).
 
 The remaining megabyte is the view, about 170 bytes per region. Dropping it would make routing depend on the directory.
 
@@ -137,6 +137,23 @@ The 10-13 handovers of each run paused their regions for 3-6 ms at the median an
 When the new leader reports its replica later than its partner does, a move takes two handovers. Waiting for that report
 would keep the region on the slow node for up to a second longer, so it stays that way.
 
+### A delay of the whole cluster
+
+The rule also fired during the packet loss of `soak.toml`. Nodes report its start and end in different seconds, and their tails differ by more than two times
+meanwhile. Three conditions were added. The table counts the episodes of 2-30 s, of 40 in virtual time, that moved a region.
+
+| Conditions | Episodes |
+|---|---|
+| None | 28 |
+| Only: the node is an outlier in two rounds in a row | 5 |
+| All except that one | 11 |
+| All except: the median is the highest of three rounds | 2 |
+| All except: the median delay is at most the tick period | 2 |
+| All three | 1 |
+
+On real processes, three runs with a minute of loss each had 12 evacuations before and none after. Three runs with six bursts of 2-7 s each had 11 and 5.
+The cost is that a slow node keeps its regions [a second longer](handover.md#real-processes).
+
 ## The directory's leader
 
 It held two decoded audit reports per region, by calculation about 50 MB for 6,000 regions, and checked them
@@ -146,6 +163,22 @@ end is outstanding, and stores the previous reports encoded. In `thousand_nodes.
 the largest. Its 0.17 cores in `equal_load.toml` serve 1,000 reports per second. A tree of
 relays would remove most of that and of its connections; it was not built, because it would put a second node's
 failure into the detection of each.
+
+### Memory in a slow start
+
+A build that logged its heap, its send queues and each encoded view started 1,000 nodes on eight vCPUs. The leader paces the whole views that it pushes,
+175 KB each. When it is too busy to answer reports, however, every node without a view asks a seed for one, and the leader is a seed. Those answers were
+not paced: it encoded up to 250 per second for peers that were reconnecting, and its heap went from 25 to 307 MB in five seconds. A node now
+answers 16 such requests per second.
+
+| Seed | Before: answers, peak heap, largest RSS in MB | Start, s | After | Start, s |
+|---|---|---|---|---|
+| 1 | 884, 307, 408 | 39 | 106, 36, 91 | 28 |
+| 2 | 236, 53, 124 | 22 | 25, 51, 120 | 16 |
+| 3 | 38, 53, 120 | 18 | 16, 42, 120 | 18 |
+
+Only one run had the overload at its worst, so the start times prove nothing. Eight vCPUs cannot carry this world: two runs, seed 1 before and seed 3 after, had about 4,000 leader
+changes and did not drain their escrow within the workload's 15 s.
 
 ## Replicas after repeated outages
 

@@ -132,7 +132,7 @@ to 3.3-3.9 ms, and that of a commit only from 8.8-9.0 to 7.8-9.0 ms. **These net
 build met the target too, so they do not show that the moves rescue a run like seed 4103. They do show the mechanism. In seed
 5101, one leader stayed at a 95th percentile of 9-13 ms under the old build and had a fifth of the samples above 14 ms. The
 new build moved such leaders' regions to nodes with 4-6 ms. The moves paused their regions for 13-18 ms at the median, and
-for at most 45, 42, 41 and 74 ms in the four runs without faults.
+for at most 45, 42, 41 and 74 ms in the four runs without faults. The [shorter handover](handover.md) was measured on 31 machines.
 
 In seed 5301, the power loss and the destroyed machine each hit a leader of three 60 Hz regions:
 

@@ -104,7 +104,7 @@ fn a_delay_that_follows_a_region_moves_it_ever_more_rarely() {
         cluster.run_for(Duration::from_secs(1));
     }
     leaders.dedup();
-    // The moves are due after 3, 33, 93 and 213 s.
+    // The moves are due after about 4, 34, 94 and 214 s.
     assert_eq!(leaders.len(), 5, "{leaders:?}");
 }
 
