@@ -5,6 +5,7 @@
 With every `Tuning` optimization on, `exchange_only.toml` took 1.6-1.9 cores at a border p99 of 15-17 ms.
 The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. The next three sections lead to
 version 0.1.0, which reached neither. The [second round](#second-round) reached the latency target, and the [third](#third-round) the capacity target.
+The [fourth](#fourth-round) brought the CPU close to its target.
 
 Timed figures come from otherwise idle 32-vCPU hosts without AVX-512: three alternating runs of 4 or 6 s,
 with `ticks.slow_hz=1` to shorten the drain. Each comparison had its own host, so rows do not chain.
@@ -168,6 +169,43 @@ Two of these changes were wrong at first:
 
 Without field checkpoints the run takes 10% less CPU, and halving the rate of the 1 Hz regions saves 5%. The generator and the
 benchmark's recording take about 9%. No remaining item that I could name is worth more than 1-2%, and the target needs 22%.
+
+## Fourth round
+
+I had concluded that no item was worth more than 1-2%. That was wrong, because a flat profile hides costs that are spread over every
+function: which core runs the code, and whether its memory requests overlap. The ledger takes 21 µs per tick over three replicas when its state is
+cached, and 71 µs when it is not. The [I/O layers and the benchmark's host](io-cost.md) gave about 9%. The methods are those of the third
+round, on a loaded host with AVX-512 (AMD family 26).
+
+| Change | Kind | Its own gain |
+|---|---|---|
+| A second tick thread only from 5 ms of work instead of 2.5 | Harness | 6-8% (3-12% in single pairs), at 0.5-1 ms more p99 |
+| Fat LTO with one codegen unit | Build | 3.3% and 5.0%, in two sets of four pairs. One codegen unit alone gives 3.7% |
+| A tick prefetches the counters and border cells of the next one during its fluxes | Product | 11-15% of a tick on five machines, which is about 4% of the CPU. 5% of a tick if the columns are loaded first, as for physics that reads cells |
+| Records share 16-record chunks per region; tick outputs reuse their buffer; a backlog loads the counters once; open ticks are in a queue | Product | 2.9% and 5.5% together; allocation alone 1.8% in the profile |
+| Flushed replicas are prefetched by the thread that replicates them | Product | Not measured by itself |
+
+- **Threads.** Ticks that a pool distributes move their 230 KB between cores in every frame, and take 45-50 µs instead of 34. A fixed assignment of
+  regions to threads, with stealing at the end, did not recover that: the thread count and the stolen tail still changed from frame to frame. It was
+  not committed. One thread is also the default of `run_scheduler`.
+- **Fat LTO** had shown no gain in two earlier rounds, whose alternating runs could not resolve 5%. It makes the benchmark's build take 4.5 minutes instead of 1.3.
+- **The next tick.** The third round had dismissed this as useful only for physics that reads nothing. The first version did make reading physics
+  3.5% slower, because its hints competed with the credits and sends. Issued only during fluxes, when no other request is outstanding, they help both.
+  The prediction is a list of addresses per thread, and is made only after the same order occurred twice. On a host without AVX-512 (family 25), one
+  heavily contended run showed no gain: 62.8 µs with it and 60.4 without. That processor has far fewer miss buffers.
+
+| Attempt | Result |
+|---|---|
+| Hints for every second or fourth line, to start the hardware prefetcher | Ticks 30-44% slower |
+| `prefetchw`; plain loads in steps; loading one or two columns first | 2% slower; 39%; 2-3% |
+| Hints for the inbound counters, and the outbound ones in the steps | 2% of a tick. Not kept; the next-tick prefetch covers them |
+| Also prefetching the next tick's replica, leadership and sessions | 2.4% of a tick, within noise, for 50 lines in three crates. Not kept |
+| Also prefetching its first columns | 2-4% slower |
+| Checkpoints without hints, or with the column loaded first | Backlogs 13-18% slower; 1-3% slower |
+| Huge pages for the code | 2-4% more CPU, probably because the nodes then no longer share it in the cache |
+| Pinning each node to one CPU | 10% less in three pairs and 1.5% in a fourth, at 1.5 ms more p50. Targets are for unpinned runs |
+| `lazy_follower_delay_ms = 200` | Equal |
+| Followers that apply nothing; credits logged once per second; 32-bit live columns | Not built. Each would give a calculated 5-8%, but slows a failover, repeats credits after one, or changes `get_cells` |
 
 ## A 30 s against a 300 s partition
 
