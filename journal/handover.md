@@ -48,6 +48,13 @@ The wire format is unchanged. The named entry uses two fields that `MsgTimeoutNo
 An older successor ignores them and campaigns at once. On one connection the record precedes the request, so it can lack the record only
 after a reconnect; it then loses, or the region rewinds as in a failover.
 
+## A request that outlived its handover
+
+At first a leader whose successor did not answer resumed in the same term. A successor that had been paused for 400 ms then read the old
+`MsgTimeoutNow` and deposed it, which rewound 15 ticks of interior flow. The earlier sequence had stepped down on sending that message.
+Stepping down at the timeout prevented the rewind, but paused the region for 289 ms. The leader now campaigns for the next term at once,
+which makes the request stale, and resumes after 110 ms instead of 157.
+
 ## Each change
 
 These figures are in virtual time. "Lossy" is 2,000 handovers with 5% packet loss, 1-5 ms per message and 25 ms more for one packet in ten.

@@ -92,7 +92,24 @@ fn leader_resumes_if_its_successor_does_not_answer() {
     assert_eq!(release_region(&mut cluster), 0);
     let (pause, leader) = measure_pause(&mut cluster);
     assert!(pause <= Duration::from_millis(160), "pause {pause:?}");
-    assert_eq!((leader, get_acquired_term(&cluster)), (0, term));
+    let next_term = term.map(|term| term + 1);
+    assert_eq!((leader, get_acquired_term(&cluster)), (0, next_term));
+    assert_nothing_rewound(&mut cluster, leader);
+}
+
+#[test]
+fn successor_that_resumes_after_the_timeout_rewinds_nothing() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    cluster.run_for(Duration::from_millis(2100));
+    cluster.nodes[1].stall_ms = 100;
+    assert_eq!(release_region(&mut cluster), 0);
+    cluster.run_for(Duration::from_millis(400));
+    assert_eq!(cluster.find_leader(REGION_0), Some(0));
+    let term = get_acquired_term(&cluster);
+    cluster.nodes[1].stall_ms = 0;
+    cluster.run_for(Duration::from_millis(500));
+    assert_eq!(cluster.find_leader(REGION_0), Some(0));
+    assert_eq!(get_acquired_term(&cluster), term);
 }
 
 #[test]

@@ -236,16 +236,35 @@ impl Replica {
                 handover.deadline = handover.deadline.min(context.now + CAMPAIGN_TIMEOUT);
             }
         }
-        if !self.is_role_current(&handover) || context.now >= handover.deadline {
+        if !self.is_role_current(&handover) {
+            return;
+        }
+        if context.now >= handover.deadline {
+            if matches!(handover.role, Role::Leader { .. }) {
+                self.campaign_for_next_term(context);
+            }
             return;
         }
         if context.now >= handover.retry_time {
             let age = context.now - handover.start_time;
             let interval = MIN_RETRY_INTERVAL + age / RETRY_AGE_DIVISOR;
+            let interval = interval.min(handover.deadline - context.now);
             handover.retry_time = context.set_timer(self.group, interval);
             self.send_handover_messages(context, &handover.role);
         }
         self.handover = Some(handover);
+    }
+
+    /// Ends a failed handover. In the same term, a delayed `MsgTimeoutNow` could still depose this
+    /// leader after its caller has resumed.
+    fn campaign_for_next_term(&mut self, context: &mut Context) {
+        self.step_down(context);
+        let request = Message {
+            msg_type: MessageType::MsgTimeoutNow,
+            ..Message::default()
+        };
+        self.handle_timeout_now(context, request);
+        self.advance_handover(context);
     }
 
     fn send_handover_messages(&mut self, context: &mut Context, role: &Role) {

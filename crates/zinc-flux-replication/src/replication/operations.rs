@@ -154,7 +154,7 @@ impl Replication {
     /// Like [`transfer_leadership`](Self::transfer_leadership), but faster, for a caller that has
     /// stopped proposing: the election overlaps the commit of the last entries. A later proposal may
     /// be discarded. If the successor does not campaign within 100 ms of that commit, this node
-    /// stays the leader.
+    /// campaigns for the next term.
     pub fn hand_over_leadership(
         &mut self,
         group: GroupId,
