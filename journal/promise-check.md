@@ -134,3 +134,45 @@ duplication and reordering, slow disks, a pause, a SIGTERM, a clock step of -45 
 |---|---|---|
 | Unlogged acknowledgements let the logged escrow grow to 16 sends above the real one. With a bound above about 2^60 it wrapped, and a send exceeded the bound | Reading the code, then a test; the runs above passed without the fix. The test's first version passed too, because its oversized request was throttled, which logs the acknowledgement | The capacity ends where the logged escrow would wrap |
 | A new leader starts from the logged acknowledgement, so it overstates the escrow until its neighbor answers | Reading the code | Listed as a limit in `docs/guarantees.md` |
+
+## The check of `cbe47b3`
+
+It covers the changes since `d50efbc`, from which the upgrades start. No run on this commit reported a violation. Each row of one
+host sums two runs of 300 s, with the data in memory.
+
+The tool's own faults cause few planned handovers. In the *handovers* runs, a wrapper added three clients that keep moving regions,
+and two graceful restarts per round. The *mixed* runs also choose either build at each such restart, so both versions run throughout.
+
+| Run | Seeds | Faults | Commands | Reads | Added moves |
+|---|---|---|---|---|---|
+| 1 node | 47064, 395169 | 176 | 83,949 | 85,995 | |
+| 3 nodes | 467373, 12715 | 178 | 65,416 | 65,643 | |
+| 5 nodes | 955270, 394039 | 150 | 51,982 | 52,112 | |
+| 3 nodes, upgrade | 645756, 673917 | 167 | 64,268 | 64,321 | |
+| 5 nodes, upgrade | 899974, 917542 | 174 | 66,921 | 66,528 | |
+| 3 nodes, busy, handovers | 290831, 821666 | 132 | 61,574 | 68,891 | 485 |
+| 5 nodes, handovers | 75304, 787183 | 133 | 64,989 | 64,971 | 744 |
+| 3 nodes, mixed | 327658, 566547 | 125 | 60,038 | 60,877 | 535 |
+| 5 nodes, busy, mixed | 127115, 837096 | 113 | 55,876 | 61,697 | 713 |
+| 5 machines, handovers | 583201 | See below | 8,400 | 8,620 | 841 |
+| 3 machines, busy, one old node | 771934 | See below | 7,936 | 8,267 | 937 |
+
+Of the moves, 657 went from a new to an old node and 655 the other way. The last two worlds shared five virtual machines for 330 s.
+Their faults were four power losses of one machine and two of all, five partitions (two-way, one-way, partial and total), packet loss,
+duplication and reordering, slow disks, a pause, three SIGTERMs, an emptied data directory and a destroyed machine. No clock was stepped.
+
+| Other check | Result |
+|---|---|
+| `mutate`, on a five-node history of `52531fe` | 22 of 22 detected |
+| Simulator, seeds 500,000 to 559,999 | None failed |
+| Voter restarts during handovers, seeds 500,000 to 501,599 | None failed |
+| Deliberate bugs | 14 of 14 caught. The rarest fails 20 of 2,000 seeds |
+| Existing fault tests | None was weakened. The simulator's generator only gained faults |
+
+Nine runs had preceded the fix below. Seven passed. Seeds 946855 and 981301 failed only because the wrapper indexed the empty region list
+of the second finding; every other check of theirs passed.
+
+| Finding | How it was found | Change |
+|---|---|---|
+| A successor that was paused during a handover later deposed the resumed leader, and 15 ticks of interior flow were rewound | Reading the code, then the same test on both commits. The promise check cannot see it, because its quantity has no interior flow | [A new term begins](handover.md#a-request-that-outlived-its-handover). The test of the timeout keeps its limit and expects that term; the change was reviewed independently |
+| A node with an empty disk that has not reached a peer answers `status` with no world, and advises `init` | The wrapper's failure | None. The message is in `d50efbc` too. In a test, `init` refused while the peers were down, and the world then recovered whole |
