@@ -112,14 +112,20 @@ The 84 handovers off a stopped node took at most 32 ms. The border p99 of these 
 | | 32 | 16, 29, 63 | 1 of 146 | 13, 23, 41 | 0 of 160 |
 | | 33 | 17, 30, 58 | 1 of 161 | 12, 20, 44 | 0 of 156 |
 
+On tmpfs, the degraded runs of `55c33b6` had no miss in 1,029 handovers (eight runs, maxima of 30-41 ms), and those of `d50efbc` 179 in 621 (four runs, 403-673 ms).
+
 The five misses of seed 12 include four regions of one shutdown, whose cause was not examined. The two of seed 31 were a shutdown whose successor was
 a stopped node: the successor is always on the critical path. The separate-machine workload on this host, with no network delay, showed no gain in three
 alternating pairs: maxima of 13, 19 and 22 ms before, and 21, 37 and 31 ms after.
 
+**Soak.** Three runs of `a2ad7b9` had 1,483 planned handovers outside faults. One missed, with 61 ms, in the run on the shared disk. It went to a node that had restarted
+5 s earlier on a corrupt log, and was not examined. Only four handovers fell into packet loss, against 60 before, and took at most 5 ms.
+With fewer moves, nodes 6, 7 and 8 also still formed a replica set when the schedule cut off two of them, so their regions had no quorum for those 6 s.
+
 **Mixed versions.** Twelve nodes alternated between the two builds through a rolling restart, with and without the degradation. Both runs passed.
 Without it, each of the four combinations of leader and successor paused for at most 17 ms.
 
-**Simulation.** No seed failed of 400,000 to 449,999, nor of 1,600 schedules that restart or roll back voters within milliseconds of a handover.
+**Simulation.** Before `cbe47b3`, no seed failed of 400,000 to 449,999, nor of 1,600 schedules that restart or roll back voters within milliseconds of a handover.
 
 ## Not built
 
@@ -127,4 +133,4 @@ Without it, each of the four combinations of leader and successor paused for at 
 |---|---|
 | The old leader requests the votes for its successor, saving a message and the third sync | A voter would vote in a term that no candidate has entered, which rejoin cannot read from anyone. An older successor would also count that vote without checking its own log. |
 | Ticking before the new term's first commit | The host would resume two messages earlier, but no frame or reply would leave sooner. |
-| A field checkpoint, or the successor's state, before the pause | The checkpoint's cost is the comparison of all cells, which the last one needs again. The state needs a new message, and was not the cause of the misses above. |
+| A field checkpoint, or the successor's state, before the pause | The checkpoint's cost is the comparison of all cells, which the last one needs again. The state needs a new message, and its share of the remaining misses is unknown. |

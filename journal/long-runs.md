@@ -126,6 +126,9 @@ Nothing was changed, because each remedy costs more than it saves:
 | Raising the limit in steps, or allocating all segments at once | It flattens a 30-minute curve and saves no byte. |
 | Storing feeds and keys outside the snapshots | This is the real remedy for the first cause, and needs a new disk format and a new snapshot transfer. |
 
+Three 30-minute runs of `a2ad7b9` (seeds 8201-8203, in [performance.md](../docs/performance.md#simulation-and-long-runs)) had no disk growth after minute 20. Nothing in the
+log's policy had changed, so that is within the variation of placement and no gain. Their RSS rose by 9%, 5% and 3%, which was not examined.
+
 ## First measurements
 
 ### Memory and disk
