@@ -5,7 +5,7 @@
 With every `Tuning` optimization on, `exchange_only.toml` took 1.6-1.9 cores at a border p99 of 15-17 ms.
 The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. The next three sections lead to
 version 0.1.0, which reached neither. The [second round](#second-round) reached the latency target, and the [third](#third-round) the capacity target.
-The [fourth](#fourth-round) brought the CPU close to its target.
+The [fourth](#fourth-round) lowered the CPU by a further 16%.
 
 Timed figures come from otherwise idle 32-vCPU hosts without AVX-512: three alternating runs of 4 or 6 s,
 with `ticks.slow_hz=1` to shorten the drain. Each comparison had its own host, so rows do not chain.
@@ -184,6 +184,17 @@ round, on a loaded host with AVX-512 (AMD family 26).
 | A tick prefetches the counters and border cells of the next one during its fluxes | Product | 11-15% of a tick on five machines, which is about 4% of the CPU. 5% of a tick if the columns are loaded first, as for physics that reads cells |
 | Records share 16-record chunks per region; tick outputs reuse their buffer; a backlog loads the counters once; open ticks are in a queue | Product | 2.9% and 5.5% together; allocation alone 1.8% in the profile |
 | Flushed replicas are prefetched by the thread that replicates them | Product | Not measured by itself |
+
+Side by side on that host, everything together gave 20-26%. Alternating runs on idle hosts without AVX-512 gave less, and the CPU target is still missed:
+
+| Workload | Cores before (`d50efbc`) | After (`cbe47b3`) | p99 before, ms | After |
+|---|---|---|---|---|
+| `exchange_only.toml` | 1.12, 1.17, 0.98, 1.01 | 0.93, 0.88, 0.90, 0.81 | 7.9, 7.9, 6.7, 7.1 | 8.6, 8.1, 8.1, 7.7 |
+| Valkey in the same rounds | | 4.66, 3.30, 3.09, 2.87 | | 26.6, 19.9, 14.6, 14.1 |
+| `zirconia.toml` for 10 s | 6.45, 6.45, 6.44 | 5.83, 5.78, 5.97 | 9.6, 9.4, 9.2 | 9.5, 9.3, 9.4 |
+
+The single tick thread costs 0.6 ms of p99, which leaves the latency target without slack. An earlier trial on another such host gave 1.07-1.15 cores against Valkey's
+3.57-4.78. In one on a host with heavy contention, where both builds delivered only 80% of the load, they used equal CPU.
 
 - **Threads.** Ticks that a pool distributes move their 230 KB between cores in every frame, and take 45-50 µs instead of 34. A fixed assignment of
   regions to threads, with stealing at the end, did not recover that: the thread count and the stolen tail still changed from frame to frame. It was
