@@ -40,15 +40,7 @@ impl Schedule {
         let leader = cluster.find_leader(group).map(|(leader, _)| leader);
         match (random.u8(..20), leader) {
             (0, _) => cluster.stop_node(node, random.bool()),
-            (1..=3, _) => {
-                cluster.stop_node(node, random.bool());
-                if self.faulty_node.is_none() && random.bool() {
-                    self.faulty_node = Some(node);
-                    cluster.get_machine(node).disk =
-                        SimulatedFileSystem::from_image(self.old_disks[node.0 as usize].clone());
-                }
-                cluster.start_node(node);
-            }
+            (1..=3, _) => self.restart_node(node, &mut random),
             (4..=6, _) => {
                 self.old_disks[node.0 as usize] = cluster.get_machine(node).disk.capture_image()
             }
@@ -90,17 +82,22 @@ impl Schedule {
             .hand_over_leadership(group, None);
         self.handover_count += u64::from(result.is_ok());
         for _ in 0..random.u8(..3) {
-            cluster.run_for(random.u64(..8));
+            self.cluster.run_for(random.u64(..8));
             let node = *random.choice(&status.route.voters).unwrap();
-            cluster.stop_node(node, random.bool());
-            if self.faulty_node.is_none() && random.bool() {
-                self.faulty_node = Some(node);
-                cluster.get_machine(node).disk =
-                    SimulatedFileSystem::from_image(self.old_disks[node.0 as usize].clone());
-            }
-            cluster.start_node(node);
+            self.restart_node(node, &mut random);
         }
-        cluster.run_for(random.u64(..256));
+        self.cluster.run_for(random.u64(..256));
+    }
+
+    /// Restarts `node`, sometimes on its old disk if no other disk is faulty.
+    fn restart_node(&mut self, node: NodeId, random: &mut fastrand::Rng) {
+        self.cluster.stop_node(node, random.bool());
+        if self.faulty_node.is_none() && random.bool() {
+            self.faulty_node = Some(node);
+            self.cluster.get_machine(node).disk =
+                SimulatedFileSystem::from_image(self.old_disks[node.0 as usize].clone());
+        }
+        self.cluster.start_node(node);
     }
 
     fn clear_faults(&mut self, node: NodeId) {
