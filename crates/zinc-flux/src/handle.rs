@@ -4,7 +4,6 @@
 //! the node has stopped, ticks fail with `NotLeader` and requests with `Timeout`.
 
 use std::sync::{Arc, PoisonError, RwLock, mpsc};
-use std::thread::ThreadId;
 use std::time::Duration;
 
 use zinc_flux_cluster::control::ClusterView;
@@ -21,8 +20,8 @@ use crate::{Batch, CertificateError, IoMetrics, NodeConfig, NodeFailure, Tick};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FlushMode {
     Immediate,
-    /// At once, after a large batch that this thread began.
-    LargeBatch(ThreadId),
+    /// At once, but on an I/O thread.
+    Delegated,
     /// At the latest when the enclosing [`Batch`] is dropped.
     Deferred,
 }
@@ -69,9 +68,7 @@ impl NodeHandle {
         let output = input(&mut state, now);
         match flush_mode {
             FlushMode::Immediate => self.get_driver().process_host_input(state, now),
-            FlushMode::LargeBatch(thread) => {
-                self.get_driver().process_large_batch(state, now, thread)
-            }
+            FlushMode::Delegated => self.get_driver().delegate_host_input(state),
             FlushMode::Deferred => {}
         }
         Some(output)
@@ -111,7 +108,7 @@ impl NodeHandle {
         state.event_waiter_count += 1;
         state = self
             .get_driver()
-            .poll_until(state, timeout, |state| !state.events.is_empty());
+            .wait_until(state, timeout, |state| !state.events.is_empty());
         state.event_waiter_count -= 1;
         !state.events.is_empty()
     }
@@ -121,7 +118,7 @@ impl NodeHandle {
     pub fn wait_for_lifecycle_events(&self, timeout: Duration) -> bool {
         let driver = self.get_driver();
         let has_event = |state: &DriverState| state.events.has_lifecycle_event;
-        has_event(&driver.poll_until(driver.lock_state(), timeout, has_event))
+        has_event(&driver.wait_until(driver.lock_state(), timeout, has_event))
     }
 
     /// Applies the inbound transfers of `region` and opens its next tick.

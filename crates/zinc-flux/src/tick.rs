@@ -5,7 +5,6 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
-use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use zinc_flux_cluster::{CommitId, RegionTick, Request, RequestResult, TickError};
@@ -130,8 +129,6 @@ pub struct Batch {
     /// Its weak references tell ticks whether the batch is still open.
     open_marker: Option<Arc<()>>,
     tick_count: AtomicUsize,
-    /// The thread that began the batch.
-    thread: ThreadId,
 }
 
 impl Batch {
@@ -140,7 +137,6 @@ impl Batch {
             node,
             open_marker: Some(Arc::default()),
             tick_count: AtomicUsize::new(0),
-            thread: thread::current().id(),
         }
     }
 
@@ -171,7 +167,7 @@ impl Drop for Batch {
     fn drop(&mut self) {
         self.open_marker = None;
         let flush_mode = if *self.tick_count.get_mut() >= MIN_DELEGATED_TICK_COUNT {
-            FlushMode::LargeBatch(self.thread)
+            FlushMode::Delegated
         } else {
             FlushMode::Immediate
         };

@@ -11,7 +11,6 @@ use std::time::Duration;
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Registry, Token, Waker};
 use rustix::event::epoll::{self, EventFlags};
-use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
@@ -26,12 +25,9 @@ pub(crate) struct Poller {
     waker: Waker,
     timer: OwnedFd,
     standby_epoll: OwnedFd,
-    host_waker: OwnedFd,
 }
 
 impl Poller {
-    pub const SUPPORTS_HOST_POLLING: bool = true;
-
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
@@ -53,7 +49,6 @@ impl Poller {
             waker,
             timer,
             standby_epoll,
-            host_waker: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         })
     }
 
@@ -105,41 +100,6 @@ impl Poller {
     pub fn disable_standby(&self, events: &mut Vec<SocketEvent>) -> io::Result<()> {
         self.set_standby_interest(EventFlags::empty())?;
         self.collect_events(events, Some(&Timespec::default()))
-    }
-
-    pub fn suspend_standby(&self) -> io::Result<()> {
-        self.set_standby_interest(EventFlags::empty())
-    }
-
-    /// Like `wait`, but `timeout` and `wake_host` also end it. Returns whether an event did.
-    pub fn wait_on_host(
-        &self,
-        timeout: Duration,
-        events: &mut Vec<SocketEvent>,
-    ) -> io::Result<bool> {
-        let mut descriptors = [
-            PollFd::new(self.poll.registry(), PollFlags::IN),
-            PollFd::new(&self.host_waker, PollFlags::IN),
-        ];
-        let timeout = timeout.try_into().map_err(io::Error::other)?;
-        match poll(&mut descriptors, Some(&timeout)) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let [has_event, is_woken] = descriptors.map(|descriptor| !descriptor.revents().is_empty());
-        if is_woken {
-            rustix::io::read(&self.host_waker, &mut [0; size_of::<u64>()])?;
-        }
-        if has_event {
-            self.collect_events(events, Some(&Timespec::default()))?;
-        }
-        Ok(has_event)
-    }
-
-    /// Ends one current or future `wait_on_host`.
-    pub fn wake_host(&self) -> io::Result<()> {
-        rustix::io::write(&self.host_waker, &1u64.to_ne_bytes())?;
-        Ok(())
     }
 
     fn set_standby_interest(&self, flags: EventFlags) -> io::Result<()> {

@@ -5,32 +5,33 @@
 //! callbacks run outside the lock. Either of two I/O threads writes the log while the other serves
 //! the network, so a stalled disk never silences the node. Between writes only one of them runs.
 
-mod host_polling;
-mod io_thread;
-
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, LockResult, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, LockResult, MutexGuard};
 use std::time::Duration;
 
-use host_polling::HostPolling;
-use io_thread::CompletedWrite;
-pub(crate) use io_thread::IoRole;
 use rustc_hash::FxHashMap;
-use zinc_flux_cluster::{FatalError, NodeCore, Now, RequestId, RequestResult};
+use zinc_flux_cluster::{FatalError, NodeCore, Now, RequestError, RequestId, RequestResult};
 use zinc_flux_storage::{WalWriter, WriteBatch};
 
 use crate::Clock;
 use crate::event_queue::EventQueue;
-use crate::poller::Poller;
+use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::transport::{Transport, TransportEvent};
 use crate::turnstile_mutex::TurnstileMutex;
 
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
-type Responses = Vec<(ResponseCallback, RequestResult)>;
 type StateGuard<'a> = MutexGuard<'a, DriverState>;
+
+/// Which events an I/O thread receives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IoRole {
+    Primary,
+    /// Those that arrive while the primary thread writes the log, or after it has exited.
+    Standby,
+}
 
 /// Why a node stopped by itself. It acknowledged nothing that is not durable.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,8 +87,6 @@ pub(crate) struct Driver {
     state: TurnstileMutex<DriverState>,
     /// Signals a stop, a lifecycle event, or any event while `event_waiter_count` is positive.
     state_changed: Condvar,
-    /// A durable batch that the node has not handled yet.
-    completed_write: Mutex<Option<CompletedWrite>>,
 }
 
 pub(crate) struct DriverState {
@@ -104,7 +103,6 @@ pub(crate) struct DriverState {
     pending_batch: Option<WriteBatch>,
     timer_deadline: Duration,
     disk_metrics: IoMetrics,
-    host_polling: HostPolling,
 }
 
 impl Driver {
@@ -126,14 +124,12 @@ impl Driver {
             pending_batch: None,
             timer_deadline: Duration::MAX,
             disk_metrics: IoMetrics::default(),
-            host_polling: HostPolling::default(),
         };
         Self {
             clock,
             poller,
             state: TurnstileMutex::new(state),
             state_changed: Condvar::new(),
-            completed_write: Mutex::new(None),
         }
     }
 
@@ -173,14 +169,8 @@ impl Driver {
             tracing::error!(%error, "the node stopped");
         }
         (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
-        state.host_polling.resume_primary_thread();
-        self.notify_waiters(state);
-        self.wake_io_thread();
-    }
-
-    fn notify_waiters(&self, state: &DriverState) {
         self.state_changed.notify_all();
-        self.wake_polling_host(state);
+        self.wake_io_thread();
     }
 
     pub fn wake_io_thread(&self) {
@@ -228,7 +218,7 @@ impl Driver {
     }
 
     /// Like `process_host_input`, but always leaves the processing to an I/O thread.
-    fn delegate_host_input(&self, state: StateGuard<'_>) {
+    pub fn delegate_host_input(&self, state: StateGuard<'_>) {
         let has_waiter = self.state.has_ordered_waiter();
         drop(state);
         if !has_waiter && let Err(error) = self.poller.wake() {
@@ -246,7 +236,6 @@ impl Driver {
         if state.pending_batch.is_none() {
             state.pending_batch = state.core.take_write_batch(now);
         }
-        state.delegate_write(now);
         let had_lifecycle_event = state.events.has_lifecycle_event;
         // The core dates events at the start of `process`, which can take milliseconds.
         let mut end_time = None;
@@ -256,7 +245,7 @@ impl Driver {
         }
         let has_awaited_event = state.event_waiter_count > 0 && !state.events.is_empty();
         if has_awaited_event || state.events.has_lifecycle_event != had_lifecycle_event {
-            self.notify_waiters(state);
+            self.state_changed.notify_all();
         }
         if let Some(error) = state.core.get_fatal_error().cloned() {
             self.stop_node(state, Err(error.into()));
@@ -282,15 +271,82 @@ impl Driver {
             .min(MAX_TIMER_DELAY);
         self.poller.set_timer(delay.div_f64(self.clock.get_rate()))
     }
+
+    /// The body of an I/O thread. It returns when the node has stopped.
+    pub fn run_io_thread(&self, role: IoRole) {
+        let result = catch_unwind(AssertUnwindSafe(|| self.run_io_loop(role)));
+        let mut state = self.lock_state();
+        self.stop_node(&mut state, result.unwrap_or(Err(NodeFailure::Panic)));
+        let callbacks = std::mem::take(&mut state.callbacks);
+        drop(state);
+        if let Err(error) = self.poller.enable_standby() {
+            tracing::error!(%error, "cannot enable the standby I/O thread");
+        }
+        self.wake_io_thread();
+        run_callbacks(
+            callbacks
+                .into_values()
+                .map(|callback| (callback, Err(RequestError::Timeout))),
+        );
+    }
+
+    fn lock_io_state(&self) -> Option<(StateGuard<'_>, Now)> {
+        self.read_clock_if_running(self.stop_if_poisoned(self.state.lock_in_order()))
+    }
+
+    fn run_io_loop(&self, role: IoRole) -> Result<(), NodeFailure> {
+        let mut socket_events = Vec::new();
+        let mut completed_write = None;
+        while let Some((mut state, now)) = self.lock_io_state() {
+            if let Some((writer, batch, duration)) = completed_write.take() {
+                state.handle_batch_synced(now, writer, batch, duration);
+            }
+            state.handle_poll_result(now, &mut socket_events);
+            self.process_inputs(&mut state, now)?;
+            let mut responses = state.take_responses();
+            let is_idle =
+                state.writer.is_some() && state.pending_batch.is_none() && responses.is_empty();
+            if is_idle && state.core.process_idle_work(|| self.clock.get_time()) {
+                self.process_inputs(&mut state, self.clock.get_time())?;
+                responses = state.take_responses();
+            }
+            let write = state
+                .pending_batch
+                .take()
+                .and_then(|batch| Some((state.writer.take()?, batch)));
+
+            drop(state);
+            run_callbacks(responses);
+            match (write, role) {
+                (Some((writer, batch)), IoRole::Primary) => {
+                    self.poller.enable_standby()?;
+                    completed_write = Some(write_batch(writer, batch)?);
+                    self.poller.disable_standby(&mut socket_events)?;
+                }
+                (Some((writer, batch)), IoRole::Standby) => {
+                    completed_write = Some(write_batch(writer, batch)?)
+                }
+                (None, IoRole::Primary) => self.poller.wait(&mut socket_events)?,
+                (None, IoRole::Standby) => self.poller.wait_on_standby(&mut socket_events)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Makes `batch` durable, and returns the arguments with the time that this took.
+fn write_batch(
+    mut writer: WalWriter,
+    mut batch: WriteBatch,
+) -> Result<(WalWriter, WriteBatch, Duration), NodeFailure> {
+    let start_time = std::time::Instant::now();
+    writer
+        .write_batch(&mut batch)
+        .map_err(|error| NodeFailure::Storage(error.to_string()))?;
+    Ok((writer, batch, start_time.elapsed()))
 }
 
 impl DriverState {
-    /// Returns the pending batch with the writer, unless that is in use.
-    fn take_write(&mut self) -> Option<(WalWriter, WriteBatch)> {
-        let writer = self.writer.take_if(|_| self.pending_batch.is_some())?;
-        Some((writer, self.pending_batch.take()?))
-    }
-
     pub fn get_metrics(&self) -> IoMetrics {
         let IoMetrics {
             disk_byte_count,
@@ -308,6 +364,31 @@ impl DriverState {
                 .as_ref()
                 .map(Transport::get_metrics)
                 .unwrap_or_default()
+        }
+    }
+
+    fn handle_batch_synced(
+        &mut self,
+        now: Now,
+        writer: WalWriter,
+        batch: WriteBatch,
+        duration: Duration,
+    ) {
+        self.disk_metrics.disk_byte_count += batch.get_total_written_bytes();
+        self.disk_metrics.sync_count += 1;
+        self.disk_metrics.sync_duration += duration;
+        self.writer = Some(writer);
+        self.core.handle_batch_synced(now, batch);
+    }
+
+    fn handle_poll_result(&mut self, now: Now, socket_events: &mut Vec<SocketEvent>) {
+        for event in socket_events.drain(..) {
+            if event.token == TIMER_TOKEN {
+                // An injected clock may not have reached the deadline yet.
+                self.timer_deadline = Duration::ZERO;
+            } else if let Some(transport) = &mut self.transport {
+                transport.handle_socket_event(now.monotonic, event);
+            }
         }
     }
 
@@ -337,7 +418,7 @@ impl DriverState {
         }
     }
 
-    fn take_responses(&mut self) -> Responses {
+    fn take_responses(&mut self) -> Vec<(ResponseCallback, RequestResult)> {
         std::iter::from_fn(|| self.core.poll_response())
             .filter_map(|(request_id, result)| Some((self.callbacks.remove(&request_id)?, result)))
             .collect()
