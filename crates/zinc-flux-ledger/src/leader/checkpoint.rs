@@ -43,7 +43,11 @@ impl RegionLeader {
     /// own phase, so that the large records of a node do not coincide.
     pub(crate) fn checkpoint_due_fields(&mut self) {
         let interval_s = self.config.field_checkpoint_interval.as_secs_f64();
-        let interval_ticks = ((interval_s * self.logged.tick_rate.get_hz()) as u64).max(1);
+        // A checkpoint in every n-th tick leaves at most n - 1 ticks unlogged.
+        let interval_ticks = match (interval_s * self.logged.tick_rate.get_hz()) as u64 {
+            tick_count @ 0..=1 => tick_count + 1,
+            tick_count => tick_count,
+        };
         let (region, phase) = (
             u64::from(self.logged.id.0),
             self.logged.tick % interval_ticks,
