@@ -62,10 +62,12 @@ impl RegionLeader {
         let logged = &mut self.logged;
         let mut quantities = Vec::new();
         for (quantity, field) in self.fields.iter_mut().enumerate() {
-            if field.border_margin < -MAX_UNSETTLED_UNITS {
+            let is_inexact = field.border_margin < -MAX_UNSETTLED_UNITS;
+            if is_inexact {
                 quantities.push(quantity);
             }
-            if field.border_margin < 0 {
+            // Without deferred flow the logged values equal the live ones, which cannot wrap.
+            if is_inexact || (field.border_margin < 0 && field.has_deferred_flow) {
                 let margin = logged.columns.settle_column(quantity, &logged.links);
                 field.border_margin = i128::from(margin).min(MAX_UNSETTLED_UNITS);
             }

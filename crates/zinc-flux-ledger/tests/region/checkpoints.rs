@@ -57,6 +57,43 @@ fn failover_rewinds_less_than_one_interval() {
 }
 
 #[test]
+fn slow_region_leaves_at_most_one_interval_unlogged() {
+    for (tick_hz, expected_max_lag) in
+        [(0.1, 0), (0.99, 0), (1.0, 1), (1.99, 1), (2.0, 1), (3.0, 2)]
+    {
+        let mut world = create_world(Duration::from_secs(1));
+        let region = &mut world.regions[0];
+        region.commit_tick(|tick| tick.set_tick_rate(TickRate::from_hz(tick_hz).unwrap()));
+        let lags = (1..=20).map(|tick_count| {
+            region
+                .commit_tick(|tick| tick.apply_deltas(ORE, 4, &[-1, 1]))
+                .unwrap();
+            INITIAL_BALANCE + tick_count - region.get_ore()[5]
+        });
+        assert_eq!(lags.max(), Some(expected_max_lag), "{tick_hz} Hz");
+        region.fail_over();
+        world.assert_balanced();
+    }
+}
+
+#[test]
+fn overdraft_is_detected_after_sends_without_interior_flow() {
+    let mut world = create_world(Duration::from_hours(1000));
+    let region = &mut world.regions[0];
+    for _ in 0..4 {
+        region.commit_send([250, 0, 0, 0]);
+    }
+    region
+        .commit_tick(|tick| tick.apply_deltas(ORE, 0, &[1, 0, 0, 0, 0, -1]))
+        .unwrap();
+    assert_eq!(region.get_ore()[5], INITIAL_BALANCE);
+    region.commit_send([1, 0, 0, 0]);
+    assert_eq!(region.get_ore()[0], 0);
+    assert_eq!(region.get_ore()[5], INITIAL_BALANCE - 1);
+    world.assert_balanced();
+}
+
+#[test]
 fn overdrawn_logged_cell_checkpoints_its_whole_group() {
     let mut world = defer_flow();
     world.regions[0]
