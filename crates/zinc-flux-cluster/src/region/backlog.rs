@@ -125,7 +125,9 @@ impl RegionHost {
             }
             return Ok(());
         }
-        replica.state.prefetch_counters(record.len());
+        if replica.backlog.records.is_empty() {
+            replica.state.prefetch_counters(record.len());
+        }
         self.apply_backlog(context, region)?;
         let applied = self.apply_record(context, region, id, &record)?;
         if let Some(replica) = self.replicas.mark_dirty(region)

@@ -263,19 +263,26 @@ impl Link {
         }
     }
 
+    /// Returns the vectors that limit a send, and the counters of both ends.
+    fn list_counters(&self) -> ([&[u64]; 3], [&LinkCounters; 2]) {
+        (
+            [
+                &self.acknowledged_totals,
+                &self.bounds,
+                &self.bounds_at_send,
+            ],
+            [&self.inbound.counters, &self.outbound.counters],
+        )
+    }
+
     /// Prefetches what a tick reads and writes.
     pub fn prefetch_counters(&self) {
-        for values in [
-            &self.acknowledged_totals,
-            &self.bounds,
-            &self.bounds_at_send,
-        ] {
-            prefetch_slice(values);
-        }
-        for end in [&self.inbound, &self.outbound] {
-            prefetch_slice(&end.counters.lane_totals);
-            if end.counters.lanes.len() <= MAX_LOADED_LANE_COUNT {
-                load_values(&end.counters.lanes);
+        let (limits, ends) = self.list_counters();
+        limits.into_iter().for_each(prefetch_slice);
+        for counters in ends {
+            prefetch_slice(&counters.lane_totals);
+            if counters.lanes.len() <= MAX_LOADED_LANE_COUNT {
+                load_values(&counters.lanes);
             }
         }
     }
@@ -283,16 +290,13 @@ impl Link {
     /// Appends the border cells and what [`prefetch_counters`](Self::prefetch_counters) covers.
     pub fn list_counter_lines(&self, lines: &mut LineList) {
         lines.push_slice(&self.local_cells);
-        for values in [
-            &self.acknowledged_totals,
-            &self.bounds,
-            &self.bounds_at_send,
-        ] {
+        let (limits, ends) = self.list_counters();
+        for values in limits {
             lines.push_slice(values);
         }
-        for end in [&self.inbound, &self.outbound] {
-            lines.push_slice(&end.counters.lane_totals);
-            lines.push_slice(&end.counters.lanes);
+        for counters in ends {
+            lines.push_slice(&counters.lane_totals);
+            lines.push_slice(&counters.lanes);
         }
     }
 

@@ -39,7 +39,6 @@ impl Replica {
                     self.defer_message(context, message);
                 } else {
                     self.step(context, message)?;
-                    self.update_leadership(context);
                 }
             }
             ReplicaMessage::FollowerStatus {
@@ -65,9 +64,7 @@ impl Replica {
         message: Message,
     ) -> Result<(), MessageError> {
         self.check_log_bounds(&message)?;
-        self.step(context, message)?;
-        self.update_leadership(context);
-        Ok(())
+        self.step(context, message)
     }
 
     /// Rejects a message that claims an entry which this log cannot hold.
@@ -132,6 +129,7 @@ impl Replica {
             MessageType::MsgTimeoutNow => self.handle_timeout_now(context, message),
             _ => self.step_raft(message),
         }
+        self.update_leadership(context);
         Ok(())
     }
 
