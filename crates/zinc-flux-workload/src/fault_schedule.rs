@@ -317,13 +317,17 @@ impl FaultSchedule {
                 end,
             ),
         }
+        let record = FaultAction::Record(FaultObservation {
+            fault_index,
+            nodes,
+            start_us: to_microseconds(start),
+            end_us: to_microseconds(end),
+        });
+        // A driver dates a late fault by this action, and a failover can end before the damage does.
+        let is_damage = |action: &FaultAction| matches!(action, FaultAction::DamageDisk(..));
+        let index = self.actions.iter().position(is_damage);
         self.actions
-            .push_back(FaultAction::Record(FaultObservation {
-                fault_index,
-                nodes,
-                start_us: to_microseconds(start),
-                end_us: to_microseconds(end),
-            }));
+            .insert(index.unwrap_or(self.actions.len()), record);
     }
 
     fn begin_condition(&mut self, fault: ActiveFault, end: Duration) {

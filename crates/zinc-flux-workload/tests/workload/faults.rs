@@ -8,7 +8,7 @@ use crate::build_plan;
 const LEADER: u32 = 3;
 
 /// Returns each action with its time in seconds after warm-up.
-fn list_actions(faults: &str) -> Vec<(u64, FaultAction)> {
+fn list_actions_with_records(faults: &str) -> Vec<(u64, FaultAction)> {
     let mut schedule = FaultSchedule::new(build_plan(&[
         &format!("faults=[{faults}]"),
         "run.warmup_s=0",
@@ -19,8 +19,34 @@ fn list_actions(faults: &str) -> Vec<(u64, FaultAction)> {
             actions.push((time.as_secs(), action));
         }
     }
+    actions
+}
+
+fn list_actions(faults: &str) -> Vec<(u64, FaultAction)> {
+    let mut actions = list_actions_with_records(faults);
     actions.retain(|(_, action)| !matches!(action, Record(_)));
     actions
+}
+
+#[test]
+fn fault_is_recorded_after_the_kills_and_before_the_disk_damage() {
+    let actions = list_actions_with_records(
+        "{at_s=1, kind='disk_corruption', node_range=[0, 1], restart_after_s=1}",
+    );
+    let actions = Vec::from_iter(actions.into_iter().map(|(_, action)| action));
+    assert!(
+        matches!(
+            actions[..5],
+            [
+                StopNode(0, _),
+                StopNode(1, _),
+                Record(_),
+                DamageDisk(0, _),
+                DamageDisk(1, _)
+            ]
+        ),
+        "{actions:?}"
+    );
 }
 
 #[test]
