@@ -23,6 +23,11 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(7);
 /// Longer than the server's timeout for audits, repairs and snapshots.
 pub(crate) const LONG_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// While such a request is pending, its node is probed at this interval and with this timeout.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A larger upload can saturate the network, so that a probe of a healthy node times out.
+const MAX_MONITORED_BODY_BYTES: usize = 16 << 10;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
@@ -171,14 +176,42 @@ impl Transport {
     }
 
     async fn send_request(&self, url: &str, request: &ApiRequest) -> Result<Response, BoxedError> {
-        if request.attempt_timeout >= LONG_ATTEMPT_TIMEOUT {
-            // A paused node accepts connections. Detect it before waiting for the long timeout.
-            self.http_client
-                .head(format!("{url}/healthz"))
-                .timeout(CONNECT_TIMEOUT)
-                .send()
-                .await?;
+        if request.attempt_timeout < LONG_ATTEMPT_TIMEOUT {
+            return self.send_unmonitored(url, request).await;
         }
+        // A paused node accepts connections. Detect it before and during the long wait.
+        self.probe_node(url, CONNECT_TIMEOUT).await?;
+        let body_bytes = request.body.as_ref().map_or(0, |(_, body)| body.len());
+        tokio::select! {
+            biased;
+            result = self.send_unmonitored(url, request) => result,
+            error = self.wait_until_silent(url), if body_bytes <= MAX_MONITORED_BODY_BYTES => {
+                Err(error.into())
+            }
+        }
+    }
+
+    async fn probe_node(&self, url: &str, timeout: Duration) -> reqwest::Result<Response> {
+        let request = self.http_client.head(format!("{url}/healthz"));
+        request.timeout(timeout).send().await
+    }
+
+    /// Only a timeout counts: a node that refuses further connections may still answer the request.
+    async fn wait_until_silent(&self, url: &str) -> reqwest::Error {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            match self.probe_node(url, PROBE_TIMEOUT).await {
+                Err(error) if error.is_timeout() => return error,
+                _ => {}
+            }
+        }
+    }
+
+    async fn send_unmonitored(
+        &self,
+        url: &str,
+        request: &ApiRequest,
+    ) -> Result<Response, BoxedError> {
         let mut builder = self
             .http_client
             .request(request.method.clone(), format!("{url}{}", request.path));

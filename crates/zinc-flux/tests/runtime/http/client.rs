@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use futures_util::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use zinc_flux::audit::AuditVerdict;
 use zinc_flux_client::ClientError;
 use zinc_flux_client::api::Command;
 
@@ -158,4 +159,39 @@ async fn splits_batches_at_the_body_limit_and_bounds_its_queue() {
     .await;
     assert_eq!(results[2], Err(ClientError::QueueFull));
     assert_eq!(cluster.get_ore_balance(0, 42).await, 2);
+}
+
+/// Starts a proxy that answers one probe, leaves the next two connections unanswered, and forwards
+/// all later ones.
+async fn start_pausing_proxy(node_address: SocketAddr) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let accept_connection = async || listener.accept().await.unwrap().0;
+        let (mut probe, mut request) = (accept_connection().await, [0; 4096]);
+        let length = probe.read(&mut request).await.unwrap();
+        assert!(request[..length].starts_with(b"HEAD /healthz"));
+        let reply = b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n";
+        probe.write_all(reply).await.unwrap();
+        let _silent_connections = [accept_connection().await, accept_connection().await];
+        loop {
+            let mut client = accept_connection().await;
+            let mut node = TcpStream::connect(node_address).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut node).await },
+            );
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn an_audit_is_retried_if_its_node_becomes_silent() {
+    let cluster = HttpCluster::start(1);
+    let urls = vec![start_pausing_proxy(cluster.get_http_config().listen_address).await];
+    let client = cluster.create_client(|config| {
+        (config.urls, config.routes_to_leaders) = (urls, false);
+    });
+    let audit = client.run_audit(false).await.unwrap();
+    assert_eq!(audit.verdict, AuditVerdict::Balanced);
 }
