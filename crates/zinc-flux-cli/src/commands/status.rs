@@ -53,7 +53,8 @@ pub async fn print_status(arguments: &ReportArguments) -> Result<()> {
 
 fn print_overview(status: &ClusterStatus) -> Result<()> {
     let Some(world) = &status.world else {
-        return print_line("World: none; `zinc-flux init` creates it\n");
+        // The directory's `blocked_cause` says whether other nodes may hold one.
+        return print_line("World: none on this node\n");
     };
     let mut rates: Vec<_> = status
         .regions

@@ -11,7 +11,8 @@ use zinc_flux_replication::NodeId;
 
 use super::observations::Observations;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
-use super::protocol::{ControlResult, PeerRequest, PeerResponse};
+use super::protocol::{ControlResult, PeerRequest, PeerResponse, format_nodes};
+use super::view_cache::get_seed_nodes;
 use super::{Control, ControlResponse, DIRECTORY_LEADER, Outcome};
 use crate::context::Context;
 use crate::request::ReplyTo;
@@ -36,7 +37,12 @@ impl Control {
 
     pub(super) fn finish_status(&mut self, context: &mut Context, result: ControlResult) {
         if result.is_err() {
-            let nodes = self.list_surveyed_nodes(context);
+            let mut nodes = self.list_surveyed_nodes(context);
+            if self.agent.get_view().world.is_none() {
+                nodes.extend(get_seed_nodes(context));
+                nodes.sort_unstable();
+                nodes.dedup();
+            }
             self.operations.start_survey(
                 context,
                 &nodes,
@@ -52,7 +58,12 @@ impl Control {
     }
 
     pub(super) fn finish_status_survey(&mut self, context: &mut Context, survey: SurveyResult) {
-        let status = collect_observations(survey).build_status(self.agent.get_view());
+        let view = self.agent.get_view();
+        let cause = (view.world.is_none())
+            .then(|| describe_missing_world(context.config.node_id, &survey))
+            .flatten();
+        let mut status = collect_observations(survey).build_status(view);
+        status.directory.blocked_cause = cause.or(status.directory.blocked_cause);
         self.finish_status(context, Ok(ControlResponse::Status(Arc::new(status))));
     }
 
@@ -101,6 +112,23 @@ impl Control {
             nodes.push(context.config.node_id);
         }
         nodes
+    }
+}
+
+/// Explains why `node` knows no world. Returns `None` if no surveyed node can hold one either.
+fn describe_missing_world(node: NodeId, survey: &SurveyResult) -> Option<String> {
+    let has_world = survey.responses.values().any(|response| {
+        matches!(response, PeerResponse::Report(report)
+            if report.view_version.index > 0 || report.replica_count > 0)
+    });
+    let silent_nodes = BTreeSet::from_iter(&survey.silent_nodes);
+    if !silent_nodes.is_empty() {
+        Some(format!(
+            "node {node} has no copy of the world, and nodes {}, which may have one, are unreachable; start them",
+            format_nodes(silent_nodes)
+        ))
+    } else {
+        has_world.then(|| format!("a world exists, but node {node} has not received it yet"))
     }
 }
 

@@ -144,3 +144,31 @@ fn repeating_the_creation_on_an_emptied_node_changes_nothing() {
             > 90
     );
 }
+
+#[test]
+fn status_advises_init_only_if_no_seed_can_hold_a_world() {
+    let get_cause =
+        |cluster: &mut TestCluster| cluster.get_status(0).directory.blocked_cause.clone();
+    let cause = get_cause(&mut TestCluster::new(3, |_| {})).unwrap();
+    assert!(cause.contains("`zinc-flux init`"), "{cause}");
+
+    let mut cluster = start_world(3, 3);
+    (0..3).for_each(|node| cluster.kill_node(node));
+    cluster.wipe_node(0);
+    cluster.start_node(0);
+    assert_eq!(
+        get_cause(&mut cluster).unwrap(),
+        "node 0 has no copy of the world, and nodes [1, 2], which may have one, are unreachable; start them"
+    );
+
+    cluster.start_node(1);
+    let cause = get_cause(&mut cluster).unwrap();
+    assert!(!cause.contains("`zinc-flux init`"), "{cause}");
+
+    cluster.start_node(2);
+    cluster.wait_until(30, |cluster| {
+        let cause = get_cause(cluster).unwrap();
+        assert!(!cause.contains("`zinc-flux init`"), "{cause}");
+        cause.contains("`zinc-flux region recover")
+    });
+}

@@ -17,8 +17,9 @@ use crate::http::admission::take_buffer;
 /// Returns the world's settings and quantities. They may lag.
 #[utoipa::path(get, path = "/v1/world", responses((status = OK, body = World)))]
 pub async fn get_world(Extension(session): Extension<Session>) -> JsonResult<World> {
-    let create_error =
-        || ApiError::from_unavailable("this node knows no world; `zinc-flux init` creates one");
+    let create_error = || {
+        ApiError::from_unavailable("this node knows no world; `zinc-flux status` names the cause")
+    };
     let world = session.view.world.as_ref().ok_or_else(create_error)?;
     Ok(Json(encode_world(
         &session,
