@@ -10,6 +10,7 @@ mod cut;
 mod departures;
 mod execution;
 mod feed;
+mod feed_queue;
 mod key_rows;
 mod keys;
 mod link;

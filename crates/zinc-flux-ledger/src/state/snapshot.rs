@@ -213,7 +213,6 @@ impl RegionState {
                 .sum();
         }
         self.keys.recount_bytes();
-        self.feed.recount_bytes();
     }
 }
 
