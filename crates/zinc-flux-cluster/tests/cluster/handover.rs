@@ -128,6 +128,22 @@ fn lost_and_late_packets_cost_a_few_round_trips() {
 }
 
 #[test]
+fn lost_acknowledgement_without_the_third_replica_costs_a_few_round_trips() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_millis(500));
+    degrade_network(&mut cluster);
+    for index in 0..300 {
+        cluster.run_for(Duration::from_millis(200 + index % 17));
+        let old_leader = release_region(&mut cluster);
+        let (pause, leader) = measure_pause(&mut cluster);
+        assert!(pause <= MAX_PAUSE, "handover {index}: pause {pause:?}");
+        assert_ne!(leader, old_leader);
+        assert_nothing_rewound(&mut cluster, leader);
+    }
+}
+
+#[test]
 fn shutdown_with_lost_and_late_packets_waits_for_the_successor() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     degrade_network(&mut cluster);

@@ -41,7 +41,12 @@ enum Role {
     /// This replica was asked to campaign, and lacks the leader's last entry.
     Follower,
     /// This replica campaigns, or has won and has not yet committed in its term.
-    Successor { vote_requests: Vec<Message> },
+    Successor {
+        vote_requests: Vec<Message>,
+        /// Repeats the acknowledgement of the old leader's last entry, without which that leader
+        /// defers its vote if the third replica is down.
+        acknowledgement: Option<Box<Message>>,
+    },
 }
 
 pub(super) struct Handover {
@@ -137,6 +142,7 @@ impl Replica {
         if !self.can_campaign(context) {
             return;
         }
+        let acknowledgement = self.build_acknowledgement(&request).map(Box::new);
         let message_count = self.raft.msgs.len();
         self.step_raft(request);
         let is_request = |message: &mut Message| message.msg_type == MessageType::MsgRequestVote;
@@ -154,7 +160,27 @@ impl Replica {
             snapshot_index: None,
             last_id: self.get_last_log_id(),
         });
-        self.begin_handover(context, Role::Successor { vote_requests }, HANDOVER_TIMEOUT);
+        let role = Role::Successor {
+            vote_requests,
+            acknowledgement,
+        };
+        self.begin_handover(context, role, HANDOVER_TIMEOUT);
+    }
+
+    /// Returns a copy of the response to the append of the entry that `request` names, if the
+    /// sender appended that entry in the current term and it ends this log.
+    fn build_acknowledgement(&self, request: &Message) -> Option<Message> {
+        let last_id = self.get_last_log_id();
+        let is_appended = last_id == get_log_id(request)
+            && last_id.term == request.term
+            && request.term == self.raft.term;
+        is_appended.then(|| Message {
+            msg_type: MessageType::MsgAppendResponse,
+            to: request.from,
+            term: request.term,
+            index: last_id.index,
+            ..Message::default()
+        })
     }
 
     /// Whether `message`, which arrived at `arrival_time`, must not be processed yet.
@@ -282,11 +308,17 @@ impl Replica {
                 let request = self.raft.msgs.last_mut().expect("raft queued the message");
                 (request.log_term, request.index) = (last_id.term, last_id.index);
             }
-            Role::Successor { vote_requests } if self.raft.state == StateRole::Candidate => {
+            Role::Successor {
+                vote_requests,
+                acknowledgement,
+            } if self.raft.state == StateRole::Candidate => {
                 let readiness = self.get_readiness(context);
-                for request in vote_requests {
-                    if let Some(voter) = self.find_member(request.to) {
-                        let message = request.clone().into();
+                // Unlike a vote request, an acknowledgement promises a durable log.
+                let acknowledgement = (acknowledgement.as_deref())
+                    .filter(|_| context.disk.is_synced(self.last_write_batch));
+                for message in acknowledgement.into_iter().chain(vote_requests) {
+                    if let Some(voter) = self.find_member(message.to) {
+                        let message = message.clone().into();
                         let message = ReplicaMessage::Raft { readiness, message };
                         self.send_to_replica(context, 0, voter, message);
                     }
