@@ -6,11 +6,45 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use crate::record::Record;
 use crate::wal::{GroupLog, LiveRecords, StoredValue};
 use crate::{Corruption, GroupSnapshot, LogEntry, Recovered, RecoveredGroup};
+
+/// The sizes of the buffers that hold a group's entries, before and after it has filled a large one.
+const SMALL_BUFFER_BYTES: usize = 8 << 10;
+const LARGE_BUFFER_BYTES: usize = 128 << 10;
+/// Bounds the memory that a snapshot's declared size reserves to this multiple of its first chunk.
+const MAX_RESERVED_CHUNK_COUNT: usize = 64;
+
+/// Copies one group's entries into shared buffers. An allocation for each would leave the heap
+/// fragmented after the replay (journal/long-runs.md).
+#[derive(Default)]
+struct EntryArena {
+    /// The unused remainder of the latest buffer.
+    buffer: BytesMut,
+    copied_bytes: usize,
+}
+
+impl EntryArena {
+    fn copy_entry(&mut self, data: &[u8]) -> Bytes {
+        let buffer_bytes = if self.copied_bytes < LARGE_BUFFER_BYTES {
+            SMALL_BUFFER_BYTES
+        } else {
+            LARGE_BUFFER_BYTES
+        };
+        self.copied_bytes += data.len();
+        if data.len() > self.buffer.capacity() {
+            if data.len() > buffer_bytes / 4 {
+                return Bytes::copy_from_slice(data);
+            }
+            self.buffer = BytesMut::with_capacity(buffer_bytes);
+        }
+        self.buffer.extend_from_slice(data);
+        self.buffer.split().freeze()
+    }
+}
 
 struct PartialSnapshot {
     snapshot: GroupSnapshot,
@@ -26,6 +60,7 @@ struct GroupReplay {
     base_position: Option<u64>,
     partial_snapshot: Option<PartialSnapshot>,
     was_cleared: bool,
+    entry_arena: EntryArena,
 }
 
 impl GroupReplay {
@@ -56,6 +91,12 @@ impl GroupReplay {
         let Some(mut partial) = self.partial_snapshot.take() else {
             return;
         };
+        if partial.data.is_empty() {
+            let max_bytes = chunk.len().saturating_mul(MAX_RESERVED_CHUNK_COUNT) as u64;
+            partial
+                .data
+                .reserve_exact(partial.expected_bytes.min(max_bytes) as usize);
+        }
         partial.data.extend_from_slice(chunk);
         if partial.data.len() as u64 != partial.expected_bytes {
             self.partial_snapshot = Some(partial);
@@ -136,13 +177,14 @@ impl Replay {
                 kind,
                 data,
             } => {
+                let group = self.get_group(key);
                 let entry = LogEntry {
                     term,
                     index,
                     kind,
-                    data: Bytes::copy_from_slice(data),
+                    data: group.entry_arena.copy_entry(data),
                 };
-                self.get_group(key).append_entry(entry, position);
+                group.append_entry(entry, position);
             }
             Record::CommitIndex(index) => self.get_group(key).state.commit_index = index,
             Record::Metadata(value) => {
@@ -229,4 +271,29 @@ pub fn decode_batch_payload(payload: &[u8]) -> Recovered {
     let mut replay = Replay::default();
     let corruption = replay.apply_batch(0, payload).err();
     replay.finish(corruption).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_share_few_buffers_and_keep_their_contents() {
+        let get_length = |index: usize| {
+            if index % 1000 == 999 {
+                LARGE_BUFFER_BYTES
+            } else {
+                index % 200
+            }
+        };
+        let entries = Vec::from_iter((0..10_000).map(|index| vec![index as u8; get_length(index)]));
+        let mut arena = EntryArena::default();
+        let copies = Vec::from_iter(entries.iter().map(|data| arena.copy_entry(data)));
+        drop(arena);
+        assert_eq!(copies, entries);
+        let buffer_count = copies
+            .chunk_by(|first, second| first.as_ptr_range().end == second.as_ptr())
+            .count();
+        assert!(buffer_count < 200, "buffer_count {buffer_count}");
+    }
 }

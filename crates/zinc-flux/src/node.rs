@@ -6,6 +6,7 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Deref;
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -118,7 +119,16 @@ impl Node {
             .map(|address| bind_listener("http.listen_address", address))
             .transpose()?;
 
-        let (wal, writer, recovered) = open_storage(&config, file_system)?;
+        let (wal, writer, recovered) = thread::scope(|scope| {
+            // The allocator keeps pages for each live thread. Those of a replay would be spread
+            // over its whole peak, and each would pin a huge page (journal/long-runs.md).
+            let replay_thread = thread::Builder::new()
+                .name("flux-replay".to_owned())
+                .spawn_scoped(scope, || open_storage(&config, file_system))?;
+            replay_thread
+                .join()
+                .unwrap_or_else(|panic| resume_unwind(panic))
+        })?;
         let core = NodeCore::new(
             config.to_core_config(generate_seed()),
             wal,
