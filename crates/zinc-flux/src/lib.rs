@@ -16,6 +16,7 @@ mod driver;
 mod environment;
 mod event_queue;
 mod handle;
+mod heap_headroom;
 mod http;
 mod layout;
 mod node;
@@ -35,6 +36,7 @@ pub use creation::CreateWorldError;
 pub use driver::{IoMetrics, NodeFailure};
 pub use environment::{Clock, Environment, PacketFilter, SystemClock};
 pub use handle::NodeHandle;
+pub use heap_headroom::spawn_heap_prefault_thread;
 pub use http::HttpLimits;
 pub use layout::{
     ClusterLayout, LayoutError, NodeLayout, add_node_config, generate_world_id,
