@@ -10,6 +10,7 @@ mod checkpoint;
 mod commands;
 mod escrow;
 mod inbound;
+mod partial_checkpoint;
 mod prefetch;
 
 use std::sync::atomic::AtomicBool;
