@@ -79,9 +79,6 @@ impl CoreConfig {
 pub struct Tuning {
     /// The longest time for which interior fluxes stay unlogged; 0 logs them in every tick.
     pub field_checkpoint_interval_ms: u64,
-    /// Whether a send that overdraws a logged border cell logs the flow of a few cells, instead of
-    /// all interior flow of its checkpoint group. `journal/drained-borders.md` has the trade-off.
-    pub partial_checkpoints: bool,
     /// Whether a frame carries only the changes since the previous frame.
     pub delta_frames: bool,
     /// How long records for the second follower are batched; 0 sends them at once.
@@ -125,7 +122,6 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             field_checkpoint_interval_ms: 1000,
-            partial_checkpoints: true,
             delta_frames: true,
             lazy_follower_delay_ms: 100,
             fold_commands: true,

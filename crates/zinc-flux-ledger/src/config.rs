@@ -11,9 +11,6 @@ pub struct LedgerConfig {
     /// The most interior flow, in simulated time, that a failover may rewind. Zero logs every cell
     /// change in every tick.
     pub field_checkpoint_interval: Duration,
-    /// Whether a send that overdraws a logged border cell logs the flow of a few cells, instead of
-    /// all interior flow of its checkpoint group.
-    pub partial_checkpoints: bool,
     /// Whether a frame carries only the changes since the previous frame.
     pub delta_frames: bool,
     /// Whether a faster sender transmits only shortly before the receiver's next tick.
@@ -28,7 +25,6 @@ impl Default for LedgerConfig {
     fn default() -> Self {
         Self {
             field_checkpoint_interval: Duration::from_secs(1),
-            partial_checkpoints: true,
             delta_frames: true,
             rate_matching: true,
             clock_rate: 1.0,

@@ -76,7 +76,6 @@ impl Leadership {
         let tuning = context.config.tuning;
         let config = LedgerConfig {
             field_checkpoint_interval: Duration::from_millis(tuning.field_checkpoint_interval_ms),
-            partial_checkpoints: tuning.partial_checkpoints,
             delta_frames: tuning.delta_frames,
             rate_matching: tuning.rate_matching,
             clock_rate: context.config.clock_rate,

@@ -11,9 +11,7 @@ mod packed;
 mod unpack;
 
 pub(crate) use block::{BLOCK_LENGTH, Encoding, encode_block};
-pub(crate) use packed::{
-    PackedVector, encode_and_overwrite, encode_sparse_differences, encode_vector,
-};
+pub(crate) use packed::{PackedVector, encode_and_overwrite, encode_vector};
 use serde::{Deserialize, Serialize};
 pub(crate) use unpack::Update;
 

@@ -62,40 +62,6 @@ pub(crate) fn encode_and_overwrite(
     (i128::from(high_change) << 32) + i128::from(low_change)
 }
 
-/// Appends a vector of `length` values for [`Update::AddSignedDifference`]. All are zero except
-/// `differences`, whose indexes must ascend.
-pub(crate) fn encode_sparse_differences(
-    differences: &[(usize, i64)],
-    length: usize,
-    output: &mut Vec<u8>,
-) {
-    let mut block_count = 0;
-    for entries in
-        differences.chunk_by(|first, second| first.0 / BLOCK_LENGTH == second.0 / BLOCK_LENGTH)
-    {
-        let block_index = entries[0].0 / BLOCK_LENGTH;
-        let mut values = [0; BLOCK_LENGTH];
-        for &(index, difference) in entries {
-            values[index % BLOCK_LENGTH] = difference.cast_unsigned();
-        }
-        // A block of zeros is one zero byte.
-        output.resize(output.len() + block_index - block_count, 0);
-        let values = &values[..BLOCK_LENGTH.min(length - block_index * BLOCK_LENGTH)];
-        encode_block(
-            values,
-            &[0; BLOCK_LENGTH],
-            Encoding::SignedDifference,
-            output,
-            |_, _| {},
-        );
-        block_count = block_index + 1;
-    }
-    output.resize(
-        output.len() + length.div_ceil(BLOCK_LENGTH) - block_count,
-        0,
-    );
-}
-
 /// An encoded vector whose structure has been validated, so that reading it cannot fail.
 #[derive(Clone, Copy)]
 pub(crate) struct PackedVector<'a> {
@@ -209,9 +175,6 @@ fn update_long_targets(
     vector.for_each_block(
         #[inline(always)]
         |indexes, block| {
-            if block.count_nonzero() == 0 {
-                return;
-            }
             if block.count_nonzero() >= MIN_PREFETCHED_COUNT {
                 prefetch_later_block(&targets[indexes.start..]);
             }
@@ -232,7 +195,7 @@ fn update_long_targets(
 
 #[cfg(test)]
 mod tests {
-    use proptest::collection::{btree_map, vec};
+    use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
@@ -292,22 +255,6 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
-        #[test]
-        fn sparse_differences_encode_like_whole_ones(
-            length in 1..400usize,
-            differences in btree_map(0..400usize, any::<i64>(), 0..8),
-        ) {
-            let differences = Vec::from_iter(differences.into_iter().filter(|entry| entry.0 < length));
-            let mut values = vec![0; length];
-            for &(index, difference) in &differences {
-                values[index] = difference.cast_unsigned();
-            }
-            let (mut bytes, mut expected) = (Vec::new(), Vec::new());
-            encode_sparse_differences(&differences, length, &mut bytes);
-            encode_and_overwrite(&values, &mut vec![0; length], &mut expected);
-            prop_assert_eq!(bytes, expected);
-        }
 
         #[test]
         fn signed_differences_restore_the_values(pairs in vec(any::<(u64, u64)>(), 0..150)) {

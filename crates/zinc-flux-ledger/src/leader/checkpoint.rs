@@ -1,10 +1,8 @@
 //! Field checkpoints, which log deferred interior flow as `live - logged`.
 //!
 //! Invariant: the quantities of one checkpoint group are always checkpointed together, and a record
-//! in which a logged value wrapped includes a whole or partial checkpoint of its group. Logged cells
-//! are therefore non-negative and conserved after every record and at every marker.
-
-use std::collections::BTreeMap;
+//! in which a logged value wrapped includes its group's checkpoint. Logged cells are therefore
+//! non-negative and conserved after every record and at every marker.
 
 use super::RegionLeader;
 use crate::codec::mix_bits;
@@ -32,11 +30,6 @@ impl FieldStatus {
     #[inline]
     pub fn count_logged_units(&mut self, units: u128) {
         self.border_margin = self.border_margin.saturating_sub_unsigned(units);
-    }
-
-    /// Notes that a checkpoint has changed the settled logged values.
-    pub fn discard_border_margin(&mut self) {
-        self.border_margin = 0;
     }
 }
 
@@ -67,30 +60,25 @@ impl RegionLeader {
     /// Checkpoints the groups in which a logged value wrapped, and checks the balance.
     pub(crate) fn checkpoint_wrapped_fields(&mut self) {
         let logged = &mut self.logged;
-        // For each group, whether a partial checkpoint can suffice.
-        let mut wrapped_groups = BTreeMap::new();
+        let mut quantities = Vec::new();
         for (quantity, field) in self.fields.iter_mut().enumerate() {
             let is_inexact = field.border_margin < -MAX_UNSETTLED_UNITS;
-            let needs_whole_checkpoint = is_inexact || logged.columns.has_wrapped(quantity);
+            if is_inexact {
+                quantities.push(quantity);
+            }
             // Without deferred flow the logged values equal the live ones, which cannot wrap.
             if is_inexact || (field.border_margin < 0 && field.has_deferred_flow) {
                 let margin = logged.columns.settle_column(quantity, &logged.links);
                 field.border_margin = i128::from(margin).min(MAX_UNSETTLED_UNITS);
             }
-            if field.has_deferred_flow && (is_inexact || logged.columns.has_wrapped(quantity)) {
-                *wrapped_groups
-                    .entry(logged.quantities[quantity].checkpoint_group)
-                    .or_insert(self.config.partial_checkpoints) &= !needs_whole_checkpoint;
-            }
         }
-        for (group, permits_partial) in wrapped_groups {
-            let quantities = Vec::from_iter((0..self.fields.len()).filter(|&quantity| {
-                self.fields[quantity].has_deferred_flow
-                    && self.logged.quantities[quantity].checkpoint_group == group
-            }));
-            if !permits_partial || self.checkpoint_overdrafts(&quantities).is_none() {
-                self.checkpoint_groups(|other| other == group);
-            }
+        quantities.extend(logged.columns.list_wrapped_quantities());
+        let groups: Vec<u16> = quantities
+            .iter()
+            .map(|&quantity| logged.quantities[quantity].checkpoint_group)
+            .collect();
+        if !groups.is_empty() {
+            self.checkpoint_groups(|group| groups.contains(&group));
         }
         if let Err(error) = self.logged.columns.check_balance(&self.logged.links) {
             panic!(
@@ -105,8 +93,7 @@ impl RegionLeader {
         for (quantity, field) in self.fields.iter_mut().enumerate() {
             if field.has_deferred_flow && is_selected(logged.quantities[quantity].checkpoint_group)
             {
-                field.has_deferred_flow = false;
-                field.discard_border_margin();
+                (field.has_deferred_flow, field.border_margin) = (false, 0);
                 write_checkpoint_header(quantity, &mut self.record);
                 let values = &self.live_columns[quantity];
                 (logged.columns).encode_checkpoint(

@@ -10,7 +10,6 @@ mod checkpoint;
 mod commands;
 mod escrow;
 mod inbound;
-mod partial_checkpoint;
 mod prefetch;
 
 use std::sync::atomic::AtomicBool;

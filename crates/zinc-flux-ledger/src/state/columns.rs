@@ -272,9 +272,7 @@ impl Columns {
             totals.sum.cast_signed() - (i128::from(totals.wrap_count) << 64),
             false,
         );
-        if differences.as_bytes().len() * 8 > differences.get_length() {
-            self.settle_column(quantity, links);
-        }
+        self.settle_column(quantity, links);
     }
 
     fn record_wraps(&mut self, quantity: usize, sign: Sign, wrap_count: u64) {
@@ -293,33 +291,9 @@ impl Columns {
         }
     }
 
-    /// Returns whether a value of `quantity` has wrapped since the last `check_balance`.
-    pub fn has_wrapped(&self, quantity: usize) -> bool {
-        self.imbalances.contains_key(&quantity)
-    }
-
-    /// Returns the stored values of `quantity`, which are its logged values while it is settled.
-    pub fn get_stored_values(&self, quantity: usize) -> &[u64] {
-        &self.columns[quantity].stored_values
-    }
-
-    /// Returns the border cells of the settled `quantity` whose logged value is negative. It must
-    /// have wrapped only by settling at most 2^62 units.
-    ///
-    /// Each such cell is at least 2^63 and adds 2^64 to the imbalance. If those two counts differ,
-    /// a cell has overflowed or really holds that much, and the result is `None`.
-    pub fn list_overdrawn_cells(&self, quantity: usize, links: &[Link]) -> Option<Vec<usize>> {
-        let Some(&imbalance) = self.imbalances.get(&quantity) else {
-            return Some(Vec::new());
-        };
-        let values = self.get_stored_values(quantity);
-        let mut cells: Vec<usize> = (links.iter().flat_map(|link| &link.local_cells))
-            .map(|&cell| cell as usize)
-            .filter(|&cell| values[cell].cast_signed() < 0)
-            .collect();
-        cells.sort_unstable();
-        cells.dedup();
-        (imbalance == (cells.len() as i128) << 64).then_some(cells)
+    /// Returns the quantities that may need a field checkpoint before the record ends.
+    pub fn list_wrapped_quantities(&self) -> impl Iterator<Item = usize> {
+        self.imbalances.keys().copied()
     }
 
     /// Checks that every wrap since the previous call has been repaired.
