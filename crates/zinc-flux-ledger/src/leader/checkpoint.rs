@@ -73,6 +73,7 @@ impl RegionLeader {
             }
         }
         quantities.extend(logged.columns.list_wrapped_quantities());
+        quantities.retain(|&quantity| self.fields[quantity].has_deferred_flow);
         let groups: Vec<u16> = quantities
             .iter()
             .map(|&quantity| logged.quantities[quantity].checkpoint_group)

@@ -94,6 +94,22 @@ fn overdraft_is_detected_after_sends_without_interior_flow() {
 }
 
 #[test]
+fn spending_a_credit_does_not_checkpoint_other_quantities() {
+    let mut world = create_world(Duration::from_hours(1000));
+    world.regions[1]
+        .commit_tick(|tick| tick.send(LINK, WATER, &[200, 0, 0, 0], &mut [0; 4]))
+        .unwrap();
+    world.exchange_until_idle();
+    world.regions[0].commit_tick(|tick| {
+        tick.apply_deltas(HEAT, 4, &[1, -1]).unwrap();
+        tick.apply_sinks(WATER, "evaporation", 0, &[1200]).unwrap();
+    });
+    assert_eq!(world.regions[0].state.get_cells(WATER).unwrap()[0], 0);
+    assert_eq!(get_logged_sources(&world), [1000; 3]);
+    world.assert_balanced();
+}
+
+#[test]
 fn overdrawn_logged_cell_checkpoints_its_whole_group() {
     let mut world = defer_flow();
     world.regions[0]
