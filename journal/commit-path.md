@@ -5,7 +5,7 @@
 With every `Tuning` optimization on, `exchange_only.toml` took 1.6-1.9 cores at a border p99 of 15-17 ms.
 The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. The next three sections lead to
 version 0.1.0, which reached neither. The [second round](#second-round) reached the latency target, and the [third](#third-round) the capacity target.
-The [fourth](#fourth-round) lowered the CPU by a further 16%.
+The [fourth](#fourth-round) lowered the CPU by a further 16%, and the [fifth](#fifth-round) hardly at all.
 
 Timed figures come from otherwise idle 32-vCPU hosts without AVX-512: three alternating runs of 4 or 6 s,
 with `ticks.slow_hz=1` to shorten the drain. Each comparison had its own host, so rows do not chain.
@@ -217,6 +217,47 @@ The single tick thread costs 0.6 ms of p99, which leaves the latency target with
 | Pinning each node to one CPU | 10% less in three pairs and 1.5% in a fourth, at 1.5 ms more p50. Targets are for unpinned runs |
 | `lazy_follower_delay_ms = 200` | Equal |
 | Followers that apply nothing; credits logged once per second; 32-bit live columns | Not built. Each would give a calculated 5-8%, but slows a failover, repeats credits after one, or changes `get_cells` |
+
+## Fifth round
+
+All figures are from simultaneous runs on a loaded, often contended host with AVX-512. None was confirmed on an idle one, and the CPU target is still missed.
+
+One change was kept. A 1 Hz region logged its interior flow in every tick, although the interval of one second permits one unlogged tick. It now does so in every
+second tick. One pair gave 2.6% less CPU, of which about 1.5% is in the checkpoint functions. I had estimated 3.5%, but the cost follows the changed
+values more than the scanned ones. A failover of such a region can now rewind one tick.
+
+### The tick thread as the I/O thread
+
+Pinning a node's tick thread and its primary I/O thread to one CPU saved 6-12% in eight rounds, and pinning them to two CPUs saved nothing. I took
+that for cache locality, and built it without pinning in `016d121`: the host's thread serves the sockets inside `wait_for_lifecycle_events`, and the primary
+thread only writes the log.
+
+| Variant, four rounds with all at once | Cores, mean |
+|---|---|
+| Unchanged | 1.56 |
+| Pinned to one CPU | 1.42 |
+| The host's thread handles everything but the write | 1.58 |
+| The writing thread also handles its own sync | 1.59 |
+
+It was reverted. Running the node became 1% cheaper and ticks not at all, while each sync took two more wake-ups. A third to a half of the gain from pinning is in the
+kernel, where a wake-up on the same CPU needs no interrupt. The remainder is spread evenly.
+
+A small program explained why locality gains so little here. It updated 0.8 to 12 MB once per frame. Without a pause, 196 KB took 3-4 µs up to a total of 6 MB. After a sleep of 13 ms
+it took 14-24 µs at every size. On these virtual machines no cache survives a frame, whichever thread runs.
+
+| Attempt | Result |
+|---|---|
+| Reversing the order of regions in every second frame, in that program | Equal, for the same reason |
+| An AVX-512 kernel without branches for every block of lanes | Backlogs from 2% to 5% slower |
+| Skipping the hints that the previous tick has already issued | Equal |
+| No rollback log for fluxes, as an upper bound | 5% of a tick in one run and 1% in the next. A packed log was equal, and non-temporal stores 4% slower |
+| Prefetching the generator's next fluxes; reusing its buffer of accepted amounts | 3% of a tick, then equal; 2% slower |
+| `FALLOC_FL_WRITE_ZEROES` instead of zero-filling | Not built. The virtual disk does not support it |
+
+A trace counted 7.8 wake-ups of the I/O threads per node and frame: 4.2 for packets, 1.6 for syncs, 1.1 for timers and 0.9 for the batch. On a contended host, `zirconia.toml`
+had 37,000 per second, by subtraction about 9,000 of them for frames, because slow commits turn frame polling off. That is one reason why it misses its CPU target there.
+
+The largest finding was that [longer runs cost more](drained-borders.md).
 
 ## A 30 s against a 300 s partition
 
