@@ -308,3 +308,42 @@ fn staged_tick_commits_even_if_the_host_never_flushes() {
     cluster.run_for(Duration::from_millis(120));
     assert_eq!(cluster.read_status(REGION_0).tick, tick_number);
 }
+
+#[test]
+fn slow_region_rewinds_at_most_one_tick_in_a_failover_and_none_in_a_handover() {
+    let mut cluster = TestCluster::with_world(3, 3, 1.0);
+    let get_tick_and_flow = |cluster: &mut TestCluster, leader| {
+        let state = cluster.get_core(leader).get_region_state(REGION_0).unwrap();
+        let flow = state.get_cells(ORE).unwrap()[6] - INITIAL_CELL_VALUE;
+        (state.get_tick(), flow)
+    };
+    let (mut previous_total, mut max_rewound_count) = (0, 0);
+    for index in 0..120 {
+        cluster.run_for(Duration::from_millis(3000 + index * 137 % 2000));
+        let (old_leader, is_planned) = (cluster.wait_for_leader(REGION_0), index % 3 == 0);
+        let leader = if is_planned {
+            cluster.wait_for(|cluster| {
+                let now = cluster.get_now();
+                cluster.get_core(old_leader).resign_region(now, REGION_0);
+                (cluster.find_leader(REGION_0)).filter(|&leader| leader != old_leader)
+            })
+        } else {
+            cluster.kill_process(old_leader);
+            wait_for_successor(&mut cluster, REGION_0, old_leader)
+        };
+        // Each tick moves one unit, so the difference counts the ticks that were ever rewound.
+        let (tick, flow) = get_tick_and_flow(&mut cluster, leader);
+        let rewound_count = tick - flow - previous_total;
+        assert!(
+            rewound_count <= u64::from(!is_planned),
+            "leader change {index}: rewound_count {rewound_count}"
+        );
+        previous_total += rewound_count;
+        max_rewound_count = max_rewound_count.max(rewound_count);
+        if !is_planned {
+            cluster.start_node(old_leader);
+        }
+    }
+    assert_eq!(max_rewound_count, 1);
+    cluster.assert_balanced(cluster.get_gateway());
+}
