@@ -155,13 +155,16 @@ impl Leadership {
             | RegionRequest::ReadFeed { .. }
             | RegionRequest::Reconcile(
                 _,
-                ReconcileStep::Inspect | ReconcileStep::PlanOutbound(_),
+                ReconcileStep::Inspect
+                | ReconcileStep::PlanOutbound(_)
+                | ReconcileStep::ReadGeneration,
             ) => self.begin_read(context, reply_to, request),
             RegionRequest::ExecuteCommands(_)
             | RegionRequest::SetTickRate(_)
             | RegionRequest::ResumeTicks
             | RegionRequest::AddQuantities(_)
             | RegionRequest::ReconcileLink { .. }
+            | RegionRequest::ReconcileInGeneration(..)
             | RegionRequest::Reconcile(..) => self.write_queue.push(reply_to, request),
         };
         if let Err(error) = result {

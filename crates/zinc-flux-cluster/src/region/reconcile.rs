@@ -2,18 +2,21 @@
 //!
 //! Invariant: each step starts after the previous one has committed, and the receiver stays halted
 //! until the last. An interrupted reconciliation can therefore be repeated from the start.
+//! Each write requires the generation that the coordinator read before the halt, so the delayed
+//! steps of a paused or partitioned coordinator fail once another attempt has begun.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{
-    Direction, HaltCause, LinkExchange, LinkId, QuantityId, ReceiverState, Reconciliation,
-    RegionId, RegionLeader, RegionState,
+    LinkExchange, LinkId, QuantityId, ReceiverState, Reconciliation, RegionId, RegionLeader,
+    RegionState,
 };
 
 use super::leadership::DeferredResponse;
 use super::{RegionRequest, RegionResponse, get_group_id};
 use crate::context::Context;
+use crate::control::ControlError;
 use crate::request::{Destination, ReplyTo, Requester};
 use crate::{Request, RequestError, RequestId, RequestResult, Response};
 
@@ -56,6 +59,8 @@ pub enum ReconcileStep {
     ResumeOutbound(Box<ReceiverState>),
     /// Resumes the receiving end. Returns `Resumed`.
     ResumeInbound(Box<Reconciliation>),
+    /// Returns `Generation`.
+    ReadGeneration,
 }
 
 /// The result of a [`ReconcileStep`].
@@ -72,6 +77,8 @@ pub enum ReconcileReply {
     Plan(Reconciliation),
     /// The receiving end runs again.
     Resumed,
+    /// The link's generation in this region.
+    Generation(u32),
 }
 
 fn find_link(state: &RegionState, peer: RegionId) -> Result<LinkId, RequestError> {
@@ -94,6 +101,9 @@ impl ReconcileStep {
         peer: RegionId,
     ) -> Result<ReconcileReply, RequestError> {
         let link = find_link(state, peer)?;
+        if let Self::ReadGeneration = self {
+            return Ok(ReconcileReply::Generation(state.get_link_generation(link)));
+        }
         if let Self::PlanOutbound(applied) = self {
             let plan = state.plan_reconciliation(link, &applied);
             return plan
@@ -108,19 +118,28 @@ impl ReconcileStep {
         })
     }
 
+    /// A coordinator of version 0.1 sends no `expected_generation`.
     pub(super) fn execute_write(
         self,
         leader: &mut RegionLeader,
         state: &RegionState,
         peer: RegionId,
+        expected_generation: Option<u32>,
     ) -> Result<DeferredResponse, RequestError> {
         let link = find_link(state, peer)?;
+        let generation = (leader.get_link_generation(link)).map_err(RequestError::from_invalid)?;
+        if expected_generation.is_some_and(|expected| expected != generation) {
+            return Err(RequestError::Control(ControlError::Unavailable(format!(
+                "another reconciliation changed the link of region {} to region {peer}; retry",
+                state.get_id()
+            ))));
+        }
         let defer_reply =
             |reply| DeferredResponse::Ready(RegionResponse::ReconcileReply(Box::new(reply)));
         let defer_read = |step| DeferredResponse::Read(RegionRequest::Reconcile(peer, step));
         let response = match self {
             Self::HaltInbound => leader
-                .halt_link(link, Direction::Inbound, HaltCause::Operator)
+                .begin_reconciliation(link)
                 .map(|()| defer_read(Self::Inspect)),
             Self::ResumeOutbound(applied) => leader
                 .reconcile_outbound(link, &applied)
@@ -128,7 +147,7 @@ impl ReconcileStep {
             Self::ResumeInbound(plan) => leader
                 .reconcile_inbound(link, &plan)
                 .map(|()| defer_reply(ReconcileReply::Resumed)),
-            Self::Inspect | Self::PlanOutbound(_) => Ok(defer_read(self)),
+            Self::Inspect | Self::PlanOutbound(_) | Self::ReadGeneration => Ok(defer_read(self)),
         };
         response.map_err(RequestError::from_invalid)
     }
@@ -142,6 +161,8 @@ struct ReconcileTask {
     inspected_count: usize,
     /// By sending side, whether that link is halted and not yet reconciled.
     is_link_pending: [bool; 2],
+    /// By side, the generation that the next write requires. Both are read again for each link.
+    generations: [Option<u32>; 2],
     report: ReconciliationReport,
 }
 
@@ -176,14 +197,34 @@ impl ReconcileTask {
                 }
             }
             ReconcileReply::Resumed => self.report.is_applied = true,
+            ReconcileReply::Generation(generation) => {
+                self.generations[side] = Some(generation);
+                // The receiver is read first, so the second reply leads back to it.
+                let step = match self.generations[other_side] {
+                    None => ReconcileStep::ReadGeneration,
+                    Some(_) => ReconcileStep::HaltInbound,
+                };
+                return Some((other_side, step));
+            }
         }
+        self.generations = [None; 2];
         let sending_side = self.is_link_pending.iter_mut().position(std::mem::take)?;
         let step = if self.is_dry_run {
             ReconcileStep::Inspect
         } else {
-            ReconcileStep::HaltInbound
+            ReconcileStep::ReadGeneration
         };
         Some((1 - sending_side, step))
+    }
+
+    fn build_request(&mut self, side: usize, step: ReconcileStep) -> RegionRequest {
+        let peer = self.regions[1 - side];
+        // Once the generation of `side` is known, every step is a write, which increments it.
+        let Some(generation) = self.generations[side] else {
+            return RegionRequest::Reconcile(peer, step);
+        };
+        self.generations[side] = Some(generation.wrapping_add(1));
+        RegionRequest::ReconcileInGeneration(peer, step, generation)
     }
 
     fn record_discrepancies(&mut self, from: RegionId, to: RegionId, plan: &Reconciliation) {
@@ -227,6 +268,7 @@ impl Reconciler {
             is_dry_run,
             inspected_count: 0,
             is_link_pending: [false; 2],
+            generations: [None; 2],
             report: ReconciliationReport::default(),
         };
         self.send_step(context, task, 0, ReconcileStep::Inspect);
@@ -258,14 +300,11 @@ impl Reconciler {
     fn send_step(
         &mut self,
         context: &mut Context,
-        task: ReconcileTask,
+        mut task: ReconcileTask,
         side: usize,
         step: ReconcileStep,
     ) {
-        let (region, request) = (
-            task.regions[side],
-            RegionRequest::Reconcile(task.regions[1 - side], step),
-        );
+        let (region, request) = (task.regions[side], task.build_request(side, step));
         let (destination, timeout) = (
             Destination::Leader(get_group_id(region)),
             request.get_timeout(),

@@ -105,6 +105,9 @@ pub enum RegionRequest {
         /// The index of the first byte.
         offset: usize,
     },
+    /// Like `Reconcile` with a step that writes, but fails unless the link has the given generation.
+    #[doc(hidden)]
+    ReconcileInGeneration(RegionId, ReconcileStep, u32),
 }
 
 fn estimate_size(command: &Command) -> usize {

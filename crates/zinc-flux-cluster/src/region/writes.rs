@@ -161,7 +161,12 @@ fn execute_write(
             });
             return Ok(DeferredResponse::Read(request));
         }
-        RegionRequest::Reconcile(peer, step) => return step.execute_write(leader, state, peer),
+        RegionRequest::Reconcile(peer, step) => {
+            return step.execute_write(leader, state, peer, None);
+        }
+        RegionRequest::ReconcileInGeneration(peer, step, generation) => {
+            return step.execute_write(leader, state, peer, Some(generation));
+        }
         RegionRequest::SetTickRate(tick_rate) => leader.set_tick_rate(tick_rate),
         RegionRequest::AddQuantities(entries) => {
             let (registry, bounds): (Vec<_>, Vec<_>) = entries.into_iter().unzip();

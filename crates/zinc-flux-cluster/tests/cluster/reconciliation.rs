@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{ReconciliationReport, RegionRequest, RegionResponse};
-use zinc_flux_ledger::RegionId;
+use zinc_flux_cluster::{
+    ReconcileReply, ReconcileStep, ReconciliationReport, RegionRequest, RegionResponse, Request,
+};
 use zinc_flux_ledger::audit::AuditVerdict;
+use zinc_flux_ledger::{Operation, RegionId};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::harness::TestCluster;
-use crate::player::{REGION_0, expect_variant};
+use crate::player::{PLAYER, REGION_0, expect_variant, mine_ore};
 
 const INTACT_REGION: RegionId = RegionId(2);
 const ROLLED_BACK_REGION: RegionId = RegionId(3);
@@ -26,13 +28,8 @@ fn reconcile_border(cluster: &mut TestCluster, is_dry_run: bool) -> Reconciliati
     )
 }
 
-#[test]
-fn logs_duplicated_units_and_resumes_the_border() {
-    let mut cluster = TestCluster::with_world(6, 4, 60.0);
-    assert_eq!(
-        reconcile_border(&mut cluster, false),
-        ReconciliationReport::default()
-    );
+/// Rolls all replicas of `ROLLED_BACK_REGION` back, and waits until a link halts.
+fn halt_border(cluster: &mut TestCluster) {
     let old_images =
         [3, 4, 5].map(|node| (node, cluster.nodes[node as usize].disk.capture_image()));
     cluster.run_for(Duration::from_secs(2));
@@ -48,6 +45,16 @@ fn logs_duplicated_units_and_resumes_the_border() {
             .iter()
             .any(|link| link.is_halted)
     });
+}
+
+#[test]
+fn logs_duplicated_units_and_resumes_the_border() {
+    let mut cluster = TestCluster::with_world(6, 4, 60.0);
+    assert_eq!(
+        reconcile_border(&mut cluster, false),
+        ReconciliationReport::default()
+    );
+    halt_border(&mut cluster);
 
     let plan = reconcile_border(&mut cluster, true);
     assert!(plan.was_halted && !plan.is_applied);
@@ -67,6 +74,72 @@ fn logs_duplicated_units_and_resumes_the_border() {
         audit.quantities[0].source_total,
         report.discrepancies[0].source_total
     );
+}
+
+#[test]
+fn paused_coordinator_does_not_undo_a_later_reconciliation() {
+    let request = RegionRequest::ReconcileLink {
+        peer: INTACT_REGION,
+        is_dry_run: false,
+    };
+    let request = Request::Region(ROLLED_BACK_REGION, request);
+    let carry_player = |to_region| Operation::Carry {
+        account: PLAYER,
+        to_region,
+    };
+    for pause_time_ms in 0..45 {
+        let mut cluster = TestCluster::with_world(6, 4, 60.0);
+        halt_border(&mut cluster);
+        let coordinator = cluster.wait_for_leader(ROLLED_BACK_REGION);
+        cluster.submit_request(coordinator, request.clone());
+        cluster.run_for(Duration::from_millis(pause_time_ms));
+        cluster.nodes[coordinator as usize].stall_ms = 100;
+        cluster.run_for(Duration::from_secs(2));
+        cluster.execute_request(0, request.clone()).unwrap();
+        for (region, operation) in [
+            (ROLLED_BACK_REGION, mine_ore(5)),
+            (ROLLED_BACK_REGION, carry_player(INTACT_REGION)),
+            (INTACT_REGION, carry_player(ROLLED_BACK_REGION)),
+        ] {
+            let commands = vec![cluster.build_command(0, operation)];
+            let request = Request::Region(region, RegionRequest::ExecuteCommands(commands));
+            cluster.execute_request(0, request).unwrap();
+            cluster.run_for(Duration::from_millis(200));
+        }
+        cluster.nodes[coordinator as usize].stall_ms = 0;
+        cluster.run_for(Duration::from_secs(1));
+        let audit = cluster.run_audit(0, false).result;
+        assert_eq!(
+            audit.verdict,
+            AuditVerdict::Balanced,
+            "pause_time_ms {pause_time_ms}"
+        );
+        assert_eq!(cluster.read_player_balance(ROLLED_BACK_REGION), 5);
+    }
+}
+
+#[test]
+fn repeated_halt_refuses_the_last_step_of_an_earlier_attempt() {
+    let mut cluster = TestCluster::with_world(6, 4, 60.0);
+    let mut execute_step = |step, generation| {
+        let request = RegionRequest::ReconcileInGeneration(ROLLED_BACK_REGION, step, generation);
+        let response = cluster
+            .execute_region_request(INTACT_REGION, request)
+            .ok()?;
+        Some(*expect_variant!(response, RegionResponse::ReconcileReply))
+    };
+    for generation in 0..2 {
+        assert!(matches!(
+            execute_step(ReconcileStep::HaltInbound, generation),
+            Some(ReconcileReply::Border {
+                is_inbound_halted: true,
+                ..
+            })
+        ));
+    }
+    assert!(execute_step(ReconcileStep::ResumeInbound(Box::default()), 1).is_none());
+    assert!(reconcile_border(&mut cluster, false).is_applied);
+    cluster.assert_balanced(0);
 }
 
 #[test]

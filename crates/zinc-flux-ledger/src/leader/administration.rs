@@ -149,6 +149,28 @@ impl RegionLeader {
         self.links[index] = LeaderLink::new(&self.logged.links[index]);
     }
 
+    /// Returns the generation of `link`, including the steps that have not committed yet.
+    pub fn get_link_generation(&self, link: LinkId) -> Result<u32, WriteError> {
+        Ok(self.logged.links[self.check_link(link)?].generation)
+    }
+
+    /// Halts the receiving end of `link` in a new generation. A halted end keeps its cause.
+    pub fn begin_reconciliation(&mut self, link: LinkId) -> Result<(), WriteError> {
+        let index = self.check_link(link)?;
+        let cause = self.logged.links[index].inbound.halt_cause;
+        // Without totals, this event only increments the generation and clears the halt.
+        let event = Event::ReconcileInbound {
+            link,
+            parcel_totals: Vec::new(),
+        };
+        self.append_reconciliation(link, &event);
+        self.halt_link(
+            link,
+            Direction::Inbound,
+            cause.unwrap_or(HaltCause::Operator),
+        )
+    }
+
     /// Reconciles and resumes the sending end of `link`. `receiver` is committed state, read after
     /// the receiver's inbound halt committed.
     pub fn reconcile_outbound(

@@ -6,8 +6,9 @@
 //! 2. The sender raises `sent` to those counters and logs the duplicated units as a source.
 //! 3. The receiver logs parcels that no longer exist anywhere as a sink, and resumes.
 //!
-//! Repeating the steps is harmless. A retained parcel whose delivery is uncertain is delivered
-//! again, because a duplicate is logged and an account cannot be replaced.
+//! Repeating the steps from the first is harmless. Each changes its end's generation, so that a caller
+//! can refuse the delayed steps of an earlier attempt. A retained parcel whose delivery is uncertain
+//! is delivered again, because a duplicate is logged and an account cannot be replaced.
 
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +74,15 @@ fn check_lanes(
 }
 
 impl RegionState {
+    /// Returns the generation of `link`, which each reconciliation step in this region increments.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the region has no such link.
+    pub fn get_link_generation(&self, link: LinkId) -> u32 {
+        self.links[usize::from(link.0)].generation
+    }
+
     /// Returns the inbound end of `link`, for its sender's reconciliation.
     ///
     /// # Panics
