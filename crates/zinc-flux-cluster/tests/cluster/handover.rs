@@ -144,6 +144,25 @@ fn lost_acknowledgement_without_the_third_replica_costs_a_few_round_trips() {
 }
 
 #[test]
+fn successor_repeats_no_acknowledgement_before_its_sync() {
+    let mut cluster = TestCluster::with_world(3, 3, 60.0);
+    cluster.kill_process(2);
+    cluster.is_ticking = false;
+    cluster.run_for(Duration::from_millis(500));
+    let sync_latency = Duration::from_millis(60);
+    cluster.nodes[1].sync_latency = sync_latency;
+    let start_time = cluster.time;
+    let commands = vec![cluster.build_command(0, mine_ore(5))];
+    let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands));
+    let id = cluster.submit_request(0, request);
+    cluster.run_step();
+    assert_eq!(release_region(&mut cluster), 0);
+    cluster.wait_for_response(id).unwrap();
+    let latency = cluster.time - start_time;
+    assert!(latency >= sync_latency, "latency {latency:?}");
+}
+
+#[test]
 fn shutdown_with_lost_and_late_packets_waits_for_the_successor() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     degrade_network(&mut cluster);
