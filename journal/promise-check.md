@@ -176,3 +176,40 @@ of the second finding; every other check of theirs passed.
 |---|---|---|
 | A successor that was paused during a handover later deposed the resumed leader, and 15 ticks of interior flow were rewound | Reading the code, then the same test on both commits. The promise check cannot see it, because its quantity has no interior flow | [A new term begins](handover.md#a-request-that-outlived-its-handover). The test of the timeout keeps its limit and expects that term; the change was reviewed independently |
 | A node with an empty disk that has not reached a peer answers `status` with no world, and advises `init` | The wrapper's failure | None. The message is in `d50efbc` too. In a test, `init` refused while the peers were down, and the world then recovered whole |
+
+## The check of `c916d86`
+
+It covers the changes since `cbe47b3`, from which the upgrades start. No run reported a violation. Runs on one host took 240 or 300 s,
+with the data in memory. The last three rows repeat the check for 180 s on `1adfac0`, which has the fix below.
+
+| Run | Seeds | Faults | Commands | Reads | Added moves |
+|---|---|---|---|---|---|
+| 1 node, plain and upgrade | 603004, 198759 | 144 | 71,085 | 71,402 | |
+| 3 nodes, plain and busy | 856779, 829151 | 150 | 49,566 | 52,416 | |
+| 5 nodes | 335947, 577071 | 139 | 46,737 | 46,825 | |
+| 3 and 5 nodes, upgrade | 257448, 72736 | 130 | 49,693 | 49,184 | |
+| 3 nodes (busy) and 5 nodes, handovers | 552581, 448588 | 78 | 53,862 | 57,405 | 978 |
+| 3 nodes and 5 nodes (busy), mixed | 349881, 346045 | 79 | 63,222 | 67,391 | 1,213 |
+| 5 machines, handovers | 640177 | See below | 6,760 | 6,761 | 608 |
+| 3 machines, busy, handovers, upgrade of one node | 218846 | See below | 5,994 | 6,099 | 723 |
+| Fixed, 1 node | 474112 | 42 | 26,511 | 26,695 | |
+| Fixed, 3 nodes, upgrade | 264020 | 55 | 19,928 | 19,982 | |
+| Fixed, 5 nodes, handovers | 504056 | 20 | 25,668 | 26,077 | 487 |
+
+Two worlds shared five virtual machines for 250 s. Their faults were five power losses of one machine and three of all, three partitions
+(two-way, one-way and partial), packet loss, duplication and reordering, a slow disk, a pause, two SIGTERMs and an emptied data directory.
+No clock was stepped and no machine destroyed.
+
+| Other check | Result |
+|---|---|
+| `mutate`, on the history of seed 335947 | 22 of 22 detected |
+| Simulator, seeds 620,000 to 659,999, and 660,000 to 679,999 after the fix | None failed |
+| Deliberate bugs, after the fix | 14 of 14 caught. The rarest fails 20 of 2,000 seeds |
+| Stored feed | With 42,720 commands, so that entries were evicted and archived, each build read the same feed from the other's data directory and backup |
+| A 1 Hz region, in virtual time | 80 failovers rewound at most one tick each, and 40 handovers none |
+| The benchmark's date of a disk fault | With 400 ms added to the damage, `survives_disk_faults` fails in the old order and passes in the new one. The test is unchanged, and an earlier date cannot shorten a measured pause |
+
+| Finding | How it was found | Change |
+|---|---|---|
+| A node that was paused during `link reconcile` later applied its outdated counters. If the repair had been repeated and an account had crossed the border meanwhile, the link halted again and the audit failed. The defect is older, but the client now repeats a repair after 6 s | Asking which long requests are safe to repeat, then pausing the coordinator at each millisecond: 14 of 90 cases failed. The promise check halts no link, so it cannot see this | Each write requires the link generation that was read before the halt. A deadline was rejected, because it would not stop a delayed packet |
+| No test of the cluster or replication crates failed when a successor repeated its acknowledgement before its sync | Removing the condition | A test. The code was correct |
