@@ -127,6 +127,54 @@ Without it, each of the four combinations of leader and successor paused for at 
 
 **Simulation.** Before `cbe47b3`, no seed failed of 400,000 to 449,999, nor of 1,600 schedules that restart or roll back voters within milliseconds of a handover.
 
+## The remaining misses
+
+The misses on the shared disk were blamed on that disk. A temporary build logged each stage of a handover, each lock hold above 4 ms and each sync above 5 ms. Separate
+processes logged their own slow synced writes and late wake-ups. The runs were those of 65 s with packet loss, on the shared disk of a loaded host. There were three causes.
+
+### Huge page faults
+
+In the first six runs, 32 of 778 handovers missed. None overlapped a disk stall for more than 11 ms, but all overlapped lock holds of 10-40 ms: in the old leader's checkpoint,
+in the followers, and in `Leadership::new`, whose median is 0.2 ms. This virtual machine returns free memory to its host. A probe's first write to a huge page took 0.2 ms if
+the page had been used recently, and 10-11 ms otherwise. A young heap takes two or three such faults in turn.
+
+| Variant; pairs ran at once | Above 50 ms | p99, ms | Lock holds above 8 ms, per run |
+|---|---|---|---|
+| No huge pages | 0 of 385 | 43 | |
+| No purges | 5 of 395 | 50 | |
+| A thread allocates, writes and frees 7 MiB every 0.5 s | 0 of 388 | 36 | 32-85 |
+| Without it | 6 of 390 | 52 | 115-152 |
+| Adopted: 6 MiB every second, of which a third stays allocated so that none is purged | 1 of 534, the next cause | 34 | 19-55 |
+| Without it | 1 of 525, a disk stall | 41 | 52-107 |
+
+The thread adds 7 MiB to a node. On `exchange_only.toml`, whose heap grows throughout, it used 0.1-0.3% of the CPU samples in three runs and 1.3% in a fourth; those should mostly be faults that
+another thread would take. Six pairs on the loaded host, with all changes of `bfe7cdf`, used 0.90-1.04 cores before and 0.90-1.00 after, with means of 0.954 and 0.964. That cannot resolve 1%.
+A reserve that only a handover frees was not built, because a follower allocates before it knows of the handover.
+
+### A lost acknowledgement without the third replica
+
+One election took 42 ms with no stall, while the third replica was restarting. The old leader's vote is then required, and it defers that vote until its last entry commits. The
+successor acknowledged that entry only once: after its campaign begins, it answers a repeated append with the newer term. A lost acknowledgement thus cost the whole deferral of 100 ms.
+
+The candidate now repeats the acknowledgement with its vote requests, once its log is durable. It does so only if its log ends with the named entry of the old term, so the
+message duplicates one that it has sent. In virtual time, 2,000 lossy handovers with one replica down gave:
+
+| | p50, p99, maximum, ms | Above 50 ms |
+|---|---|---|
+| Before | 23, 131, 412 | 167 |
+| After | 21, 38, 45 | 0 |
+
+No simulator seed failed of 560,000 to 589,999.
+
+### Disk stalls
+
+With both changes, 17 of 1,037 handovers missed on the shared disk, in three of eight runs, and none of 1,050 on tmpfs. For 77-96% of each missed pause, the separate process's synced write
+was blocked too, and no lock hold overlapped. In the three episodes that were listed in full, the syncs of all 12 nodes waited together, so no region committed. Twelve misses were one shutdown during
+consecutive stalls of 60-100 ms, and took 158-575 ms. Both sets used the logging build.
+
+Three soaks of `bfe7cdf` had no miss in 1,412 planned handovers outside faults. During faults, one region was released and resumed on the same node after 103 ms, while a wiped node was down; that was not examined.
+Other pauses above 50 ms fell into one-way partitions.
+
 ## Not built
 
 | Option | Why not |

@@ -127,7 +127,48 @@ Nothing was changed, because each remedy costs more than it saves:
 | Storing feeds and keys outside the snapshots | This is the real remedy for the first cause, and needs a new disk format and a new snapshot transfer. |
 
 Three 30-minute runs of `a2ad7b9` (seeds 8201-8203, in [performance.md](../docs/performance.md#simulation-and-long-runs)) had no disk growth after minute 20. Nothing in the
-log's policy had changed, so that is within the variation of placement and no gain. Their RSS rose by 9%, 5% and 3%, which was not examined.
+log's policy had changed, so that is within the variation of placement and no gain. Their RSS rose by 9%, 5% and 3%, which the next section examines.
+
+## Why RSS rose after minute 20
+
+A build of `3d781d9` sampled allocations with their stacks, and logged mimalloc's arena map and the resident pages. Every run had seed 9101, on tmpfs and four
+vCPUs of a loaded host. Compilers on the same vCPUs caused moves off slow nodes, in the runs without faults too. Cells are MiB at minutes 15, 20, 25 and 30.
+Code adds 206-223 MiB to the anonymous RSS.
+
+| Build | Run | Allocated | Anonymous RSS |
+|---|---|---|---|
+| Before | Faults | 297, 318, 320, 319 | 765, 851, 839, 840 |
+| | No faults | 287, 309, 299, 306 | 780, 920, 932, 923 |
+| | Faults, no huge pages | 303, 310, 312, 318 | 520, 527, 556, 558 |
+| Feed in chunks | Faults | 228, 224, 231, 237 | 700, 761, 764, **826** |
+| | No faults | 227, 230, 232, 234 | 629, 691, 707, 707 |
+| | Faults, purges of 64 KiB | 231, 227, 233, 233 | 526, 574, 577, **630** |
+
+Nothing leaks. **A process keeps the RSS of its highest load**, because mimalloc releases only whole huge pages, and one live block pins one. A node
+whose replicas had moved away had 7 MiB allocated and 87 MiB resident. Every move raises its target and leaves its source unchanged, and only a restart resets a node.
+The faults at minutes 13, 19 and 26 move replicas, so all runs peak there. The window of minute 20 follows a rolling restart and that of minute 30 contains a peak, which accounts for
+part of the rise. The product made the peaks and the pinning worse in two ways:
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| A feed entry had its own allocation and a 48-byte slot in a queue that doubles. `RegionLeader::new` cloned every entry and dropped the copy, which left a reference count allocated for each. Feeds were 137 of 320 MiB. | Entries share chunks of 8 KiB, and clones share the chunks. | 85 MiB allocated; the table above |
+| A replay allocated each entry separately, with peaks of up to 209 MiB that grow with the log. The starting thread's pages for each size class ended up spread over that range. A restarted node then had 86-109 MiB resident for 20-31 allocated. | Entries share buffers, and a snapshot is reserved once. | 417 to 388 MiB |
+| | The replay runs on a thread that exits, which frees its pages. | 417 to 388 MiB |
+
+The last two figures are the anonymous RSS of six restarted nodes, in single runs of 178 s with five times the commands. The run with both changes had another placement
+and is not comparable.
+
+Wrong guesses were `RecordArena` chunks, which hold 5-10 MiB in all, retained buffer capacities, and that the chunked feed alone would flatten the curve: its run rose by 7% of RSS.
+
+| Not adopted | Why not |
+|---|---|
+| Purges of 64 KiB (`MIMALLOC_ARENA_PURGE_MIN_SIZE=64`) | They split huge pages, and `khugepaged` refills the holes: single nodes jumped by 20-28 MiB with no allocation. Six runs shared that thread here, so a dedicated machine would lose the gain sooner. |
+| Fewer size classes above 10 KiB | Four threads hold a 512 KiB page for each of 12 classes, 20 MiB per node for 1 MiB of data. It is constant after the first minutes, and needs another allocator build. |
+| Purging a free huge page of which only a part was ever used | The arena map shows that mimalloc never does, contrary to the guess dismissed above; that test had no large replay. It is 2-10 huge pages per node, and needs a change in mimalloc. |
+| A smaller multiple on disk | No new option was found; the table above still applies. |
+
+Three runs of `bfe7cdf` (seeds 9301-9303, in [performance.md](../docs/performance.md#simulation-and-long-runs)) ended at 982, 918 and 980 MiB, against 1,161, 1,083 and 979 before, although the
+[prefault thread](handover.md#the-remaining-misses) adds 7 MiB per node. They rose by 2.1%, 0.5% and 4.1% after minute 20. With such a spread, three runs do not prove a smaller slope. No run of this build was longer.
 
 ## First measurements
 
