@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::vec::Drain;
 
 use anyhow::Context;
 use rustix::process::Signal;
@@ -19,6 +20,9 @@ use crate::node::{NodeSettings, NodeUpdate};
 
 /// The memory of all output rings of a host. A node blocks if its ring fills between two polls.
 const TOTAL_RING_BYTES: usize = 32 << 20;
+/// Decoded observations are many times larger than encoded ones. The page faults of decoding all
+/// rings at once would let them fill again.
+const FULL_BATCH_LENGTH: usize = 4096;
 const QUOTED_LOG_LINE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,10 +98,16 @@ impl LocalNodes {
         })
     }
 
-    /// Returns the observations since the previous call.
-    pub fn poll_observations(&mut self) -> anyhow::Result<Vec<Observation>> {
+    /// Passes the observations since the previous call to `handle_batch`, in at least one batch.
+    pub fn poll_observations(
+        &mut self,
+        mut handle_batch: impl FnMut(Drain<Observation>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let mut restarting_nodes = Vec::new();
         for (&index, node) in &mut self.nodes {
+            if self.observations.len() >= FULL_BATCH_LENGTH {
+                handle_batch(self.observations.drain(..))?;
+            }
             let Some(mut process) = node.process.take() else {
                 continue;
             };
@@ -118,7 +128,7 @@ impl LocalNodes {
         restarting_nodes
             .into_iter()
             .try_for_each(|index| self.start_node(index))?;
-        Ok(std::mem::take(&mut self.observations))
+        handle_batch(self.observations.drain(..))
     }
 
     /// Kills every node, and returns the remaining observations.

@@ -58,8 +58,10 @@ pub fn supervise_nodes(
     let mut has_started_clients = false;
     while !state.lock_progress().is_finished {
         state.check_interruption()?;
-        state.record_observations(nodes.poll_observations()?);
-        update_progress()?;
+        nodes.poll_observations(|observations| {
+            state.record_observations(observations);
+            update_progress()
+        })?;
         let clock = state.lock_progress().clock;
         let mut delay = Duration::MAX;
         if let Some(clock) = clock {
