@@ -18,6 +18,9 @@ pub use observation::*;
 /// A fault takes effect up to this long after its recorded start, so a commit may follow that start.
 pub const MAX_INJECTION_DELAY_US: u64 = 50_000;
 
+/// A region begins with room for one to two times this many ticks and events.
+const MIN_REGION_CAPACITY: usize = 16;
+
 /// Converts a run time to the unit of observations.
 pub fn to_microseconds(time: Duration) -> u64 {
     time.as_micros() as u64
@@ -56,20 +59,15 @@ impl History {
     /// Appends `observation`.
     pub fn record(&mut self, observation: Observation) {
         match observation {
-            Observation::Tick(tick) => self
-                .regions
-                .entry(tick.region)
-                .or_default()
-                .ticks
-                .push(tick),
+            Observation::Tick(tick) => self.get_region_mut(tick.region).ticks.push(tick),
             Observation::Region(observation) => {
-                let region = self.regions.entry(observation.region).or_default();
+                let region = self.get_region_mut(observation.region);
                 if let RegionEvent::Acquired { term, .. } = observation.event {
                     region.leader = region.leader.max(Some((term, observation.node)));
                 }
                 region.events.push(observation);
             }
-            Observation::Cut(cut) => self.regions.entry(cut.region).or_default().cuts.push(cut),
+            Observation::Cut(cut) => self.get_region_mut(cut.region).cuts.push(cut),
             Observation::Command(command) => self.commands.push(command),
             Observation::Reply(reply) => self.replies.push(reply),
             Observation::Audit(audit) => self.audits.push(audit),
@@ -122,6 +120,16 @@ impl History {
     pub(crate) fn has_lost_players(&self, plan: &Plan, region: RegionId) -> bool {
         (self.truncated_hosts.iter())
             .any(|&(index, count)| plan.get_player_host_index(region, count) == index)
+    }
+
+    fn get_region_mut(&mut self, region: RegionId) -> &mut RegionHistory {
+        // With equal capacities, all regions would reallocate at once and stall a running benchmark.
+        let capacity = MIN_REGION_CAPACITY + region.0 as usize % MIN_REGION_CAPACITY;
+        self.regions.entry(region).or_insert_with(|| RegionHistory {
+            ticks: Vec::with_capacity(capacity),
+            events: Vec::with_capacity(capacity),
+            ..RegionHistory::default()
+        })
     }
 
     pub(crate) fn get_region(&self, region: RegionId) -> &RegionHistory {
