@@ -220,7 +220,7 @@ The single tick thread costs 0.6 ms of p99, which leaves the latency target with
 
 ## Fifth round
 
-All figures are from simultaneous runs on a loaded, often contended host with AVX-512. None was confirmed on an idle one, and the CPU target is still missed.
+Unless stated, figures are from simultaneous runs on a loaded, often contended host with AVX-512. No gain was confirmed on an idle one, and the CPU target is still missed.
 
 One change was kept. A 1 Hz region logged its interior flow in every tick, although the interval of one second permits one unlogged tick. It now does so in every
 second tick. One pair gave 2.6% less CPU, of which about 1.5% is in the checkpoint functions. I had estimated 3.5%, but the cost follows the changed
@@ -256,6 +256,22 @@ it took 14-24 µs at every size. On these virtual machines no cache survives a f
 
 A trace counted 7.8 wake-ups of the I/O threads per node and frame: 4.2 for packets, 1.6 for syncs, 1.1 for timers and 0.9 for the batch. On a contended host, `zirconia.toml`
 had 37,000 per second, by subtraction about 9,000 of them for frames, because slow commits turn frame polling off. That is one reason why it misses its CPU target there.
+
+### The benchmark limited `capacity.toml`
+
+At 39.5 million transfers/s offered, runs delivered 32-36 million on only 10-12 cores, and up to 4.4 cores' worth of time was charged to the generator. The nodes were
+waiting for room in their output rings, while the benchmark's parent spent 71% of its samples in page faults. After any stall it decoded all rings into fresh
+vectors, and the histories of all regions doubled their capacity at the same moment.
+
+| Change to the benchmark, on an otherwise idle host | Million transfers/s |
+|---|---|
+| None | 35.1, 36.1, 34.1 |
+| Batches of about 4,096 observations, in a reused vector | 38.9, 37.1, 37.6 |
+| That, and initial capacities that differ by region; alternating with the previous row | 39.5, 39.3, 39.2 |
+
+The load and the recorded observations are unchanged, and the runtime is no faster.
+
+### Longer runs
 
 The largest finding was that [longer runs cost more](drained-borders.md).
 
