@@ -43,6 +43,18 @@ pub fn degrade_network(cluster: &mut TestCluster) {
         |random| Duration::from_millis(random.u64(..5) + if random.u8(..10) == 0 { 25 } else { 0 });
 }
 
+fn check_handovers_on_degraded_network(cluster: &mut TestCluster) {
+    degrade_network(cluster);
+    for index in 0..300 {
+        cluster.run_for(Duration::from_millis(200 + index % 17));
+        let old_leader = release_region(cluster);
+        let (pause, leader) = measure_pause(cluster);
+        assert!(pause <= MAX_PAUSE, "handover {index}: pause {pause:?}");
+        assert_ne!(leader, old_leader);
+        assert_nothing_rewound(cluster, leader);
+    }
+}
+
 #[test]
 fn pause_contains_three_syncs() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
@@ -115,15 +127,7 @@ fn successor_that_resumes_after_the_timeout_rewinds_nothing() {
 #[test]
 fn lost_and_late_packets_cost_a_few_round_trips() {
     let mut cluster = TestCluster::with_world(3, 3, 60.0);
-    degrade_network(&mut cluster);
-    for index in 0..300 {
-        cluster.run_for(Duration::from_millis(200 + index % 17));
-        let old_leader = release_region(&mut cluster);
-        let (pause, leader) = measure_pause(&mut cluster);
-        assert!(pause <= MAX_PAUSE, "handover {index}: pause {pause:?}");
-        assert_ne!(leader, old_leader);
-        assert_nothing_rewound(&mut cluster, leader);
-    }
+    check_handovers_on_degraded_network(&mut cluster);
     cluster.assert_balanced(0);
 }
 
@@ -132,15 +136,7 @@ fn lost_acknowledgement_without_the_third_replica_costs_a_few_round_trips() {
     let mut cluster = TestCluster::with_world(3, 3, 60.0);
     cluster.kill_process(2);
     cluster.run_for(Duration::from_millis(500));
-    degrade_network(&mut cluster);
-    for index in 0..300 {
-        cluster.run_for(Duration::from_millis(200 + index % 17));
-        let old_leader = release_region(&mut cluster);
-        let (pause, leader) = measure_pause(&mut cluster);
-        assert!(pause <= MAX_PAUSE, "handover {index}: pause {pause:?}");
-        assert_ne!(leader, old_leader);
-        assert_nothing_rewound(&mut cluster, leader);
-    }
+    check_handovers_on_degraded_network(&mut cluster);
 }
 
 #[test]
