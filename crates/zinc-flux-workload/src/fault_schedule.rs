@@ -271,27 +271,14 @@ impl FaultSchedule {
         let duration = Duration::from_secs_f64(kind.get_duration_s());
         let mut end = start + duration;
         match kind {
-            FaultKind::ProcessKill { .. } => self.restart_nodes(&nodes, StopMode::Kill, None, end),
-            FaultKind::PowerLoss { .. } => {
-                self.restart_nodes(&nodes, StopMode::PowerLoss, None, end)
-            }
+            FaultKind::ProcessKill { .. }
+            | FaultKind::DiskWipe { .. }
+            | FaultKind::DiskCorruption { .. }
+            | FaultKind::DiskRollback { .. } => self.restart_nodes(&nodes, StopMode::Kill, end),
+            FaultKind::PowerLoss { .. } => self.restart_nodes(&nodes, StopMode::PowerLoss, end),
             FaultKind::MachineLoss {} => nodes
                 .iter()
                 .for_each(|&node| self.stop_node(node, StopMode::PowerLoss)),
-            FaultKind::DiskWipe { .. } => {
-                self.restart_nodes(&nodes, StopMode::Kill, Some(DiskDamage::Wipe), end)
-            }
-            FaultKind::DiskCorruption { .. } => {
-                self.restart_nodes(&nodes, StopMode::Kill, Some(DiskDamage::Corruption), end);
-            }
-            FaultKind::DiskRollback { .. } => {
-                let damage = DiskDamage::Rollback(fault_index);
-                self.restart_nodes(&nodes, StopMode::Kill, Some(damage), end);
-                for node in self.resolve_nodes(fault_index, |_| None) {
-                    self.actions
-                        .push_back(FaultAction::DeleteRestorePoint(node, fault_index));
-                }
-            }
             FaultKind::ProcessPause { .. } => {
                 for &node in &nodes {
                     self.nodes[node as usize].pause_count += 1;
@@ -317,17 +304,35 @@ impl FaultSchedule {
                 end,
             ),
         }
-        let record = FaultAction::Record(FaultObservation {
-            fault_index,
-            nodes,
-            start_us: to_microseconds(start),
-            end_us: to_microseconds(end),
-        });
         // A driver dates a late fault by this action, and a failover can end before the damage does.
-        let is_damage = |action: &FaultAction| matches!(action, FaultAction::DamageDisk(..));
-        let index = self.actions.iter().position(is_damage);
         self.actions
-            .insert(index.unwrap_or(self.actions.len()), record);
+            .push_back(FaultAction::Record(FaultObservation {
+                fault_index,
+                nodes: nodes.clone(),
+                start_us: to_microseconds(start),
+                end_us: to_microseconds(end),
+            }));
+        self.damage_disks(fault_index, &nodes);
+    }
+
+    /// Damages the disks of the stopped `nodes`, if the fault is of such a kind.
+    fn damage_disks(&mut self, fault_index: usize, nodes: &[u32]) {
+        let damage = match self.plan.workload.faults[fault_index].kind {
+            FaultKind::DiskWipe { .. } => DiskDamage::Wipe,
+            FaultKind::DiskCorruption { .. } => DiskDamage::Corruption,
+            FaultKind::DiskRollback { .. } => DiskDamage::Rollback(fault_index),
+            _ => return,
+        };
+        for &node in nodes {
+            self.actions
+                .push_back(FaultAction::DamageDisk(node, damage));
+        }
+        if let DiskDamage::Rollback(id) = damage {
+            for node in self.resolve_nodes(fault_index, |_| None) {
+                self.actions
+                    .push_back(FaultAction::DeleteRestorePoint(node, id));
+            }
+        }
     }
 
     fn begin_condition(&mut self, fault: ActiveFault, end: Duration) {
@@ -355,23 +360,10 @@ impl FaultSchedule {
         self.actions.push_back(FaultAction::StopNode(node, mode));
     }
 
-    fn restart_nodes(
-        &mut self,
-        nodes: &[u32],
-        mode: StopMode,
-        damage: Option<DiskDamage>,
-        restart_time: Duration,
-    ) {
+    fn restart_nodes(&mut self, nodes: &[u32], mode: StopMode, restart_time: Duration) {
         for &node in nodes {
             self.stop_node(node, mode);
             self.add_step(restart_time, Step::Restart { node });
-        }
-        if let Some(damage) = damage {
-            self.actions.extend(
-                nodes
-                    .iter()
-                    .map(|&node| FaultAction::DamageDisk(node, damage)),
-            );
         }
     }
 }
