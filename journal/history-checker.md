@@ -56,3 +56,9 @@ proved unnecessary. Shares of all CPU samples in `exchange_only.toml`, on a load
   `disk_rollback` had given that rollback a catch-up of 29 s.
 - Peak memory grows with run time until logs and key tables reach their limits. Comparing a 30 s with a 300 s partition
   needs runs of equal length: 57 against 100 MiB became 77 against 95 MiB.
+
+## A fault dated after its failover
+
+`survives_disk_faults` failed about once in 100 runs on a loaded host, because the report counted no leader change. The history showed a failover 30 ms
+after the kill. The benchmark dated a late fault when all its actions were done, and flipping bits had taken 90 ms, so the pause seemed to end before it began.
+A fault is now recorded between the kills and the disk damage. The corruption case failed in 3 of 600 runs before and in 0 of 900 after; the test is unchanged.

@@ -46,3 +46,10 @@ there for the remaining 12 s, and ticks continued.
   Audits are now answered after the commit.
 - **The `uuid6` package for Python keys.** It advances its timestamp by 1 ms per key, so above 1,000 keys/s a client runs ahead of
   the clock until it exceeds `max_clock_skew`. The client builds keys from the clock.
+
+## A node that becomes silent during a long request
+
+One of 120 runs with a machine loss took 62 s instead of 13. An audit had passed the client's initial probe just before its node stopped, waited for
+the 60 s timeout, and by then could not be retried. The Rust client now probes once per second during such a request, with a timeout of 5 s. Its test takes 6 s,
+and fails after 60 s without the probes. A shorter timeout for audits alone would not cover repairs. Uploads above 16 KiB are exempt, because they could
+delay a probe of a healthy node. The retry made an older defect of `link reconcile` easier to reach; see [the promise check](promise-check.md).
