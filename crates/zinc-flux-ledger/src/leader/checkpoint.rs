@@ -6,10 +6,11 @@
 
 use super::RegionLeader;
 use crate::codec::mix_bits;
-use crate::record::write_checkpoint_header;
+use crate::record::{Sign, write_checkpoint_header};
+use crate::state::Link;
 
 /// Settling reads a lane's flow as a signed 64-bit value, which is exact for twice this many units.
-const MAX_UNSETTLED_UNITS: i128 = 1 << 61;
+const MAX_UNSETTLED_UNITS: i64 = 1 << 61;
 
 /// What the leader tracks about one quantity's columns.
 #[derive(Clone, Copy, Default)]
@@ -20,16 +21,46 @@ pub(crate) struct FieldStatus {
     pub has_dense_writes: bool,
     /// Whether the open tick has loaded the whole live column into the cache.
     pub is_cached: bool,
-    /// The units that logged writes may still move before a logged border cell could wrap. While it
-    /// is not negative, the column need not be settled.
-    border_margin: i128,
+    /// While it is not negative, the column need not be settled.
+    border_margin: BorderMargin,
 }
 
 impl FieldStatus {
     /// Notes a logged write of `units` in total.
     #[inline]
-    pub fn count_logged_units(&mut self, units: u128) {
-        self.border_margin = self.border_margin.saturating_sub_unsigned(units);
+    pub fn count_logged_units(&mut self, sign: Sign, units: u128) {
+        let margin = match sign {
+            Sign::Debit => &mut self.border_margin.debit_units,
+            Sign::Credit => &mut self.border_margin.credit_units,
+        };
+        *margin = margin.saturating_sub_unsigned(u64::try_from(units).unwrap_or(u64::MAX));
+    }
+}
+
+/// The units that logged writes may still move before a logged border cell could wrap.
+#[derive(Clone, Copy, Default)]
+struct BorderMargin {
+    debit_units: i64,
+    credit_units: i64,
+}
+
+impl BorderMargin {
+    /// Measures the margin of the settled column `values`.
+    fn measure(values: &[u64], links: &[Link]) -> Self {
+        let (mut debit_units, mut credit_units) = (u64::MAX, u64::MAX);
+        for &cell in links.iter().flat_map(|link| &link.local_cells) {
+            debit_units = debit_units.min(values[cell as usize]);
+            credit_units = credit_units.min(!values[cell as usize]);
+        }
+        let limit = |units: u64| units.min(MAX_UNSETTLED_UNITS as u64) as i64;
+        Self {
+            debit_units: limit(debit_units),
+            credit_units: limit(credit_units),
+        }
+    }
+
+    fn get_minimum(self) -> i64 {
+        self.debit_units.min(self.credit_units)
     }
 }
 
@@ -62,14 +93,15 @@ impl RegionLeader {
         let logged = &mut self.logged;
         let mut quantities = Vec::new();
         for (quantity, field) in self.fields.iter_mut().enumerate() {
-            let is_inexact = field.border_margin < -MAX_UNSETTLED_UNITS;
+            let margin = field.border_margin.get_minimum();
+            let is_inexact = margin < -MAX_UNSETTLED_UNITS;
             if is_inexact {
                 quantities.push(quantity);
             }
             // Without deferred flow the logged values equal the live ones, which cannot wrap.
-            if is_inexact || (field.border_margin < 0 && field.has_deferred_flow) {
-                let margin = logged.columns.settle_column(quantity, &logged.links);
-                field.border_margin = i128::from(margin).min(MAX_UNSETTLED_UNITS);
+            if is_inexact || (margin < 0 && field.has_deferred_flow) {
+                let values = logged.columns.get_settled_values(quantity, &logged.links);
+                field.border_margin = BorderMargin::measure(values, &logged.links);
             }
         }
         quantities.extend(logged.columns.list_wrapped_quantities());
@@ -94,7 +126,7 @@ impl RegionLeader {
         for (quantity, field) in self.fields.iter_mut().enumerate() {
             if field.has_deferred_flow && is_selected(logged.quantities[quantity].checkpoint_group)
             {
-                (field.has_deferred_flow, field.border_margin) = (false, 0);
+                field.has_deferred_flow = false;
                 write_checkpoint_header(quantity, &mut self.record);
                 let values = &self.live_columns[quantity];
                 (logged.columns).encode_checkpoint(
@@ -103,6 +135,7 @@ impl RegionLeader {
                     &logged.links,
                     &mut self.record,
                 );
+                field.border_margin = BorderMargin::measure(values, &logged.links);
             }
         }
     }

@@ -51,10 +51,13 @@ impl RegionLeader {
         };
         for undo in &self.undo_log[savepoint.undo_length..] {
             if let Undo::Cell {
-                quantity, amount, ..
+                quantity,
+                sign,
+                amount,
+                ..
             } = *undo
             {
-                self.fields[quantity].count_logged_units(amount.into());
+                self.fields[quantity].count_logged_units(sign, amount.into());
             }
         }
         let tick = self.logged.tick;

@@ -10,7 +10,7 @@ use super::{FieldStatus, RegionLeader, STEP_LINE_COUNT};
 use crate::codec::read_quantity_vectors;
 use crate::exchange::ReceivedTransfers;
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Event, write_advance, write_lanes_header};
+use crate::record::{Event, Sign, write_advance, write_lanes_header};
 use crate::state::Link;
 use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
@@ -226,7 +226,7 @@ fn credit_lanes(
                 },
             );
             link.add_lane_total(Direction::Inbound, quantity, total);
-            fields[quantity].count_logged_units(total);
+            fields[quantity].count_logged_units(Sign::Credit, total);
         },
     )
     .expect("the section was validated on receipt");

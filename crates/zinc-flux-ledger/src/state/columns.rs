@@ -34,8 +34,6 @@ struct Column {
 struct Settlement {
     imbalance: i128,
     has_wrapped: bool,
-    /// No border cell is closer than this to zero or to `u64::MAX`.
-    margin: u64,
 }
 
 fn list_net_flows(link: &Link, quantity: usize) -> impl Iterator<Item = u64> {
@@ -110,7 +108,7 @@ impl Column {
             self.stored_values.as_mut_slice(),
             self.settled_lanes.as_mut_slice(),
         );
-        let (mut change, mut wrap_bits, mut margin) = (0, 0, u64::MAX);
+        let (mut change, mut wrap_bits) = (0, 0);
         for link in links {
             let settled_flows = settled_lanes
                 .split_off_mut(..link.get_pair_count())
@@ -125,7 +123,6 @@ impl Column {
                 values[cell as usize] = new_value;
                 change += i128::from(new_value) - i128::from(old_value);
                 wrap_bits |= find_wrap_bit(old_value, delta.cast_signed());
-                margin = margin.min(new_value.min(!new_value));
             }
         }
         let expected_change = totals
@@ -134,7 +131,6 @@ impl Column {
         Settlement {
             imbalance: change.wrapping_sub_unsigned(expected_change),
             has_wrapped: wrap_bits != 0,
-            margin,
         }
     }
 }
@@ -216,11 +212,9 @@ impl Columns {
         self.record_imbalance(quantity, change, false);
     }
 
-    /// Settles `quantity`. Returns how many units can be written before a border cell could wrap.
-    pub fn settle_column(&mut self, quantity: usize, links: &[Link]) -> u64 {
+    fn settle_column(&mut self, quantity: usize, links: &[Link]) {
         let settlement = self.columns[quantity].settle(links, quantity);
         self.record_imbalance(quantity, settlement.imbalance, settlement.has_wrapped);
-        settlement.margin
     }
 
     /// Changes the counters of `links` without changing any cell.

@@ -9,7 +9,7 @@ use super::output::LoggedSend;
 use crate::codec::{BLOCK_LENGTH, Encoding, encode_block, mix_bits};
 use crate::exchange::{weigh_amount, weigh_block};
 use crate::leader::STEP_LINE_COUNT;
-use crate::record::{write_advance, write_lanes_header};
+use crate::record::{Sign, write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
 /// What one [`OpenTick::send`] accepted.
@@ -163,7 +163,7 @@ impl OpenTick {
             logged.advance_sequence(link_index, Direction::Outbound, 1);
         }
         logged.links[link_index].add_lane_total(Direction::Outbound, quantity, totals.units.into());
-        leader.fields[quantity].count_logged_units(totals.units.into());
+        leader.fields[quantity].count_logged_units(Sign::Debit, totals.units.into());
         self.buffers.sends.push(LoggedSend {
             link: link_index as u16,
             quantity: quantity as u16,

@@ -66,7 +66,7 @@ impl OpenTick {
                 .expect("a value wrapped")
                 .into());
         }
-        self.leader.fields[index].count_logged_units(sum_values(amounts));
+        self.leader.fields[index].count_logged_units(sign, sum_values(amounts));
         self.leader.append_entries(|record| {
             write_reason_header(sign, index, reason, cells, record);
             encode_vector(amounts, record);

@@ -210,3 +210,45 @@ fn simultaneous_logged_overdraft_and_overflow_do_not_cancel() {
     world.regions[0].commit_send([1200, 0, 0, 0]);
     assert_eq!(world.regions[0].get_ore()[..2], [300, u64::MAX - 300]);
 }
+
+#[test]
+fn credit_that_overflows_a_logged_cell_by_one_unit_forces_a_checkpoint() {
+    let mut world = create_world(Duration::from_hours(1000));
+    let headroom = 100;
+    let source_units = u64::MAX - INITIAL_BALANCE - headroom;
+    let region = &mut world.regions[0];
+    region
+        .commit_command(&[create_ore(Location::Cell(1), source_units)])
+        .unwrap();
+    region
+        .commit_tick(|tick| tick.apply_deltas(ORE, 1, &[-500, 0, 0, 0, 500]))
+        .unwrap();
+    for (amount, expected_balances) in [
+        (headroom, [u64::MAX, INITIAL_BALANCE]),
+        (1, [u64::MAX - 499, INITIAL_BALANCE + 500]),
+    ] {
+        world.regions[1].commit_send([0, amount, 0, 0]);
+        world.exchange_until_idle();
+        world.regions[0].commit_tick(|_| ());
+        let ore = world.regions[0].get_ore();
+        assert_eq!([ore[1], ore[5]], expected_balances);
+    }
+}
+
+#[test]
+fn send_that_overdraws_a_checkpointed_cell_by_one_unit_forces_a_checkpoint() {
+    let mut world = create_world(Duration::from_hours(1000));
+    let region = &mut world.regions[0];
+    region
+        .commit_tick(|tick| tick.apply_deltas(ORE, 0, &[-900, 0, 0, 0, 0, 900]))
+        .unwrap();
+    region.get_leader().checkpoint_fields();
+    region
+        .commit_tick(|tick| tick.apply_deltas(ORE, 0, &[500, 0, 0, 0, 0, -500]))
+        .unwrap();
+    for (amount, expected_balances) in [(100, [0, 1900]), (1, [499, 1400])] {
+        region.commit_send([amount, 0, 0, 0]);
+        let ore = region.get_ore();
+        assert_eq!([ore[0], ore[5]], expected_balances);
+    }
+}
