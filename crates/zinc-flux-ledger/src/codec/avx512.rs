@@ -6,7 +6,7 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use super::block::{BlockSummary, Encoding};
+use super::block::BlockSummary;
 use super::unpack::{PackedBlock, Update, UpdateTotals};
 
 /// Proof that the processor supports the kernels.
@@ -27,13 +27,9 @@ impl Avx512 {
     }
 
     #[inline(always)]
-    pub fn scan_block(self, values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
-        let kernel = match encoding {
-            Encoding::Value => scan_block::<false>,
-            Encoding::SignedDifference => scan_block::<true>,
-        };
+    pub fn scan_block(self, values: &[u64]) -> BlockSummary {
         // SAFETY: `self` exists only if `detect` found the kernel's target features.
-        unsafe { kernel(values, bases) }
+        unsafe { scan_block(values) }
     }
 
     #[inline(always)]
@@ -86,25 +82,17 @@ fn store_values(targets: &mut [u64], values: __m512i) {
 }
 
 #[target_feature(enable = "avx512f,bmi2")]
-fn scan_block<const HAS_BASES: bool>(values: &[u64], bases: &[u64]) -> BlockSummary {
+fn scan_block(values: &[u64]) -> BlockSummary {
     let (mut bitmap, mut all_bits) = (0, _mm512_setzero_si512());
-    let mut prepend_group = |values: &[u64], bases: &[u64]| {
-        let mut encoded = load_values(values);
-        if HAS_BASES {
-            encoded = _mm512_sub_epi64(encoded, load_values(bases));
-            encoded = _mm512_xor_si512(
-                _mm512_slli_epi64::<1>(encoded),
-                _mm512_srai_epi64::<63>(encoded),
-            );
-        }
-        bitmap = bitmap << 8 | u64::from(_mm512_test_epi64_mask(encoded, encoded));
-        all_bits = _mm512_or_si512(all_bits, encoded);
+    let mut prepend_group = |values: &[u64]| {
+        let values = load_values(values);
+        bitmap = bitmap << 8 | u64::from(_mm512_test_epi64_mask(values, values));
+        all_bits = _mm512_or_si512(all_bits, values);
     };
-    let (value_groups, value_tail) = values.as_chunks::<8>();
-    let (base_groups, base_tail) = bases[..values.len()].as_chunks::<8>();
-    prepend_group(value_tail, base_tail);
-    for (values, bases) in value_groups.iter().zip(base_groups).rev() {
-        prepend_group(values, bases);
+    let (groups, tail) = values.as_chunks::<8>();
+    prepend_group(tail);
+    for group in groups.iter().rev() {
+        prepend_group(group);
     }
     BlockSummary {
         bitmap,

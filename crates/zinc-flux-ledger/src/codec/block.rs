@@ -11,33 +11,16 @@
 
 #[cfg(target_arch = "x86_64")]
 use super::avx512::Avx512;
+use super::pack::{PackBuffer, pack_dense_values, pack_sparse_values};
 
 pub(crate) const BLOCK_LENGTH: usize = 64;
 pub(super) const DENSE_FLAG: u8 = 0x80;
 /// A wider value at an odd bit offset would not fit one 8-byte load, so it takes 64 bits.
 pub(super) const MAX_UNALIGNED_WIDTH: usize = 56;
+/// A block with fewer non-zero values is faster to pack one value at a time.
+const MIN_GROUPED_COUNT: u32 = 40;
 
-/// What is encoded for a value and its base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Encoding {
-    Value,
-    /// The zigzag encoding of the signed difference.
-    SignedDifference,
-}
-
-impl Encoding {
-    #[inline(always)]
-    fn encode_value(self, value: u64, base: u64) -> u64 {
-        let difference = value.wrapping_sub(base);
-        match self {
-            Self::Value => value,
-
-            Self::SignedDifference => (difference << 1) ^ (difference >> 63).wrapping_neg(),
-        }
-    }
-}
-
-/// Which encoded values of a block are non-zero, and how wide they are.
+/// Which values of a block are non-zero, and how wide they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct BlockSummary {
     pub bitmap: u64,
@@ -45,89 +28,111 @@ pub(super) struct BlockSummary {
     pub all_bits: u64,
 }
 
-/// Appends the `encoding` of `values` and `bases`, and calls `visit(index, encoded_value)` for each
-/// non-zero result. Returns their number.
+impl BlockSummary {
+    #[inline(always)]
+    fn get_width(self) -> usize {
+        match (u64::BITS - self.all_bits.leading_zeros()) as usize {
+            width @ ..=MAX_UNALIGNED_WIDTH => width,
+            _ => 64,
+        }
+    }
+}
+
+/// Appends `values`, and calls `visit(index, value)` for each non-zero one. Returns their number.
 #[inline(always)]
 pub(crate) fn encode_block(
     values: &[u64],
-    bases: &[u64],
-    encoding: Encoding,
     output: &mut Vec<u8>,
-    mut visit: impl FnMut(usize, u64),
+    visit: impl FnMut(usize, u64),
 ) -> u32 {
-    let bases = &bases[..values.len()];
-    let BlockSummary { bitmap, all_bits } = scan_block(values, bases, encoding);
-    let width = match (u64::BITS - all_bits.leading_zeros()) as usize {
-        0 => {
-            output.push(0);
-            return 0;
-        }
-        width @ ..=MAX_UNALIGNED_WIDTH => width,
-        _ => 64,
-    };
-    let value_count = bitmap.count_ones() as usize;
-    let (flag, bitmap_size) = if value_count == values.len() {
+    let summary = scan_block(values);
+    // SAFETY: the summary is that of `values`.
+    unsafe {
+        append_block(
+            summary,
+            values.len(),
+            output,
+            #[inline(always)]
+            |bytes| pack_sparse_values(values, summary.bitmap, summary.get_width(), bytes, visit),
+        )
+    }
+}
+
+/// Like [`encode_block`], but faster for a whole block with few zeros.
+#[inline(always)]
+pub(super) fn encode_column_block(values: &[u64], output: &mut Vec<u8>) -> u32 {
+    let summary = scan_block(values);
+    let (bitmap, width) = (summary.bitmap, summary.get_width());
+    // SAFETY: the summary is that of `values`.
+    unsafe {
+        append_block(
+            summary,
+            values.len(),
+            output,
+            #[inline(always)]
+            |bytes| match values.first_chunk() {
+                Some(values) if bitmap.count_ones() >= MIN_GROUPED_COUNT => {
+                    pack_dense_values(values, bitmap, width, bytes)
+                }
+                _ => pack_sparse_values(values, bitmap, width, bytes, |_, _| {}),
+            },
+        )
+    }
+}
+
+/// Appends the header and the bitmap of a block of `length` values, and then what `pack` writes.
+/// Returns the number of non-zero values.
+///
+/// # Safety
+///
+/// `pack` must initialize the bytes of as many values as `summary` states.
+#[inline(always)]
+unsafe fn append_block(
+    summary: BlockSummary,
+    length: usize,
+    output: &mut Vec<u8>,
+    pack: impl FnOnce(&mut PackBuffer),
+) -> u32 {
+    let (value_count, width) = (summary.bitmap.count_ones() as usize, summary.get_width());
+    if value_count == 0 {
+        output.push(0);
+        return 0;
+    }
+    let (flag, bitmap_size) = if value_count == length {
         (DENSE_FLAG, 0)
     } else {
-        (0, values.len().div_ceil(8))
+        (0, length.div_ceil(8))
     };
-    let byte_count = 1 + bitmap_size + (value_count * width).div_ceil(8);
-    // Every store writes a whole word, so the last one needs 8 bytes of slack.
-    output.reserve(byte_count + 8);
+    output.reserve(1 + size_of::<u64>() + size_of::<PackBuffer>());
     let bytes = output.spare_capacity_mut();
     bytes[0].write(width as u8 | flag);
-    let mut store_word = |offset: usize, word: u64| {
-        debug_assert!(offset <= byte_count);
-        // SAFETY: no store starts after the end of the block, beyond which a word is reserved.
-        unsafe {
-            bytes
-                .as_mut_ptr()
-                .add(offset)
-                .cast::<u64>()
-                .write_unaligned(word.to_le())
-        }
-    };
-    store_word(1, bitmap);
-    let (mut offset, mut word, mut used_bits) = (1 + bitmap_size, 0u64, 0);
-    for_each_set_bit(
-        bitmap,
-        #[inline(always)]
-        |index| {
-            let value = encoding.encode_value(values[index], bases[index]);
-            visit(index, value);
-            word |= value << used_bits;
-            store_word(offset, word);
-            used_bits += width;
-            offset += used_bits / 8;
-            word = word.unbounded_shr(used_bits as u32 & !7);
-            used_bits %= 8;
-        },
+    bytes[1..9].write_copy_of_slice(&summary.bitmap.to_le_bytes());
+    pack(
+        bytes[1 + bitmap_size..]
+            .first_chunk_mut()
+            .expect("the buffer is reserved"),
     );
-    // SAFETY: the header and the overlapping stores have initialized the whole block.
+    let byte_count = 1 + bitmap_size + (value_count * width).div_ceil(8);
+    // SAFETY: this function and `pack` have initialized the whole block.
     unsafe { output.set_len(output.len() + byte_count) };
-    bitmap.count_ones()
+    value_count as u32
 }
 
 #[inline(always)]
-fn scan_block(values: &[u64], bases: &[u64], encoding: Encoding) -> BlockSummary {
+fn scan_block(values: &[u64]) -> BlockSummary {
     #[cfg(target_arch = "x86_64")]
     if let Some(kernels) = Avx512::detect() {
-        return kernels.scan_block(values, bases, encoding);
+        return kernels.scan_block(values);
     }
-    scan_block_portable(values, bases, encoding)
+    scan_block_portable(values)
 }
 
 #[inline(always)]
-pub(super) fn scan_block_portable(
-    values: &[u64],
-    bases: &[u64],
-    encoding: Encoding,
-) -> BlockSummary {
+pub(super) fn scan_block_portable(values: &[u64]) -> BlockSummary {
     let mut summary = BlockSummary::default();
-    for (index, (&value, &base)) in values.iter().zip(bases).enumerate() {
-        let encoded = encoding.encode_value(value, base);
-        summary.bitmap |= u64::from(encoded != 0) << index;
-        summary.all_bits |= encoded;
+    for (index, &value) in values.iter().enumerate() {
+        summary.bitmap |= u64::from(value != 0) << index;
+        summary.all_bits |= value;
     }
     summary
 }

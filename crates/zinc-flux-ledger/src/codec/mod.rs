@@ -7,10 +7,11 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod block;
+mod pack;
 mod packed;
 mod unpack;
 
-pub(crate) use block::{BLOCK_LENGTH, Encoding, encode_block};
+pub(crate) use block::{BLOCK_LENGTH, encode_block};
 pub(crate) use packed::{PackedVector, encode_and_overwrite, encode_vector};
 use serde::{Deserialize, Serialize};
 pub(crate) use unpack::Update;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use multiversion::multiversion;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_item};
 
-use super::block::{BLOCK_LENGTH, Encoding, encode_block};
+use super::block::{BLOCK_LENGTH, encode_column_block};
 use super::unpack::{PackedBlock, Update, UpdateTotals};
 use super::{DecodeError, Reader};
 
@@ -32,24 +32,32 @@ fn prefetch_later_block(values: &[u64]) {
 pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
     for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
         prefetch_later_block(&values[index * BLOCK_LENGTH..]);
-        encode_block(block, block, Encoding::Value, output, |_, _| {});
+        encode_column_block(block, output);
     }
 }
 
 /// Appends the differences `values - bases`, for [`Update::AddSignedDifference`], and overwrites
 /// `bases` with `values`. Returns the exact change of their sum.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+#[multiversion(targets(
+    "x86_64+avx512vbmi+avx512vl+bmi1+bmi2+lzcnt+popcnt",
+    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
+))]
 pub(crate) fn encode_and_overwrite(
     values: &[u64],
     bases: &mut [u64],
     output: &mut Vec<u8>,
 ) -> i128 {
     let (mut low_change, mut high_change) = (0i64, 0i64);
+    let mut differences = [0; BLOCK_LENGTH];
     for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
         let bases = &mut bases[index * BLOCK_LENGTH..];
         prefetch_later_block(&values[index * BLOCK_LENGTH..]);
         prefetch_later_block(bases);
-        if encode_block(block, bases, Encoding::SignedDifference, output, |_, _| {}) == 0 {
+        for ((encoded, value), &base) in differences.iter_mut().zip(block).zip(&*bases) {
+            let difference = value.wrapping_sub(base);
+            *encoded = (difference << 1) ^ (difference >> 63).wrapping_neg();
+        }
+        if encode_column_block(&differences[..block.len()], output) == 0 {
             continue;
         }
         // Summing the halves separately vectorizes, and is exact for fewer than 2^31 values.
@@ -199,7 +207,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
-    use super::super::block::DENSE_FLAG;
+    use super::super::block::{DENSE_FLAG, encode_block};
     use super::*;
 
     fn decode_vector(bytes: &[u8], length: usize) -> Result<Vec<u64>, DecodeError> {
@@ -221,7 +229,7 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(1);
         for width in 1..=64 {
             for length in [0, 1, 7, 8, 9, 42, 63, 64, 65, 200] {
-                for density in [0.0, 0.05, 0.5, 1.0] {
+                for density in [0.0, 0.05, 0.5, 0.8, 1.0] {
                     let mut draw_value = || {
                         if random.f64() < density {
                             random.u64(1..=u64::MAX >> (64 - width))
@@ -232,6 +240,11 @@ mod tests {
                     let values: Vec<u64> = (0..length).map(|_| draw_value()).collect();
                     let mut bytes = Vec::new();
                     encode_vector(&values, &mut bytes);
+                    let mut expected_bytes = Vec::new();
+                    for block in values.chunks(BLOCK_LENGTH) {
+                        encode_block(block, &mut expected_bytes, |_, _| {});
+                    }
+                    assert_eq!(bytes, expected_bytes, "width {width}");
                     assert_eq!(decode_vector(&bytes, length), Ok(values), "width {width}");
                     if bytes.pop().is_some() {
                         assert_eq!(decode_vector(&bytes, length), Err(DecodeError::Truncated));

@@ -190,7 +190,7 @@ impl<'a> PackedBlock<'a> {
 
 #[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
-    use super::super::block::{Encoding, encode_block, scan_block_portable};
+    use super::super::block::{encode_block, scan_block_portable};
     use super::*;
 
     #[test]
@@ -211,16 +211,12 @@ mod tests {
             };
             let [values, bases]: [Vec<u64>; 2] =
                 [(); 2].map(|()| (0..length).map(|_| draw_value()).collect());
-            let encoding = [Encoding::Value, Encoding::SignedDifference][random.usize(..2)];
             if let Some(kernels) = Avx512::detect() {
-                assert_eq!(
-                    kernels.scan_block(&values, &bases, encoding),
-                    scan_block_portable(&values, &bases, encoding)
-                );
+                assert_eq!(kernels.scan_block(&values), scan_block_portable(&values));
             }
 
             let mut bytes = Vec::new();
-            encode_block(&values, &bases, encoding, &mut bytes, |_, _| {});
+            encode_block(&values, &mut bytes, |_, _| {});
             bytes.resize(bytes.len() + random.usize(..16), u8::MAX);
             let block = PackedBlock::read(&bytes, length).unwrap();
             // Targets near both ends of the range wrap in both directions.

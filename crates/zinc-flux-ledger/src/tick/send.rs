@@ -6,7 +6,7 @@ use multiversion::multiversion;
 
 use super::OpenTick;
 use super::output::LoggedSend;
-use crate::codec::{BLOCK_LENGTH, Encoding, encode_block, mix_bits};
+use crate::codec::{BLOCK_LENGTH, encode_block, mix_bits};
 use crate::exchange::{weigh_amount, weigh_block};
 use crate::leader::STEP_LINE_COUNT;
 use crate::record::{Sign, write_advance, write_lanes_header};
@@ -204,8 +204,6 @@ fn move_to_lanes(
         let (cells, lanes, mut sum) = (&cells[pairs.clone()], &mut sent_lanes[pairs], 0u64);
         totals.transfer_count += encode_block(
             amounts,
-            amounts,
-            Encoding::Value,
             record,
             #[inline(always)]
             |pair, amount| {
