@@ -72,7 +72,7 @@ fn apply_entries(
     while !reader.is_empty() {
         match Entry::read(&mut reader, state)? {
             Entry::Lanes(write) => {
-                apply_lane_writes(&mut state.links[write.link], write, &mut reader)?
+                reader = apply_lane_writes(&mut state.links[write.link], &write, reader)?
             }
             Entry::Reason(write) => state.apply_reason(write),
             Entry::Advance {
@@ -109,21 +109,23 @@ fn apply_entries(
     Ok(())
 }
 
-/// Applies `write`, and the entries that follow it for the same end of `link`.
+/// Applies `first_write`, and the entries that follow it for the same end of `link`. Returns the
+/// reader after them.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 #[inline(never)]
 fn apply_lane_writes<'a>(
     link: &mut Link,
-    mut write: LaneWrite<'a>,
-    reader: &mut Reader<'a>,
-) -> Result<(), DecodeError> {
-    let shape = link.get_shape();
+    first_write: &LaneWrite<'a>,
+    mut reader: Reader<'a>,
+) -> Result<Reader<'a>, DecodeError> {
+    // Unlike an argument in memory, a copy can stay in registers.
+    let (shape, mut write) = (link.get_shape(), *first_write);
     loop {
         let (lanes, _) = link.get_lanes_mut(write.direction, write.quantity);
         let totals = write.amounts.update_targets(Update::AddToCounter, lanes);
         link.add_lane_total(write.direction, write.quantity, totals.sum);
-        if !write.read_successor(reader, shape)? {
-            return Ok(());
+        if !write.read_successor(&mut reader, shape)? {
+            return Ok(reader);
         }
     }
 }
