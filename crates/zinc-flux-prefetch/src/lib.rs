@@ -15,6 +15,7 @@ pub use successor::{LineList, SuccessorPrefetcher};
 pub const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher handles the remainder of a longer slice, if it is used at all.
 const MAX_PREFETCH_BYTES: usize = 4 << 10;
+const MAX_LOADED_BYTES: usize = 256 << 10;
 
 /// Starts loading `item` into the cache. It has no observable effect.
 #[inline(always)]
@@ -28,6 +29,14 @@ pub fn prefetch_item(item: &u64) {
 pub fn load_values(values: &[u64]) {
     let (lines, _) = values.as_chunks::<{ CACHE_LINE_BYTES / size_of::<u64>() }>();
     std::hint::black_box(lines.iter().fold(0, |bits, line| bits | line[0]));
+}
+
+/// Loads the part of `bytes` that [`prefetch_slice`] leaves out, up to a size that stays cached.
+#[inline]
+pub fn load_remainder(bytes: &[u8]) {
+    let remainder = bytes.iter().take(MAX_LOADED_BYTES).skip(MAX_PREFETCH_BYTES);
+    let lines = remainder.step_by(CACHE_LINE_BYTES);
+    std::hint::black_box(lines.fold(0, |bits, byte| bits | byte));
 }
 
 /// Starts loading the fields of `value`, but not what they point to. It has no observable effect.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{AppliedRecord, RegionId, RegionState};
-use zinc_flux_prefetch::{prefetch_slice, prefetch_spare_capacity};
+use zinc_flux_prefetch::{load_remainder, prefetch_slice, prefetch_spare_capacity};
 use zinc_flux_replication::LogId;
 
 use super::RegionHost;
@@ -179,6 +179,8 @@ impl RegionHost {
             if let Some((_, next_record)) = records.get(index + 1) {
                 prefetch_slice(next_record);
             }
+            // Each block header of a checkpoint locates the next, so their misses would be serial.
+            load_remainder(record);
             self.apply_record(context, region, *id, record)?;
         }
         if let Some(replica) = self.replicas.by_region.get_mut(&region)
