@@ -37,12 +37,7 @@ impl Control {
 
     pub(super) fn finish_status(&mut self, context: &mut Context, result: ControlResult) {
         if result.is_err() {
-            let mut nodes = self.list_surveyed_nodes(context);
-            if self.agent.get_view().world.is_none() {
-                nodes.extend(get_seed_nodes(context));
-                nodes.sort_unstable();
-                nodes.dedup();
-            }
+            let nodes = self.list_surveyed_nodes(context);
             self.operations.start_survey(
                 context,
                 &nodes,
@@ -106,10 +101,16 @@ impl Control {
         Ok(Some(ControlResponse::Blockers(blockers)))
     }
 
+    /// Returns this node and the members of its view, and also the seeds while it knows no world.
     pub(super) fn list_surveyed_nodes(&self, context: &Context) -> Vec<NodeId> {
         let mut nodes = self.get_node_ids();
         if !nodes.contains(&context.config.node_id) {
             nodes.push(context.config.node_id);
+        }
+        if self.agent.get_view().world.is_none() {
+            nodes.extend(get_seed_nodes(context));
+            nodes.sort_unstable();
+            nodes.dedup();
         }
         nodes
     }
