@@ -4,6 +4,7 @@
 //! frame names its sender's term, from which the receiver learns the route back.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use zinc_flux_ledger::{LinkId, RegionId, RegionState};
@@ -23,11 +24,12 @@ struct FrameAddress {
 }
 
 impl FrameAddress {
-    fn write_message(&self, frame: &[u8], message: &mut Vec<u8>) {
+    const BYTE_COUNT: usize = 16;
+
+    fn write(&self, mut message: &mut [u8]) {
         message.put_u32_le(self.from.0);
         message.put_u32_le(self.to.0);
         message.put_u64_le(self.sender_term);
-        message.extend_from_slice(frame);
     }
 
     fn read(message: &mut &[u8]) -> Option<Self> {
@@ -39,13 +41,12 @@ impl FrameAddress {
     }
 }
 
-/// Reusable buffers for outbound frames.
+/// The frames for leaders on this node.
 #[derive(Default)]
 pub(super) struct FrameRouter {
-    frame: Vec<u8>,
-    /// The concatenated messages for leaders on this node, and the end of each.
-    local_messages: Vec<u8>,
-    local_message_ends: Vec<usize>,
+    /// The concatenated messages, and the range of each.
+    messages: Vec<u8>,
+    message_ranges: Vec<Range<usize>>,
 }
 
 impl FrameRouter {
@@ -57,7 +58,14 @@ impl FrameRouter {
         state: &RegionState,
     ) {
         let now = context.now.monotonic;
-        while let Some(outgoing) = leadership.exchange.poll_frame(now, state, &mut self.frame) {
+        let messages = &mut self.messages;
+        loop {
+            // Each frame is encoded in place, after room for its address.
+            let start = messages.len();
+            messages.extend([0; FrameAddress::BYTE_COUNT]);
+            let Some(outgoing) = leadership.exchange.poll_frame(now, state, messages) else {
+                return messages.truncate(start);
+            };
             let group = get_group_id(outgoing.peer);
             context.metrics.sent_frame_count += 1;
             if outgoing.is_retransmission {
@@ -69,20 +77,21 @@ impl FrameRouter {
                 to: outgoing.peer,
                 sender_term: leadership.term,
             };
+            address.write(&mut messages[start..]);
             match context.routes.get_target(group) {
                 Some(node) if node == context.config.node_id => {
-                    address.write_message(&self.frame, &mut self.local_messages);
-                    self.local_message_ends.push(self.local_messages.len());
+                    self.message_ranges.push(start..messages.len());
+                    continue;
                 }
                 Some(node) => {
                     let outbox = context.replication.get_outbox_mut();
                     outbox.push(node, Channel::Frame as u8, |packet| {
-                        address.write_message(&self.frame, packet)
+                        packet.extend_from_slice(&messages[start..])
                     });
                 }
                 None => {}
             }
-            self.frame.clear();
+            messages.truncate(start);
         }
     }
 }
@@ -142,14 +151,13 @@ impl RegionHost {
 
     pub(super) fn deliver_local_frames(&mut self, context: &mut Context) {
         let mut router = std::mem::take(&mut self.frame_router);
-        let mut start = 0;
-        for end in router.local_message_ends.drain(..) {
-            let message = &router.local_messages[std::mem::replace(&mut start, end)..end];
+        for range in router.message_ranges.drain(..) {
+            let message = &router.messages[range];
             if let Err(error) = self.handle_frame(context, context.config.node_id, message) {
                 tracing::warn!(%error, "frame between local regions was dropped");
             }
         }
-        router.local_messages.clear();
+        router.messages.clear();
         self.frame_router = router;
     }
 
