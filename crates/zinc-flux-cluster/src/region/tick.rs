@@ -146,7 +146,7 @@ impl Leadership {
     ) -> Result<Box<RegionLeader>, TickError> {
         prefetch_struct(self);
         self.leader.as_deref().map(prefetch_struct);
-        self.exchange.prefetch_sessions();
+        self.exchange.prefetch_tick_input();
         let (region, now) = (self.region, context.now.monotonic);
         if self.pause_deadline.is_some() {
             return Err(TickError::Paused { region });
@@ -193,7 +193,6 @@ impl RegionHost {
     ) -> Result<RegionCheckout, TickError> {
         let replica = self.replicas.by_region.get_mut(&region).map(Box::as_mut);
         replica.as_deref().map(prefetch_struct);
-        context.replication.prefetch_group(get_group_id(region));
         let Some(Replica {
             leadership: Some(leadership),
             state,

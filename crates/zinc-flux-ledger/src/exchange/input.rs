@@ -12,7 +12,7 @@ use crate::limits::MAX_QUANTITY_COUNT;
 use crate::state::{LaneShape, Parcel};
 
 /// The quantity count and the packed low 64 bits of each `applied` lane total.
-pub(crate) type EncodedTotals = SmallVec<[u8; 64]>;
+pub(crate) type EncodedTotals = SmallVec<[u8; 56]>;
 /// One value per quantity.
 pub(crate) type QuantityValues = SmallVec<[u64; 16]>;
 

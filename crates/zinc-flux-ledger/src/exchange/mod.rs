@@ -21,7 +21,7 @@ pub(crate) use lanes::{weigh_amount, weigh_block};
 pub use receive::{FrameError, FrameReceipt};
 use schedule::TickSchedule;
 use serde::{Deserialize, Serialize};
-use session::LinkSession;
+use session::{LinkConditions, LinkSession};
 use smallvec::SmallVec;
 pub(crate) use tick_output::{LinkOutput, TickOutput};
 pub use transmit::OutgoingFrame;
@@ -193,6 +193,14 @@ impl LinkExchange {
         self.uncommitted_ticks.front().map(prefetch_struct);
     }
 
+    /// Prefetches only the part of that state which a tick uses.
+    pub fn prefetch_tick_input(&self) {
+        for session in &self.links {
+            prefetch_struct(&session.acknowledgement);
+            prefetch_struct(&session.received);
+        }
+    }
+
     /// After [`prefetch_sessions`](Self::prefetch_sessions), prefetches the buffers that the next
     /// commit and the next frames use.
     pub fn prefetch_buffers(&self) {
@@ -233,6 +241,8 @@ impl LinkExchange {
                     .map(|quantity| link.get_escrow(quantity))
                     .collect()
             };
+        let no_conditions = LinkConditions::default();
+        let conditions = session.conditions.as_deref().unwrap_or(&no_conditions);
         LinkStatus {
             peer: link.peer,
             sent_sequence: sent.sequence.max(session.committed.sent_sequence),
@@ -247,11 +257,11 @@ impl LinkExchange {
                 .iter()
                 .filter(|parcel| parcel.sequence > acknowledged_sequence)
                 .count(),
-            is_throttled: !session.throttled_quantities.is_empty(),
-            throttled_quantities: session.throttled_quantities.clone(),
+            is_throttled: !conditions.throttled_quantities.is_empty(),
+            throttled_quantities: conditions.throttled_quantities.clone(),
             outbound_halt: link.outbound.halt_cause,
             inbound_halt: link.inbound.halt_cause,
-            credit_refusal: session.credit_refusal.as_deref().cloned(),
+            credit_refusal: conditions.credit_refusal.as_deref().cloned(),
         }
     }
 
@@ -280,10 +290,13 @@ impl LinkExchange {
     /// Copies what [`get_link_status`](Self::get_link_status) reports about the leader.
     pub(crate) fn copy_link_conditions(&mut self, leader: &RegionLeader) {
         for (session, link) in self.links.iter_mut().zip(&leader.links) {
-            session
-                .throttled_quantities
-                .clone_from(&link.throttled_quantities);
-            session.credit_refusal.clone_from(&link.credit_refusal);
+            if link.throttled_quantities.is_empty() && link.credit_refusal.is_none() {
+                session.conditions = None;
+                continue;
+            }
+            let conditions = session.conditions.get_or_insert_default();
+            (conditions.throttled_quantities).clone_from(&link.throttled_quantities);
+            conditions.credit_refusal.clone_from(&link.credit_refusal);
         }
     }
 

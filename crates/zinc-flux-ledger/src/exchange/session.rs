@@ -33,28 +33,39 @@ impl CommittedLink {
     }
 }
 
+/// What limits a border in the latest tick.
 #[derive(Default)]
+pub(super) struct LinkConditions {
+    pub throttled_quantities: Vec<QuantityId>,
+    /// Why the latest attempt to credit the backlog failed.
+    pub credit_refusal: Option<Box<Refusal>>,
+}
+
+/// A tick uses only the fields up to `inbound_halo`. They come first, so that few cache lines move
+/// between its thread and the one that handles frames.
+#[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct LinkSession {
     /// The [`Link::generation`] from which the session was built.
     pub generation: u32,
+    pub(super) inbound_evidence: Option<HaltCause>,
+    pub(super) outbound_evidence: Option<HaltCause>,
     pub(super) pair_count: usize,
-    pub(super) committed: CommittedLink,
-
+    /// `None` while nothing limits the border.
+    pub(super) conditions: Option<Box<LinkConditions>>,
+    pub acknowledgement: Acknowledgement,
     /// The inbound sequence number that this leader holds, and the transfers that the
     /// [`RegionLeader`](crate::RegionLeader) has not collected.
     pub received: ReceivedTransfers,
+    /// The newest halo, until the leader collects it.
+    pub inbound_halo: Vec<u8>,
+
+    pub(super) committed: CommittedLink,
     /// The two parts of the checksum at `received.sequence`.
     pub(super) received_lane_checksum: u64,
     pub(super) received_parcel_digest: u64,
     /// The sequence number of the latest received parcel, or 0.
     pub(super) received_parcel_sequence: u64,
-    /// Whether every frame asks the peer for a full frame.
-    pub(super) needs_full_frame: bool,
-    /// Why the latest attempt to credit the backlog failed.
-    pub credit_refusal: Option<Box<Refusal>>,
-    /// The newest halo, until the leader collects it.
-    pub inbound_halo: Vec<u8>,
-    pub(super) inbound_evidence: Option<HaltCause>,
     /// The applied sequence number whose totals the latest frame reported.
     pub(super) reported_sequence: u64,
 
@@ -62,17 +73,10 @@ pub(crate) struct LinkSession {
     pub(super) transmitted_sequence: u64,
     /// The committed lane transfers above `transmitted_sequence`.
     pub(super) untransmitted_lanes: LaneAmounts,
-    pub acknowledgement: Acknowledgement,
     /// The sequence number that the peer's leader is known to hold.
     pub(super) delivered_sequence: u64,
     pub(super) outbound_halo: Vec<u8>,
-    pub(super) outbound_evidence: Option<HaltCause>,
-    pub throttled_quantities: Vec<QuantityId>,
 
-    pub(super) is_full_frame_due: bool,
-    /// Whether a frame must be transmitted at once, regardless of rate matching.
-    pub(super) is_reply_due: bool,
-    pub(super) is_halo_due: bool,
     /// The greatest log index among the peer's frames.
     pub(super) peer_log_index: u64,
     pub(super) peer_schedule: TickSchedule,
@@ -80,11 +84,17 @@ pub(crate) struct LinkSession {
     pub(super) release_time: Option<Duration>,
     /// When to ask the peer for a reply, because an answer is outstanding.
     pub(super) probe_time: Option<Duration>,
+    pub(super) probed_sequence: u64,
     /// Whether the timer at `probe_time` means that an answer is overdue.
     pub(super) is_answer_expected: bool,
     /// Whether probes repeat, until the peer reports that it holds `probed_sequence`.
     pub(super) is_probing: bool,
-    pub(super) probed_sequence: u64,
+    /// Whether every frame asks the peer for a full frame.
+    pub(super) needs_full_frame: bool,
+    pub(super) is_full_frame_due: bool,
+    /// Whether a frame must be transmitted at once, regardless of rate matching.
+    pub(super) is_reply_due: bool,
+    pub(super) is_halo_due: bool,
 }
 
 impl LinkSession {
@@ -191,5 +201,17 @@ impl LinkSession {
     pub fn has_unlogged_evidence(&self, link: &Link) -> bool {
         self.list_evidence()
             .any(|(direction, _)| link.get_end(direction).halt_cause.is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_prefetch::CACHE_LINE_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn tick_input_fits_three_cache_lines() {
+        assert!(std::mem::offset_of!(LinkSession, committed) <= 3 * CACHE_LINE_BYTES);
     }
 }
