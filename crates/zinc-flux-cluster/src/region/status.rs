@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{
-    LinkId, LinkStatus, Location, QuantityId, Refusal, RegionId, RegionState, TickRate,
+    LinkStatus, Location, QuantityId, Refusal, RegionId, RegionState, TickRate,
 };
 
 use super::RegionHost;
@@ -50,10 +50,6 @@ pub struct DegradedLink {
 
 impl RegionStatus {
     pub(super) fn new(state: &RegionState, leadership: Option<&Leadership>) -> Self {
-        let link_ids = (0..state.list_neighbors().len() as u16).map(LinkId);
-        let links: Vec<LinkStatus> = link_ids
-            .filter_map(|link| Some(leadership?.get_link_status(state, link)))
-            .collect();
         Self {
             is_leader: leadership.is_some(),
             tick: leadership.map_or(state.get_tick(), |leadership| {
@@ -63,37 +59,20 @@ impl RegionStatus {
             tick_cost: leadership.map_or(Duration::ZERO, |leadership| leadership.tick_cost),
             quantity_count: state.get_quantities().len() as u16,
             account_count: state.get_accounts().len() as u32,
-            escrow_fraction: links
-                .iter()
-                .flat_map(list_escrow_fractions)
-                .fold(0.0, f32::max),
+            escrow_fraction: leadership.map_or(0.0, |leadership| {
+                (leadership.exchange).compute_escrow_fraction(state, leadership.leader.as_deref())
+            }),
             is_paused: leadership.is_some_and(|leadership| leadership.pause_deadline.is_some()),
-            degraded_links: links
-                .into_iter()
-                .filter_map(DegradedLink::from_status)
-                .collect(),
+            degraded_links: leadership.map_or_else(Vec::new, |leadership| {
+                let links = leadership.exchange.list_degraded_links(state);
+                links.map(DegradedLink::from_status).collect()
+            }),
         }
-    }
-}
-
-impl Leadership {
-    fn get_link_status(&self, state: &RegionState, link: LinkId) -> LinkStatus {
-        let mut status = self.exchange.get_link_status(state, link);
-        if let Some(leader) = &self.leader
-            && self.exchange.get_committed_tick(state) > state.get_tick()
-        {
-            status.escrow = self.exchange.compute_latest_escrow(leader, link);
-        }
-        status
     }
 }
 
 impl DegradedLink {
-    fn from_status(link: LinkStatus) -> Option<Self> {
-        let is_halted = link.outbound_halt.is_some() || link.inbound_halt.is_some();
-        if !is_halted && !link.is_throttled && link.credit_refusal.is_none() {
-            return None;
-        }
+    fn from_status(link: LinkStatus) -> Self {
         let overflowing_cell = match link.credit_refusal {
             Some(Refusal::BalanceOverflow {
                 location: Location::Cell(cell),
@@ -102,21 +81,14 @@ impl DegradedLink {
             }) => Some((cell, quantity)),
             _ => None,
         };
-        Some(Self {
+        Self {
             peer: link.peer,
             throttled_quantities: link.throttled_quantities,
-            is_halted,
+            is_halted: link.outbound_halt.is_some() || link.inbound_halt.is_some(),
             overflowing_cell,
             credit_refusal: link.credit_refusal,
-        })
+        }
     }
-}
-
-fn list_escrow_fractions(link: &LinkStatus) -> impl Iterator<Item = f32> {
-    link.escrow
-        .iter()
-        .zip(&link.bounds)
-        .map(|(&escrow, &bound)| escrow as f32 / bound.max(1) as f32)
 }
 
 impl RegionHost {

@@ -10,6 +10,7 @@ mod lanes;
 mod receive;
 mod schedule;
 mod session;
+mod status;
 mod tick_output;
 mod transmit;
 
@@ -20,48 +21,17 @@ pub(crate) use input::{Acknowledgement, ReceivedTransfers, encode_totals};
 pub(crate) use lanes::{weigh_amount, weigh_block};
 pub use receive::{FrameError, FrameReceipt};
 use schedule::TickSchedule;
-use serde::{Deserialize, Serialize};
-use session::{LinkConditions, LinkSession};
+use session::LinkSession;
 use smallvec::SmallVec;
+pub use status::LinkStatus;
 pub(crate) use tick_output::{LinkOutput, TickOutput};
 pub use transmit::OutgoingFrame;
 use zinc_flux_prefetch::{prefetch_slice, prefetch_struct};
 
 use crate::{
-    CutMarker, HaltCause, LedgerConfig, LinkId, QuantityDefinition, QuantityId, Refusal, RegionId,
-    RegionLeader, RegionState, TickRate,
+    CutMarker, LedgerConfig, LinkId, QuantityDefinition, RegionId, RegionLeader, RegionState,
+    TickRate,
 };
-
-/// The state of one border, for operators. Vectors are indexed by quantity ID.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkStatus {
-    /// The region on the other side.
-    pub peer: RegionId,
-    /// The sequence number of the latest committed send.
-    pub sent_sequence: u64,
-    /// The sequence number that the peer has acknowledged.
-    pub acknowledged_sequence: u64,
-    /// The peer's sequence number that this leader holds.
-    pub received_sequence: u64,
-    /// The peer's sequence number whose credit has committed.
-    pub applied_sequence: u64,
-    /// Committed, unacknowledged units on the outbound lanes.
-    pub escrow: Vec<u64>,
-    /// The bounds on `escrow`.
-    pub bounds: Vec<u64>,
-    /// The number of unacknowledged outbound parcels.
-    pub parcel_count: usize,
-    /// Whether a bound refused outflow in the latest tick.
-    pub is_throttled: bool,
-    /// The quantities whose bound did so.
-    pub throttled_quantities: Vec<QuantityId>,
-    /// Why the sending end is halted.
-    pub outbound_halt: Option<HaltCause>,
-    /// Why the receiving end is halted.
-    pub inbound_halt: Option<HaltCause>,
-    /// Why the inbound backlog stays in escrow. It names the cell or account that would overflow.
-    pub credit_refusal: Option<Refusal>,
-}
 
 /// Proof that a record has no command, parcel or event other than a marker. Its frames can leave
 /// before the leader's [`RegionState`] applies it, because they need nothing else from that state.
@@ -221,55 +191,6 @@ impl LinkExchange {
         }
     }
 
-    /// Describes `link`.
-    ///
-    /// # Panics
-    ///
-    /// Panics if the region has no such link.
-    pub fn get_link_status(&self, state: &RegionState, link: LinkId) -> LinkStatus {
-        let (session, link) = (
-            &self.links[usize::from(link.0)],
-            &state.links[usize::from(link.0)],
-        );
-        let (sent, acknowledged_sequence) =
-            (&link.outbound.counters, session.acknowledgement.sequence);
-        let escrow =
-            if (link.acknowledged_sequence + 1..=sent.sequence).contains(&acknowledged_sequence) {
-                session.acknowledgement.compute_escrow(sent).to_vec()
-            } else {
-                (0..link.bounds.len())
-                    .map(|quantity| link.get_escrow(quantity))
-                    .collect()
-            };
-        let no_conditions = LinkConditions::default();
-        let conditions = session.conditions.as_deref().unwrap_or(&no_conditions);
-        LinkStatus {
-            peer: link.peer,
-            sent_sequence: sent.sequence.max(session.committed.sent_sequence),
-            acknowledged_sequence,
-            received_sequence: session.received.sequence,
-            applied_sequence: (link.inbound.counters.sequence)
-                .max(session.committed.applied_sequence),
-            escrow,
-            bounds: link.bounds.clone(),
-            parcel_count: link
-                .parcels
-                .iter()
-                .filter(|parcel| parcel.sequence > acknowledged_sequence)
-                .count(),
-            is_throttled: !conditions.throttled_quantities.is_empty(),
-            throttled_quantities: conditions.throttled_quantities.clone(),
-            outbound_halt: link.outbound.halt_cause,
-            inbound_halt: link.inbound.halt_cause,
-            credit_refusal: conditions.credit_refusal.as_deref().cloned(),
-        }
-    }
-
-    /// Returns [`LinkStatus::escrow`] as of the latest sealed tick, which a deferring state lacks.
-    pub fn compute_latest_escrow(&self, leader: &RegionLeader, link: LinkId) -> Vec<u64> {
-        self.get_link_status(&leader.logged, link).escrow
-    }
-
     pub(crate) fn handle_sealed_tick(
         &mut self,
         leader: &RegionLeader,
@@ -285,19 +206,6 @@ impl LinkExchange {
         self.last_tick_time = Some(start_time);
         self.copy_link_conditions(leader);
         self.uncommitted_ticks.push_back(output);
-    }
-
-    /// Copies what [`get_link_status`](Self::get_link_status) reports about the leader.
-    pub(crate) fn copy_link_conditions(&mut self, leader: &RegionLeader) {
-        for (session, link) in self.links.iter_mut().zip(&leader.links) {
-            if link.throttled_quantities.is_empty() && link.credit_refusal.is_none() {
-                session.conditions = None;
-                continue;
-            }
-            let conditions = session.conditions.get_or_insert_default();
-            (conditions.throttled_quantities).clone_from(&link.throttled_quantities);
-            conditions.credit_refusal.clone_from(&link.credit_refusal);
-        }
     }
 
     /// Takes over the records that `state` has applied since the last call.

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use super::input::{Acknowledgement, EncodedTotals, ReceivedTransfers, encode_totals};
+use super::input::{
+    Acknowledgement, EncodedTotals, QuantityValues, ReceivedTransfers, encode_totals,
+};
 use super::lanes::{LaneAmounts, compute_checksum, encode_section};
 use super::schedule::TickSchedule;
 use super::tick_output::LinkOutput;
@@ -127,6 +129,20 @@ impl LinkSession {
         LaneShape {
             quantity_count,
             pair_count: self.pair_count,
+        }
+    }
+
+    /// Returns the unacknowledged units on the outbound lanes of `link`.
+    pub(super) fn compute_escrow(&self, link: &Link) -> QuantityValues {
+        let sent = &link.outbound.counters;
+        let unlogged_sequences = link.acknowledged_sequence + 1..=sent.sequence;
+        if unlogged_sequences.contains(&self.acknowledgement.sequence) {
+            self.acknowledgement.compute_escrow(sent)
+        } else {
+            let quantities = 0..link.bounds.len();
+            quantities
+                .map(|quantity| link.get_escrow(quantity))
+                .collect()
         }
     }
 
