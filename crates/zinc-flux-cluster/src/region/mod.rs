@@ -270,6 +270,9 @@ impl RegionHost {
             {
                 lagging_regions.push(region);
             }
+            if replica.can_keep_timer(timer) {
+                continue;
+            }
             let previous_timer = std::mem::replace(&mut replica.timer, timer);
             if timer != previous_timer {
                 if let Some(time) = previous_timer {

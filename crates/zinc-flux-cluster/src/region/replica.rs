@@ -19,6 +19,9 @@ use super::{NodeCondition, get_group_id};
 use crate::context::Context;
 use crate::{CommitId, CommitOutcome, HostEventKind};
 
+/// A tick is expected to commit within this time after it is due.
+const COMMIT_DELAY_MARGIN: Duration = Duration::from_millis(50);
+
 pub(super) struct Replica {
     pub state: RegionState,
     pub backlog: Backlog,
@@ -134,6 +137,15 @@ impl Replica {
         router.transmit_frames(context, leadership, &self.state);
         self.update_host(context, condition);
         self.leadership.as_ref()?.get_next_timeout()
+    }
+
+    /// Returns whether the current timer can stand in for a later one at `time`, because the next
+    /// tick's commit is expected to advance the replica before either. An early timer is harmless.
+    pub fn can_keep_timer(&self, time: Option<Duration>) -> bool {
+        let tick_time = (self.leadership.as_ref()).and_then(|leadership| leadership.next_tick_time);
+        (self.timer.zip(tick_time)).is_some_and(|(timer, tick_time)| {
+            tick_time + COMMIT_DELAY_MARGIN < timer && time.is_none_or(|time| timer <= time)
+        })
     }
 
     fn begin_leadership(&mut self, context: &mut Context, condition: NodeCondition) {
