@@ -140,6 +140,8 @@ impl TickGenerator {
         if self.plan.schedule.stages.len() > 1 {
             self.apply_stage(tick, due)?;
         }
+        // The credits have just written these counters, and nothing else in a tick changes them.
+        timer.measure_work(|| self.digest_applied_counters(tick, &mut observation));
         if due.frame < self.drain_frame {
             let stream_index = due.frame << 20 | u64::from(due.region.0);
             let mut rng = create_rng(self.plan.workload.run.seed, Stream::Tick, stream_index);
@@ -150,7 +152,6 @@ impl TickGenerator {
                 tick.apply_limited_fluxes(quantity, &mut self.fluxes)?;
             }
         }
-        timer.measure_work(|| self.digest_applied_counters(tick, &mut observation));
         Ok(observation)
     }
 
@@ -277,15 +278,12 @@ fn fill_fluxes(fluxes: &mut Vec<Flux>, sources: &[u32], destinations: &[u32], am
 
 #[multiversion(targets("x86_64+avx2"))]
 fn digest_lanes(amounts: &[u64], weights: &[u32]) -> LaneDigest {
-    let (mut units, mut checksum) = (0_u64, 0_u64);
+    let (mut units, mut checksum) = (0_u64, 0_u32);
     for (&amount, &weight) in amounts.iter().zip(weights) {
         units = units.wrapping_add(amount);
-        checksum = checksum.wrapping_add(u64::from(amount as u32) * u64::from(weight));
+        checksum = checksum.wrapping_add((amount as u32).wrapping_mul(weight));
     }
-    LaneDigest {
-        units,
-        checksum: checksum as u32,
-    }
+    LaneDigest { units, checksum }
 }
 
 #[cfg(test)]
