@@ -3,7 +3,6 @@
 //! Invariant: a tick's load depends only on the seed, the region and the frame. Amounts and cells
 //! are random windows of precomputed pools, so that drawing them costs far less than applying them.
 
-use std::mem::offset_of;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -14,11 +13,9 @@ use zinc_flux_prefetch::prefetch_slice;
 use crate::frame_loop::DueTick;
 use crate::history::{LaneDigest, TickObservation, to_microseconds};
 use crate::plan::Plan;
-use crate::random::{Stream, create_rng, list_log_uniform_amounts, round_randomly};
+use crate::pools::{CyclicPool, FluxPools, create_amount_pool};
+use crate::random::{Stream, create_rng, round_randomly};
 use crate::tick_schedule::LINK_COUNT;
-
-/// Distinct windows per amount pool.
-const POOL_LENGTH: usize = 2048;
 
 /// Measures the generator's own work, as opposed to its calls into the runtime.
 pub trait GeneratorTimer {
@@ -33,40 +30,10 @@ impl GeneratorTimer for () {
     }
 }
 
-/// A shuffled cyclic sequence, unrolled so that every window is contiguous.
-struct AmountPool(Vec<u64>);
-
-impl AmountPool {
-    /// `active_fraction` of the amounts are log-uniform in `range`; the others are zero.
-    fn new(range: [u64; 2], active_fraction: f64, max_window_length: usize, rng: &mut Rng) -> Self {
-        let active_count = (active_fraction * POOL_LENGTH as f64).ceil() as usize;
-        let mut amounts: Vec<u64> = list_log_uniform_amounts(range, active_count).collect();
-        // Rounding the zeros, not the amounts, keeps a small `active_fraction` accurate.
-        let length = (active_count as f64 / active_fraction.max(1e-6)).round() as usize;
-        amounts.resize(length.max(1), 0);
-        rng.shuffle(&mut amounts);
-        Self(
-            amounts
-                .iter()
-                .copied()
-                .cycle()
-                .take(amounts.len() + max_window_length)
-                .collect(),
-        )
-    }
-
-    fn draw_window(&self, length: usize, rng: &mut Rng) -> &[u64] {
-        &self.0[rng.usize(..self.0.len() - length)..][..length]
-    }
-}
-
 struct Pools {
     /// Indexed by quantity group and activity tier.
-    border_amounts: Vec<Vec<AmountPool>>,
-    /// Indexed by quantity group.
-    interior_amounts: Vec<AmountPool>,
-    /// A permutation of the cells, twice.
-    cells: Vec<u32>,
+    border_amounts: Vec<Vec<CyclicPool<u64>>>,
+    fluxes: FluxPools,
     /// The digest weight of each lane of a link.
     lane_weights: Vec<u32>,
 }
@@ -93,22 +60,21 @@ impl TickGenerator {
         let max_flux_count = get_mean_flux_count(&plan).ceil() as usize;
         let mut cells: Vec<u32> = (0..workload.world.cells_per_region).collect();
         rng.shuffle(&mut cells);
-        let mut pools = Pools {
-            border_amounts: Vec::new(),
-            interior_amounts: Vec::new(),
-            cells: cells.repeat(2),
-            lane_weights: (0..lane_count).map(|_| rng.u32(..) | 1).collect(),
-        };
+        let lane_weights = (0..lane_count).map(|_| rng.u32(..) | 1).collect();
+        let (mut border_amounts, mut interior_amounts) = (Vec::new(), Vec::new());
         for group in &workload.quantities {
             let range = group.transfer_amount_range;
-            pools
-                .interior_amounts
-                .push(AmountPool::new(range, 1.0, max_flux_count, &mut rng));
+            interior_amounts.push(create_amount_pool(range, 1.0, max_flux_count, &mut rng));
             let tiers = workload.border_activity.tiers.iter();
             let tier_pools = tiers
-                .map(|tier| AmountPool::new(range, tier.active_fraction, pair_count, &mut rng));
-            pools.border_amounts.push(tier_pools.collect());
+                .map(|tier| create_amount_pool(range, tier.active_fraction, pair_count, &mut rng));
+            border_amounts.push(tier_pools.collect());
         }
+        let pools = Pools {
+            border_amounts,
+            fluxes: FluxPools::new(CyclicPool::new(&cells, max_flux_count), interior_amounts),
+            lane_weights,
+        };
         Self {
             drain_frame: plan.schedule.to_frame(plan.get_load_end()),
             plan,
@@ -214,16 +180,11 @@ impl TickGenerator {
         Ok(())
     }
 
-    /// Pairs two disjoint windows of the cell permutation, so that no cell changes twice.
     fn draw_fluxes(&mut self, quantity_index: usize, rng: &mut Rng) {
         let cell_count = self.plan.workload.world.cells_per_region as usize;
         let flux_count = round_randomly(get_mean_flux_count(&self.plan), rng).min(cell_count / 2);
-        let (sources, other_cells) =
-            self.pools.cells[rng.usize(..cell_count)..].split_at(flux_count);
-        let destinations = &other_cells[rng.usize(..=cell_count - 2 * flux_count)..];
-        let amounts = self.pools.interior_amounts[self.plan.get_group_index(quantity_index)]
-            .draw_window(flux_count, rng);
-        fill_fluxes(&mut self.fluxes, sources, destinations, amounts);
+        let group_index = self.plan.get_group_index(quantity_index);
+        (self.pools.fluxes).draw_fluxes(group_index, flux_count, rng, &mut self.fluxes);
     }
 
     fn digest_accepted_amounts(&self, observation: &mut TickObservation) {
@@ -258,24 +219,6 @@ fn get_mean_flux_count(plan: &Plan) -> f64 {
     world.interior_change_fraction * f64::from(world.cells_per_region) / 2.0
 }
 
-/// Replaces `fluxes` with one flux per amount. The compiler vectorizes stores of whole words, but
-/// not of the fields of a `Flux`, which differ in size.
-#[multiversion(targets("x86_64+avx2"))]
-fn fill_fluxes(fluxes: &mut Vec<Flux>, sources: &[u32], destinations: &[u32], amounts: &[u64]) {
-    const {
-        assert!(size_of::<Flux>() == 16 && align_of::<Flux>() == align_of::<u64>());
-        assert!(offset_of!(Flux, to) == 4 && offset_of!(Flux, amount) == 8);
-    }
-    fluxes.resize(amounts.len(), Flux::default());
-    // SAFETY: a `Flux` has the size and alignment of two words, no padding and only integer fields.
-    let words = unsafe { &mut *(std::ptr::from_mut(fluxes.as_mut_slice()) as *mut [[u64; 2]]) };
-    let triples = sources.iter().zip(destinations).zip(amounts);
-    for (flux, ((&from, &to), &amount)) in words.iter_mut().zip(triples) {
-        let cells = u64::from(from.to_le()) | u64::from(to.to_le()) << 32;
-        *flux = [u64::from_le(cells), amount];
-    }
-}
-
 #[multiversion(targets("x86_64+avx2"))]
 fn digest_lanes(amounts: &[u64], weights: &[u32]) -> LaneDigest {
     let (mut units, mut checksum) = (0_u64, 0_u32);
@@ -284,26 +227,4 @@ fn digest_lanes(amounts: &[u64], weights: &[u32]) -> LaneDigest {
         checksum = checksum.wrapping_add((amount as u32).wrapping_mul(weight));
     }
     LaneDigest { units, checksum }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn fills_each_field_of_each_flux() {
-        let sources: Vec<u32> = (0..40).collect();
-        let destinations: Vec<u32> = sources.iter().map(|cell| u32::MAX - cell).collect();
-        let amounts: Vec<u64> = (0..40).map(|shift| 0x01_0203 << shift).collect();
-        let mut fluxes = Vec::new();
-        for length in [3, 37, 0, 16] {
-            fill_fluxes(&mut fluxes, &sources, &destinations, &amounts[..length]);
-            let expected = (0..length).map(|index| Flux {
-                from: sources[index],
-                to: destinations[index],
-                amount: amounts[index],
-            });
-            assert_eq!(fluxes, Vec::from_iter(expected));
-        }
-    }
 }

@@ -17,6 +17,7 @@ mod generator;
 pub mod history;
 mod plan;
 mod players;
+mod pools;
 mod random;
 pub mod report;
 mod tick_schedule;
