@@ -97,3 +97,9 @@ pub fn has_only_frames(packet: &[u8]) -> bool {
     zinc_flux_replication::split_packet(packet)
         .all(|message| message.is_ok_and(|(channel, _)| channel == Channel::Frame as u8))
 }
+
+/// Returns the messages of [`Channel::Frame`] in `packet`.
+pub(crate) fn list_frames(packet: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let messages = zinc_flux_replication::split_packet(packet).map_while(Result::ok);
+    messages.filter_map(|(channel, payload)| (channel == FRAME_CHANNEL).then_some(payload))
+}

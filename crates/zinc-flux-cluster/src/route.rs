@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
+use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::context::{Channel, Context};
@@ -142,6 +143,10 @@ impl RouteTable {
             Some(route) => route.get_target(),
             None => self.view.find_group_nodes(group)?.first().copied(),
         }
+    }
+
+    pub(crate) fn prefetch_route(&self, group: GroupId) {
+        self.routes.get(&group).map(prefetch_struct);
     }
 
     /// Creates the route on first use, so that the table does not grow with the world.

@@ -15,7 +15,7 @@ use zinc_flux_replication::{NodeId, RecoveryError, Replication, ReplicationConfi
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
 use crate::account_lookup::AccountLocator;
-use crate::context::{Channel, Context};
+use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
 use crate::region::{Reconciler, RegionHost};
 use crate::request::OutboundRequests;
@@ -89,6 +89,8 @@ impl NodeCore {
         self.handle_peer_activity(now, from);
         let context = &mut self.context;
         context.replication.prefetch_receivers(&packet);
+        self.regions
+            .prefetch_frame_receivers(context, list_frames(&packet));
         for message in split_packet(&packet) {
             let (channel, payload) = message?;
             match Channel::try_from(channel)? {

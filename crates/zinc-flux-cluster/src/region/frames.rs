@@ -11,6 +11,7 @@ use zinc_flux_ledger::{LinkId, RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::leadership::Leadership;
+use super::prefetch::MAX_LINK_COUNT;
 use super::replica::Replica;
 use super::{RegionHost, get_group_id};
 use crate::context::{Channel, Context};
@@ -149,15 +150,29 @@ impl RegionHost {
         Ok(())
     }
 
+    /// Prefetches what [`handle_frame`](Self::handle_frame) needs for the first of `messages`.
+    pub(crate) fn prefetch_frame_receivers<'a>(
+        &self,
+        context: &Context,
+        messages: impl Iterator<Item = &'a [u8]>,
+    ) {
+        let addresses = messages.filter_map(|mut message| FrameAddress::read(&mut message));
+        self.prefetch_links(context, addresses.map(|address| (address.from, address.to)));
+    }
+
     pub(super) fn deliver_local_frames(&mut self, context: &mut Context) {
         let mut router = std::mem::take(&mut self.frame_router);
-        for range in router.message_ranges.drain(..) {
-            let message = &router.messages[range];
-            if let Err(error) = self.handle_frame(context, context.config.node_id, message) {
-                tracing::warn!(%error, "frame between local regions was dropped");
+        for ranges in router.message_ranges.chunks(MAX_LINK_COUNT) {
+            let messages = ranges.iter().map(|range| &router.messages[range.clone()]);
+            self.prefetch_frame_receivers(context, messages.clone());
+            for message in messages {
+                if let Err(error) = self.handle_frame(context, context.config.node_id, message) {
+                    tracing::warn!(%error, "frame between local regions was dropped");
+                }
             }
         }
         router.messages.clear();
+        router.message_ranges.clear();
         self.frame_router = router;
     }
 

@@ -6,13 +6,44 @@ use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_prefetch::prefetch_struct;
 
-use super::RegionHost;
 use super::replica::Replica;
+use super::{RegionHost, get_group_id};
+use crate::context::Context;
 
 /// Further regions would evict the first ones from the CPU cache before their use.
 const MAX_REGION_COUNT: usize = 64;
+/// The corresponding limit for the receivers of frames, of which only one link is loaded.
+pub(super) const MAX_LINK_COUNT: usize = 128;
 
 impl RegionHost {
+    /// Prefetches the receiving end of each link `(from, to)`, and the route back.
+    pub(super) fn prefetch_links(
+        &self,
+        context: &Context,
+        links: impl Iterator<Item = (RegionId, RegionId)>,
+    ) {
+        let mut receivers = SmallVec::<[(RegionId, &Replica); MAX_LINK_COUNT]>::new();
+        for (from, to) in links.take(MAX_LINK_COUNT) {
+            context.routes.prefetch_route(get_group_id(from));
+            if let Some(replica) = self.replicas.by_region.get(&to) {
+                prefetch_struct::<Replica>(replica);
+                receivers.push((from, replica));
+            }
+        }
+        let exchanges = receivers
+            .iter()
+            .filter_map(|&(from, replica)| Some((from, &replica.leadership.as_ref()?.exchange)));
+        for (_, exchange) in exchanges.clone() {
+            prefetch_struct(exchange);
+        }
+        for (from, exchange) in exchanges.clone() {
+            exchange.prefetch_session(from);
+        }
+        for (from, exchange) in exchanges {
+            exchange.prefetch_received_lanes(from);
+        }
+    }
+
     pub(crate) fn prefetch_regions(&self, regions: impl Iterator<Item = RegionId>) {
         let replicas: SmallVec<[&Replica; MAX_REGION_COUNT]> = (regions.take(MAX_REGION_COUNT))
             .filter_map(|region| self.replicas.by_region.get(&region).map(Box::as_ref))

@@ -172,15 +172,32 @@ impl LinkExchange {
     }
 
     /// After [`prefetch_sessions`](Self::prefetch_sessions), prefetches the buffers that the next
-    /// commit and the next frames use.
+    /// commit uses.
     pub fn prefetch_buffers(&self) {
         if let Some(output) = self.uncommitted_ticks.front() {
             prefetch_slice(&output.bytes);
         }
         for session in &self.links {
             session.untransmitted_lanes.prefetch_end();
-            session.received.lanes.prefetch_end();
         }
+    }
+
+    /// Prefetches the state of the border with `peer`.
+    pub fn prefetch_session(&self, peer: RegionId) {
+        if let Some(link) = self.find_link(peer) {
+            prefetch_struct(&self.links[link]);
+        }
+    }
+
+    /// After [`prefetch_session`](Self::prefetch_session), prefetches the buffer for its next frame.
+    pub fn prefetch_received_lanes(&self, peer: RegionId) {
+        if let Some(link) = self.find_link(peer) {
+            self.links[link].received.lanes.prefetch_end();
+        }
+    }
+
+    fn find_link(&self, peer: RegionId) -> Option<usize> {
+        self.peers.iter().position(|&neighbor| neighbor == peer)
     }
 
     /// Transmits a full frame on `link` at the next poll, because the peer has a new leader.

@@ -57,9 +57,7 @@ impl LinkExchange {
         bytes: &[u8],
     ) -> Result<FrameReceipt, FrameError> {
         let index = self
-            .peers
-            .iter()
-            .position(|&peer| peer == from)
+            .find_link(from)
             .ok_or(FrameError::NotNeighbor { from, to: state.id })?;
         if bytes.len() > MAX_FRAME_BYTES {
             return Err(FrameError::Oversized {
