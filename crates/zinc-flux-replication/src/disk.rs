@@ -10,7 +10,7 @@ use zinc_flux_storage::{GroupSnapshot, Wal, WriteBatch};
 
 use crate::message::{NodeMessage, ReplicaReport, encode_value, is_membership_entry};
 use crate::sync_merge::SyncMerger;
-use crate::{GroupId, LogId, NodeId, ReplicaId};
+use crate::{GroupId, NodeId, ReplicaId};
 
 /// Further messages that wait for one batch are dropped, like lost packets.
 const MAX_HELD_MESSAGE_COUNT: usize = 1 << 15;
@@ -33,19 +33,11 @@ pub(crate) struct Vote {
     pub candidate: u64,
 }
 
-/// The state of a replica's log after one of its writes.
-#[derive(Debug)]
-pub(crate) struct LogWrite {
-    pub group: GroupId,
-    pub replica: ReplicaId,
-    pub snapshot_index: Option<u64>,
-    pub last_id: LogId,
-}
-
 /// What one batch's sync releases.
 #[derive(Debug, Default)]
 pub(crate) struct BatchWaiters {
-    pub writes: Vec<LogWrite>,
+    /// The replicas to advance.
+    pub groups: Vec<GroupId>,
     pub messages: Vec<(NodeId, NodeMessage)>,
 }
 
@@ -119,19 +111,22 @@ impl Disk {
         now.saturating_sub(self.sync_started_at.unwrap_or(now))
     }
 
-    /// Reports `write` when the open batch is synced.
-    pub fn track_write(&mut self, write: LogWrite) {
-        self.open_waiters.writes.push(write);
+    fn get_waiters(&mut self, batch: u64) -> &mut BatchWaiters {
+        if batch == self.wal.get_open_batch_number() {
+            &mut self.open_waiters
+        } else {
+            &mut self.in_flight_waiters
+        }
+    }
+
+    /// Advances `group` once `batch`, which is open or in flight, is synced.
+    pub fn advance_after_sync(&mut self, batch: u64, group: GroupId) {
+        self.get_waiters(batch).groups.push(group);
     }
 
     /// Holds `message` until `batch`, which is open or in flight, is synced.
     pub fn hold_message(&mut self, batch: u64, node: NodeId, message: NodeMessage) {
-        let is_open = batch == self.wal.get_open_batch_number();
-        let waiters = if is_open {
-            &mut self.open_waiters
-        } else {
-            &mut self.in_flight_waiters
-        };
+        let waiters = self.get_waiters(batch);
         if waiters.messages.len() < MAX_HELD_MESSAGE_COUNT {
             waiters.messages.push((node, message));
         }

@@ -14,7 +14,6 @@ use raft::{ProgressState, StateRole};
 
 use super::Replica;
 use crate::context::Context;
-use crate::disk::LogWrite;
 use crate::membership::Member;
 use crate::message::{Readiness, ReplicaMessage};
 use crate::{GroupError, LogId, NodeId, ReplicaId};
@@ -154,12 +153,7 @@ impl Replica {
         }
         self.write_changes(context);
         // The sync of a vote alone would not advance the replica.
-        context.disk.track_write(LogWrite {
-            group: self.group,
-            replica: self.get_id(),
-            snapshot_index: None,
-            last_id: self.get_last_log_id(),
-        });
+        self.track_write(None);
         let role = Role::Successor {
             vote_requests,
             acknowledgement,

@@ -24,6 +24,7 @@ impl Replica {
             return Err(MessageError::InvalidField("sender"));
         }
         self.has_received_message = true;
+        self.observe_syncs(context);
         match message {
             ReplicaMessage::Raft { .. } if self.rejoin.is_probing() => {
                 self.rejoin.add_query_target(sender.node);

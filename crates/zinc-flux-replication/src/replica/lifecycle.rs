@@ -84,6 +84,7 @@ impl Replica {
             reported_route: Default::default(),
             written_vote: None,
             last_write_batch: 0,
+            unsynced_writes: Default::default(),
             leader_barrier_batch: 0,
             unneeded_index: 0,
             received_entries: Default::default(),

@@ -20,12 +20,14 @@ mod snapshot;
 
 use raft::eraftpb::MessageType;
 use raft::{Raft, StateRole};
+use smallvec::SmallVec;
 use zinc_flux_prefetch::RecordArena;
 
 use self::election::ElectionTimer;
 use self::handover::Handover;
 pub(crate) use self::lazy::LazyScheduler;
 use self::leadership::Leadership;
+use self::persist::LogWrite;
 use self::rejoin::Rejoin;
 use self::snapshot::SnapshotState;
 use crate::context::Context;
@@ -56,6 +58,8 @@ pub(crate) struct Replica {
     written_commit_index: u64,
     /// The batch of the last write. A follower's or candidate's messages wait for it.
     last_write_batch: u64,
+    /// The writes whose sync `raft` has not learned of, at most one per batch and oldest first.
+    unsynced_writes: SmallVec<[LogWrite; 2]>,
     /// The batch that a leader's messages wait for.
     leader_barrier_batch: u64,
     /// The index up to which no follower needs entries, according to the leader.
@@ -172,6 +176,7 @@ impl Replica {
 
     /// Performs everything that the inputs since the last call have made due.
     pub fn advance(&mut self, context: &mut Context) {
+        self.observe_syncs(context);
         self.update_leadership(context);
         self.write_changes(context);
         self.apply_committed_entries(context);
@@ -195,6 +200,7 @@ impl Replica {
         self.report_changes(context);
         self.compact_log(context);
         self.queue_snapshot(context);
+        self.await_required_syncs(context);
     }
 
     /// Sends `raft`'s messages. A leader's leave in parallel with its own sync; all others

@@ -2,17 +2,30 @@
 //!
 //! Invariant: a snapshot, its entries, the vote and the commit index enter one atomic batch, before
 //! any message that depends on them is queued.
+//!
+//! Most syncs enable nothing but held messages, so they do not visit the replica. It observes them
+//! before its next input instead, and asks to be advanced only while its progress depends on one.
 
 use bytes::Bytes;
 use zinc_flux_storage::GroupSnapshot;
 
 use super::Replica;
+use super::append::Follower;
 use crate::context::Context;
-use crate::disk::{GroupMetadata, LogWrite, Vote};
+use crate::disk::{GroupMetadata, Vote};
 use crate::log::MemoryLog;
 use crate::membership::FULL_VOTER_COUNT;
 use crate::message::encode_value;
 use crate::{GroupEvent, LogId};
+
+/// The state of a replica's log after its last write to `batch`.
+pub(super) struct LogWrite {
+    batch: u64,
+    snapshot_index: Option<u64>,
+    last_id: LogId,
+    /// Whether the sync of `batch` advances the replica.
+    is_awaited: bool,
+}
 
 impl Replica {
     pub(super) fn write_changes(&mut self, context: &mut Context) {
@@ -21,14 +34,8 @@ impl Replica {
             return;
         }
         if self.write_entries(context) || snapshot_index.is_some() {
-            let last_id = self.raft.store().get_last_id();
-            context.disk.track_write(LogWrite {
-                group: self.group,
-                replica: self.get_id(),
-                snapshot_index,
-                last_id,
-            });
             self.last_write_batch = context.disk.get_last_written_batch();
+            self.track_write(snapshot_index);
             if self.leadership.is_none() {
                 context.disk.sync_merger.record_follower_write(context.now);
             }
@@ -109,14 +116,58 @@ impl Replica {
         });
     }
 
-    pub fn handle_write_synced(&mut self, write: &LogWrite) {
-        if write.replica != self.get_id() {
+    /// Records that the sync of `last_write_batch` makes the stored log durable.
+    pub(super) fn track_write(&mut self, snapshot_index: Option<u64>) {
+        let (batch, last_id) = (self.last_write_batch, self.raft.store().get_last_id());
+        match self.unsynced_writes.last_mut() {
+            Some(write) if write.batch == batch => {
+                write.snapshot_index = snapshot_index.or(write.snapshot_index);
+                write.last_id = last_id;
+            }
+            _ => self.unsynced_writes.push(LogWrite {
+                batch,
+                snapshot_index,
+                last_id,
+                is_awaited: false,
+            }),
+        }
+    }
+
+    /// Reports the synced writes to `raft`. It must precede anything that can replace entries.
+    pub(super) fn observe_syncs(&mut self, context: &Context) {
+        while let Some(write) = self.unsynced_writes.first()
+            && context.disk.is_synced(write.batch)
+        {
+            let write = self.unsynced_writes.remove(0);
+            if let Some(index) = write.snapshot_index {
+                self.raft.on_persist_snap(index);
+            }
+            self.raft
+                .on_persist_entries(write.last_id.index, write.last_id.term);
+        }
+    }
+
+    /// Whether a sync could let this replica progress without any further input.
+    fn depends_on_sync(&self) -> bool {
+        let log = &self.raft.raft_log;
+        let is_ahead = |follower: &Follower| {
+            self.get_progress(follower.member.replica).matched > log.persisted
+        };
+        self.membership.voters.len() < FULL_VOTER_COUNT
+            || !self.rejoin.is_finished()
+            || self.handover.is_some()
+            || log.applied < log.committed
+            || self.get_followers().iter().any(is_ahead)
+    }
+
+    pub(super) fn await_required_syncs(&mut self, context: &mut Context) {
+        if self.unsynced_writes.is_empty() || !self.depends_on_sync() {
             return;
         }
-        if let Some(index) = write.snapshot_index {
-            self.raft.on_persist_snap(index);
+        for write in &mut self.unsynced_writes {
+            if !std::mem::replace(&mut write.is_awaited, true) {
+                context.disk.advance_after_sync(write.batch, self.group);
+            }
         }
-        self.raft
-            .on_persist_entries(write.last_id.index, write.last_id.term);
     }
 }

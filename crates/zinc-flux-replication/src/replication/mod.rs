@@ -192,11 +192,9 @@ impl Replication {
         self.set_time(now);
         let waiters = self.context.disk.finish_batch(batch);
         self.groups
-            .prefetch_replicas(waiters.writes.iter().map(|write| write.group));
-        for write in &waiters.writes {
-            if let Some(replica) = self.groups.mark_dirty(write.group) {
-                replica.handle_write_synced(write);
-            }
+            .prefetch_replicas(waiters.groups.iter().copied());
+        for group in waiters.groups {
+            self.groups.mark_dirty(group);
         }
         for (node, message) in &waiters.messages {
             self.context.peers.push_message(*node, message);
