@@ -73,12 +73,13 @@ impl Replica {
         if log.unstable.entries.is_empty() {
             return false;
         }
-        for entry in &log.unstable.entries {
-            context.disk.write_entry(self.group, entry);
-            log.store.append(entry.clone());
+        // Unlike `stable_entries`, this moves the entries, which saves two atomic operations on each.
+        for entry in log.unstable.entries.drain(..) {
+            context.disk.write_entry(self.group, &entry);
+            log.unstable.offset = entry.index + 1;
+            log.store.append(entry);
         }
-        let last_id = log.store.get_last_id();
-        log.stable_entries(last_id.index, last_id.term);
+        log.unstable.entries_size = 0;
         true
     }
 
