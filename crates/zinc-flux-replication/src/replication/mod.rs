@@ -222,9 +222,11 @@ impl Replication {
             })
     }
 
-    /// Prefetches the replica of `group` into the CPU cache. It has no observable effect.
+    /// Prefetches what staging an entry of `group` reads. It has no observable effect.
     pub fn prefetch_group(&self, group: GroupId) {
-        self.groups.prefetch_replicas(std::iter::once(group));
+        if let Some(replica) = self.groups.replicas.get(&group) {
+            prefetch_struct::<Replica>(replica);
+        }
     }
 
     /// Removes the next event.
