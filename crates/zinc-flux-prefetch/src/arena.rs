@@ -6,8 +6,8 @@
 
 use bytes::{Bytes, BytesMut};
 
-/// A chunk holds this many records of the size of its first one.
-const RECORDS_PER_CHUNK: usize = 16;
+/// A chunk holds at least this many records of the size of its first one.
+const MIN_RECORDS_PER_CHUNK: usize = 8;
 /// A larger record gets an allocation of its own.
 const MAX_SHARED_RECORD_BYTES: usize = 4 << 10;
 
@@ -22,8 +22,20 @@ impl RecordArena {
         if record.len() > MAX_SHARED_RECORD_BYTES {
             return Bytes::copy_from_slice(record);
         }
+        // Chunks of few distinct sizes occupy fewer of the allocator's pages.
+        let chunk_bytes = (MIN_RECORDS_PER_CHUNK * record.len()).next_power_of_two();
+        self.copy_with_chunk_size(record, chunk_bytes)
+    }
+
+    /// Returns a copy of `record`. If it does not fit in the latest chunk, it starts a chunk of
+    /// `chunk_bytes`, unless it would take more than a quarter of that.
+    #[inline]
+    pub fn copy_with_chunk_size(&mut self, record: &[u8], chunk_bytes: usize) -> Bytes {
         if record.len() > self.0.capacity() {
-            self.0 = BytesMut::with_capacity(RECORDS_PER_CHUNK * record.len());
+            if record.len() > chunk_bytes / 4 {
+                return Bytes::copy_from_slice(record);
+            }
+            self.0 = BytesMut::with_capacity(chunk_bytes);
         }
         self.0.extend_from_slice(record);
         self.0.split().freeze()

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use zinc_flux_prefetch::RecordArena;
 
 use crate::record::Record;
 use crate::wal::{GroupLog, LiveRecords, StoredValue};
@@ -22,8 +23,7 @@ const MAX_RESERVED_CHUNK_COUNT: usize = 64;
 /// fragmented after the replay (journal/long-runs.md).
 #[derive(Default)]
 struct EntryArena {
-    /// The unused remainder of the latest buffer.
-    buffer: BytesMut,
+    arena: RecordArena,
     copied_bytes: usize,
 }
 
@@ -35,14 +35,7 @@ impl EntryArena {
             LARGE_BUFFER_BYTES
         };
         self.copied_bytes += data.len();
-        if data.len() > self.buffer.capacity() {
-            if data.len() > buffer_bytes / 4 {
-                return Bytes::copy_from_slice(data);
-            }
-            self.buffer = BytesMut::with_capacity(buffer_bytes);
-        }
-        self.buffer.extend_from_slice(data);
-        self.buffer.split().freeze()
+        self.arena.copy_with_chunk_size(data, buffer_bytes)
     }
 }
 
