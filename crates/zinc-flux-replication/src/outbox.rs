@@ -20,9 +20,9 @@ pub const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES - 2 * FULL_PACKET_BYTES;
 /// A packet of at least this size takes no further message.
 const FULL_PACKET_BYTES: usize = 1 << 20;
 const INITIAL_PACKET_CAPACITY: usize = 1000;
-/// A packet that passes the first size grows to the second at once, instead of being copied on each doubling.
-const MIN_BURST_BYTES: usize = 12 << 10;
-const BURST_PACKET_CAPACITY: usize = 256 << 10;
+/// The limits on the buffers that are kept for later packets.
+const MAX_SPARE_BUFFER_COUNT: usize = 2;
+const MAX_SPARE_BUFFER_BYTES: usize = FULL_PACKET_BYTES;
 const HEADER_BYTES: usize = 5;
 
 /// Outbound packets, in the order of their first message.
@@ -32,20 +32,20 @@ pub struct Outbox {
     /// For each peer, the number of its open packet, counted from the first packet ever pushed.
     open_packets: FxHashMap<NodeId, usize>,
     popped_count: usize,
+    /// Empty buffers, in order of increasing capacity.
+    spare_buffers: Vec<Vec<u8>>,
 }
 
 impl Outbox {
     /// Adds a message for `peer`. `encode` appends the payload to the buffer that it is given.
     pub fn push(&mut self, peer: NodeId, channel: u8, encode: impl FnOnce(&mut Vec<u8>)) {
         let number = *self.open_packets.entry(peer).or_insert_with(|| {
-            self.packets
-                .push_back((peer, Vec::with_capacity(INITIAL_PACKET_CAPACITY)));
+            let buffer = (self.spare_buffers.pop())
+                .unwrap_or_else(|| Vec::with_capacity(INITIAL_PACKET_CAPACITY));
+            self.packets.push_back((peer, buffer));
             self.popped_count + self.packets.len() - 1
         });
         let packet = &mut self.packets[number - self.popped_count].1;
-        if (MIN_BURST_BYTES..BURST_PACKET_CAPACITY / 2).contains(&packet.len()) {
-            packet.reserve_exact(BURST_PACKET_CAPACITY - packet.len());
-        }
         packet.extend_from_slice(&[channel, 0, 0, 0, 0]);
         let start = packet.len();
         encode(packet);
@@ -54,6 +54,19 @@ impl Outbox {
         prefetch_spare_capacity(packet, length as usize);
         if packet.len() >= FULL_PACKET_BYTES {
             self.open_packets.remove(&peer);
+        }
+    }
+
+    /// Offers the memory of a sent packet, so that a later one need not grow a new buffer.
+    pub fn reuse_buffer(&mut self, mut buffer: Vec<u8>) {
+        if buffer.capacity() > MAX_SPARE_BUFFER_BYTES {
+            return;
+        }
+        buffer.clear();
+        self.spare_buffers.push(buffer);
+        self.spare_buffers.sort_unstable_by_key(Vec::capacity);
+        if self.spare_buffers.len() > MAX_SPARE_BUFFER_COUNT {
+            self.spare_buffers.remove(0);
         }
     }
 
@@ -119,6 +132,22 @@ mod tests {
         assert_eq!(pop_messages(&mut outbox), (2, vec![(1, 0)]));
         assert_eq!(pop_messages(&mut outbox), (1, vec![(3, 4), (4, 1)]));
         assert!(outbox.pop().is_none());
+    }
+
+    #[test]
+    fn reuses_the_largest_buffers_within_the_limits() {
+        let mut outbox = Outbox::default();
+        for length in [3000, 4000, MAX_SPARE_BUFFER_BYTES + 1, 2000] {
+            outbox.reuse_buffer(vec![9; length]);
+        }
+        for peer in 0..3 {
+            outbox.push(NodeId(peer), 1, |buffer| buffer.push(7));
+        }
+        for expected_capacity in [4000, 3000, INITIAL_PACKET_CAPACITY] {
+            let (_, packet) = outbox.pop().unwrap();
+            assert_eq!(packet, [1, 1, 0, 0, 0, 7]);
+            assert_eq!(packet.capacity(), expected_capacity);
+        }
     }
 
     #[test]

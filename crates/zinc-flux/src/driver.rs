@@ -409,6 +409,9 @@ impl DriverState {
                 transport.send_packet(now.monotonic, peer_id, packet);
             }
             transport.flush(now.monotonic, |peer_id| core.get_peer_address(peer_id));
+            for buffer in transport.drain_sent_buffers() {
+                core.reuse_packet_buffer(buffer);
+            }
             transport.set_removed_nodes(now.monotonic, core.get_removed_nodes(), || {
                 core.get_cluster_view().get_access_version()
             });

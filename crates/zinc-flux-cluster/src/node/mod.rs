@@ -174,6 +174,11 @@ impl NodeCore {
         self.context.replication.poll_transmit()
     }
 
+    /// Offers the memory of a sent packet for later ones.
+    pub fn reuse_packet_buffer(&mut self, buffer: Vec<u8>) {
+        (self.context.replication.get_outbox_mut()).reuse_buffer(buffer);
+    }
+
     /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
     pub fn take_write_batch(&mut self, now: Now) -> Option<WriteBatch> {
         self.context.replication.take_write_batch(now.monotonic)

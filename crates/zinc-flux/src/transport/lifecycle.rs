@@ -225,7 +225,7 @@ impl Transport {
             _ => Control::Refusal(error.to_string()),
         });
         // The connection closes whether or not the explanation is delivered.
-        let _ = connection.stream.write_messages(|| None);
+        let _ = connection.stream.write_messages(&mut Vec::new(), || None);
     }
 
     fn handle_dial_failure(&mut self, now: Duration, peer_id: NodeId, error: &ConnectionError) {

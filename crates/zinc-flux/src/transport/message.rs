@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::{LogId, MAX_PACKET_BYTES, NodeId};
@@ -57,7 +57,7 @@ pub(super) enum Message {
 /// An encoded message, of which `written_bytes` have been passed to TLS.
 pub(super) struct OutboundMessage {
     header: [u8; HEADER_BYTES],
-    payload: Vec<u8>,
+    pub payload: Vec<u8>,
     pub written_bytes: usize,
 }
 
@@ -97,16 +97,18 @@ impl OutboundMessage {
 /// Reassembles messages from a stream that is split at arbitrary offsets.
 #[derive(Default)]
 pub(super) struct MessageDecoder {
-    header: Vec<u8>,
-    payload: Vec<u8>,
+    header: BytesMut,
+    payload: BytesMut,
     has_decoded_hello: bool,
 }
 
 impl MessageDecoder {
-    /// Consumes `input` and appends the messages that it completes.
+    /// Consumes `input` and appends the messages that it completes. `spare_buffer` passes the memory
+    /// of one message to the next, which can use it if the earlier one has been dropped.
     pub fn decode(
         &mut self,
         mut input: &[u8],
+        spare_buffer: &mut BytesMut,
         messages: &mut Vec<Message>,
     ) -> Result<(), ConnectionError> {
         while fill_buffer(&mut self.header, HEADER_BYTES, &mut input) {
@@ -122,15 +124,23 @@ impl MessageDecoder {
             if length > max_length {
                 return Err(ConnectionError::OversizedMessage { length, max_length });
             }
-            if self.payload.is_empty() {
-                self.payload
-                    .reserve_exact(length.min(MAX_PREALLOCATED_BYTES));
+            if self.payload.capacity() == 0 {
+                let capacity = length.min(MAX_PREALLOCATED_BYTES);
+                self.payload = if spare_buffer.try_reclaim(capacity) {
+                    std::mem::take(spare_buffer)
+                } else {
+                    BytesMut::with_capacity(capacity)
+                };
             }
             if !fill_buffer(&mut self.payload, length, &mut input) {
                 break;
             }
             self.header.clear();
-            let payload = std::mem::take(&mut self.payload);
+            let mut buffer = std::mem::take(&mut self.payload);
+            let payload = buffer.split();
+            if length <= MAX_PREALLOCATED_BYTES {
+                *spare_buffer = buffer;
+            }
             messages.push(if is_control {
                 let control = postcard::from_bytes(&payload)?;
                 self.has_decoded_hello |= matches!(control, Control::Hello(_));
@@ -148,7 +158,7 @@ impl MessageDecoder {
 }
 
 /// Moves bytes from `input` to `buffer`, and returns whether `buffer` has reached `length`.
-fn fill_buffer(buffer: &mut Vec<u8>, length: usize, input: &mut &[u8]) -> bool {
+fn fill_buffer(buffer: &mut BytesMut, length: usize, input: &mut &[u8]) -> bool {
     let (head, tail) = input.split_at(input.len().min(length - buffer.len()));
     buffer.extend_from_slice(head);
     *input = tail;
@@ -175,12 +185,43 @@ mod tests {
     #[test]
     fn refuses_large_packet_before_hello() {
         let error = MessageDecoder::default()
-            .decode(&2000u32.to_le_bytes(), &mut Vec::new())
+            .decode(
+                &2000u32.to_le_bytes(),
+                &mut BytesMut::new(),
+                &mut Vec::new(),
+            )
             .unwrap_err();
         assert_eq!(
             error.to_string(),
             "message length 2000 exceeds max_length 1024"
         );
+    }
+
+    #[test]
+    fn reuses_memory_only_after_its_packet_is_dropped() {
+        let mut decoder = MessageDecoder {
+            has_decoded_hello: true,
+            ..MessageDecoder::default()
+        };
+        let mut spare_buffer = BytesMut::new();
+        let mut decode_packet = |payload: Vec<u8>| {
+            let input = OutboundMessage::from_packet(payload)
+                .get_remainder()
+                .concat();
+            let mut messages = Vec::new();
+            decoder
+                .decode(&input, &mut spare_buffer, &mut messages)
+                .unwrap();
+            match messages.pop() {
+                Some(Message::Packet(packet)) => packet,
+                message => panic!("message is {message:?}"),
+            }
+        };
+        let first_packet = decode_packet(vec![1; 5000]);
+        let second_address = decode_packet(vec![2; 5000]).as_ptr();
+        let third_packet = decode_packet(vec![3; 10]);
+        assert_eq!(third_packet.as_ptr(), second_address);
+        assert_eq!([first_packet, third_packet], [vec![1; 5000], vec![3; 10]]);
     }
 
     proptest! {
@@ -193,8 +234,9 @@ mod tests {
                 expected.push(Message::Packet(packet.into()));
             }
             let (mut decoder, mut messages) = (MessageDecoder::default(), Vec::new());
+            let mut spare_buffer = BytesMut::new();
             for chunk in stream.chunks(chunk_bytes) {
-                decoder.decode(chunk, &mut messages).unwrap();
+                decoder.decode(chunk, &mut spare_buffer, &mut messages).unwrap();
             }
             prop_assert_eq!(messages, expected);
         }
@@ -202,7 +244,7 @@ mod tests {
         #[test]
         fn bounds_allocation_for_arbitrary_input(input in vec(any::<u8>(), 0..64)) {
             let mut decoder = MessageDecoder { has_decoded_hello: true, ..MessageDecoder::default() };
-            let _ = decoder.decode(&input, &mut Vec::new());
+            let _ = decoder.decode(&input, &mut BytesMut::new(), &mut Vec::new());
             prop_assert!(decoder.payload.capacity() <= MAX_PREALLOCATED_BYTES);
         }
     }

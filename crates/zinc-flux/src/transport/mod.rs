@@ -20,7 +20,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -81,7 +81,11 @@ pub(crate) struct Transport {
     delay_queue: Option<DelayQueue>,
     events: VecDeque<TransportEvent>,
     read_buffer: Vec<u8>,
+    /// The memory of the last received message, which all connections share.
+    spare_buffer: BytesMut,
     messages: Vec<Message>,
+    /// The buffers of the messages that were encrypted since the last `drain_sent_buffers`.
+    sent_buffers: Vec<Vec<u8>>,
     random: fastrand::Rng,
     metrics: IoMetrics,
 }
@@ -123,7 +127,9 @@ impl Transport {
             delay_queue: packet_filter.map(DelayQueue::new),
             events: VecDeque::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
+            spare_buffer: BytesMut::new(),
             messages: Vec::new(),
+            sent_buffers: Vec::new(),
             random: fastrand::Rng::with_seed(boot_id),
             metrics: IoMetrics::default(),
         })
@@ -198,6 +204,11 @@ impl Transport {
         }
     }
 
+    /// Removes the buffers of the sent messages. Call it after every `flush`.
+    pub fn drain_sent_buffers(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        self.sent_buffers.drain(..)
+    }
+
     fn route_packets<'a>(
         &mut self,
         now: Duration,
@@ -230,12 +241,14 @@ impl Transport {
         let carries_packets = connection.phase == Phase::Active && !connection.is_silent(now);
         let peer_id = connection.peer_id.filter(|_| carries_packets);
         let mut peer = peer_id.and_then(|peer_id| self.peers.get_mut(&peer_id));
-        let byte_count = connection.stream.write_messages(|| {
-            peer.as_mut()?
-                .queue
-                .pop()
-                .inspect(|_| self.metrics.sent_packet_count += 1)
-        })?;
+        let byte_count = connection
+            .stream
+            .write_messages(&mut self.sent_buffers, || {
+                peer.as_mut()?
+                    .queue
+                    .pop()
+                    .inspect(|_| self.metrics.sent_packet_count += 1)
+            })?;
         if byte_count > 0 {
             connection.record_write(now);
             self.metrics.sent_byte_count += byte_count as u64;
@@ -306,9 +319,11 @@ impl Transport {
             .get_mut(&token)
             .expect("the connection is open");
         let mut messages = std::mem::take(&mut self.messages);
-        let byte_count = connection
-            .stream
-            .read_messages(&mut self.read_buffer, &mut messages)?;
+        let byte_count = connection.stream.read_messages(
+            &mut self.read_buffer,
+            &mut self.spare_buffer,
+            &mut messages,
+        )?;
         if byte_count > 0 {
             connection.record_read(now);
             self.metrics.received_byte_count += byte_count as u64;

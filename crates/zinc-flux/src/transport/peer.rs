@@ -87,9 +87,13 @@ pub(super) struct PacketQueue {
 
 impl PacketQueue {
     /// Appends `packet`, or returns `false` if the queue is full or the packet is oversized.
-    pub fn push(&mut self, packet: Vec<u8>) -> bool {
+    pub fn push(&mut self, mut packet: Vec<u8>) -> bool {
         let has_capacity = self.byte_count < MAX_QUEUED_BYTES && packet.len() <= MAX_PACKET_BYTES;
         if has_capacity {
+            // A small packet may have a large reused buffer, which would fill the queue early.
+            if !self.packets.is_empty() {
+                packet.shrink_to_fit();
+            }
             self.byte_count += HEADER_BYTES + packet.capacity();
             self.packets.push_back(packet);
         }
@@ -114,6 +118,12 @@ impl PacketQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn small_packets_in_large_buffers_do_not_fill_the_queue() {
+        let mut queue = PacketQueue::default();
+        assert!((0..100).all(|_| queue.push(Vec::with_capacity(MAX_QUEUED_BYTES / 16))));
+    }
 
     #[test]
     fn timed_out_dial_keeps_later_packets_and_adds_no_backoff() {

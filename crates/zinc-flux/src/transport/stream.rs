@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 
+use bytes::BytesMut;
 use mio::net::TcpStream;
 use rustls::pki_types::CertificateDer;
 
@@ -50,6 +51,7 @@ impl MessageStream {
     pub fn read_messages(
         &mut self,
         buffer: &mut [u8],
+        spare_buffer: &mut BytesMut,
         messages: &mut Vec<Message>,
     ) -> Result<usize, ConnectionError> {
         let byte_count = match convert_would_block(self.socket.read(buffer))? {
@@ -68,7 +70,7 @@ impl MessageStream {
             while plaintext_bytes > 0 {
                 let chunk = reader.fill_buf()?;
                 let chunk_bytes = chunk.len();
-                self.decoder.decode(chunk, messages)?;
+                self.decoder.decode(chunk, spare_buffer, messages)?;
                 reader.consume(chunk_bytes);
                 plaintext_bytes -= chunk_bytes;
             }
@@ -85,14 +87,15 @@ impl MessageStream {
     }
 
     /// Writes the queued messages, then those of `take_packet`, until none is left or the socket
-    /// is full. Returns the number of bytes written.
+    /// is full. Appends their buffers to `sent_buffers`, and returns the number of bytes written.
     pub fn write_messages(
         &mut self,
+        sent_buffers: &mut Vec<Vec<u8>>,
         mut take_packet: impl FnMut() -> Option<Vec<u8>>,
     ) -> io::Result<usize> {
         let mut total_bytes = 0;
         while !self.is_write_blocked {
-            self.encrypt_messages(&mut take_packet)?;
+            self.encrypt_messages(sent_buffers, &mut take_packet)?;
             if !self.tls.wants_write() {
                 break;
             }
@@ -106,6 +109,7 @@ impl MessageStream {
 
     fn encrypt_messages(
         &mut self,
+        sent_buffers: &mut Vec<Vec<u8>>,
         take_packet: &mut impl FnMut() -> Option<Vec<u8>>,
     ) -> io::Result<()> {
         while let Some(mut message) = self
@@ -121,6 +125,7 @@ impl MessageStream {
                 self.outbound.push_front(message);
                 break;
             }
+            sent_buffers.push(message.payload);
         }
         Ok(())
     }
