@@ -6,6 +6,7 @@ use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
+use crate::node::encode_integer;
 
 const GROUP: GroupId = GroupId(0);
 const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
@@ -71,6 +72,30 @@ fn lazy_follower_syncs_rarely_until_another_disk_is_slow() {
         cluster.get_machine(*slow_node).max_sync_ms = 100;
         cluster.run_for(1000);
         assert!(get_sync_count(&mut cluster, NODES[2]) > lazy_sync_count + 250);
+    }
+}
+
+#[test]
+fn last_required_sync_commits_without_further_input() {
+    const MAX_SYNC_MS: u32 = 20;
+    // The cases are a single voter, and a leader whose only follower syncs first.
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::start(1, node_count, 1, LAZY_DELAY);
+        cluster.proposal_probability = 0.0;
+        if node_count == 3 {
+            cluster.stop_node(NODES[2], true);
+        }
+        cluster.get_machine(NODES[0]).max_sync_ms = MAX_SYNC_MS;
+        for value in 0..10 {
+            cluster.run_for(210);
+            let replication = cluster.get_replication(NODES[0]);
+            replication.propose(GROUP, encode_integer(value)).unwrap();
+            let commit_ms = cluster.wait_for_commits(1).as_millis() as u32;
+            assert!(
+                (MAX_SYNC_MS / 2..=MAX_SYNC_MS + 1).contains(&commit_ms),
+                "node_count {node_count}: commit_ms is {commit_ms}"
+            );
+        }
     }
 }
 
