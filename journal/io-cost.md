@@ -73,3 +73,39 @@ One thread filled 16 MiB in every 200 ms while another wrote 96 KiB with `O_DSYN
 Fewer syncs would save another 0.6% of a node's CPU, but a commit's flush then includes more zeros, and a slower device would multiply
 that delay. The zero page gains nothing in this small program. In the node, pinning and mapping the static data took 0.55% of the samples,
 which disappeared.
+
+## Second round: the path of a record
+
+The path from a sealed record to the disk and the peers took about 35% of the samples. The aim was 5% of the total, and the result is about 3%.
+Two methods were used, both with thin LTO on ten CPUs of a loaded host. Simultaneous runs with one seed compare total CPU, and single rounds
+vary by several percent. A profile of two simultaneous runs compares functions, within 0.4% for all of Raft.
+
+| Change | Its own gain |
+|---|---|
+| A replica observes a sync at its next input, unless it depends on it | 0.9% (nine rounds) and 1.6% (seven, four of them overloaded); 0.8% in `handle_batch_synced` |
+| A node reuses two buffers for sent packets and one for received ones | About 1%, profile, for an earlier version with more buffers |
+| Entries move into the memory log instead of being cloned | About 0.3%, profile, not separated from the prefetches below |
+| A tick prefetches only the fields of its Raft replica, not what they point to | 0.3%, one profile |
+| Record chunks have a power-of-two size, for 8 to 16 records | No CPU gain; 9 MB less RSS per node, of 380 (six rounds) |
+| Together, against `5360a0f` | 3.0% in nine rounds (from -1.1% to 10.1%), with a lower p99 in seven |
+
+The third round of [the commit path](commit-path.md) had skipped only the `advance` after a sync, and gained nothing. The cost is the
+cache misses of the visit, so the sync must not touch the replica at all. A follower's acknowledgement is held outside the replica, and
+a leader's sync commits nothing before a follower has acknowledged. In the steady state neither needs the visit.
+
+| Attempt | Result, in the profile |
+|---|---|
+| Prefetching the next replica's entry data, and the log's record of each group, before `advance` | Equal: the copies save 0.7% and the hints cost as much |
+| Prefetching the room for a follower's next entry | 0.15% less, within noise |
+| Prefetching the replicas of a lazy flush or a retransmission; parsing a packet once for both prefetch passes; reserving the list of held messages | Equal |
+| `MIMALLOC_PURGE_DELAY=-1` | Page faults stay at 1.8% |
+| One receive buffer per connection, and four spare send buffers | Replaced before a comparison, because every connection that ever received a snapshot would retain up to 1 MiB |
+
+These costs remain:
+
+- **Page faults, 0.2-1.8%.** No log retains much. Of 258 MiB in allocations from 512 bytes, 215 are columns and lanes, and 21 are records. During the measured 15 s
+  the RSS grows by 20-30 MiB, of which about 10 are live data.
+- **`writev`, 5%.** Copying and page allocation are only 0.5%. Most of the rest is the TCP path, which on loopback includes the receiver's half and its wake-up.
+  A node sends about four packets per frame, and needs three. About one segment in five is a pure acknowledgement.
+- **The log's write, 5-6%.** This file system has no journal, so every `O_DSYNC` write also writes the inode, whose modification time has changed. That is 1.6%, and no open flag avoids it.
+- **rustls' receive buffer, 0.6%.** It shrinks to 4 KiB after every packet and grows again. Only the unbuffered API avoids that, and it adds a copy when sending.
