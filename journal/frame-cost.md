@@ -20,6 +20,7 @@ path: all frame handling and dispatch, or the checkout and the staging of a tick
 | The receiving ends of a burst of frames are prefetched together | Product | 0.4-0.6; 0.15 of it for remote frames |
 | A region's status computes the escrow fraction without allocating, after prefetching, and describes only degraded links | Product | 0.3-0.5 |
 | A checkout no longer prefetches the Raft replica's contents, which waited for two misses | Product | 0.1-0.25 |
+| It first hints only that replica's own fields. This came after the runs below | Product | 0.15, within noise |
 | A tick uses three cache lines of a link session instead of nine, and copies link conditions only if there are any | Product | 0.1-0.2 |
 | A region keeps its timer if the next commit will postpone it anyway | Product | 0.2, measured with other switches |
 | A frame is encoded in the buffer of local messages | Product | 0.1, within noise; simultaneous profiles |
@@ -45,7 +46,6 @@ Other load set these tail latencies. The generator draws the same values as befo
 | Prefetching three fields of the leader instead of all | Equal |
 | Prefetching the next region's replica, leadership and sessions in stages, during a checkout and a staging | 0.1% for 30 lines |
 | Adding those and the Raft replica to the lines that the previous tick prefetches | The checkout 0.45% cheaper, and the tick as much dearer |
-| Hints for only the fields of the Raft replica at a checkout | 0.15%, within noise |
 | Prefetching each Raft replica in a report | Equal |
 | Encoding the applied totals from an array instead of a `SmallVec` | Equal |
 | 32-bit border pools, widened before each send | 0.1-0.2% more |
