@@ -75,11 +75,6 @@ impl LinkExchange {
         }
     }
 
-    /// Returns [`LinkStatus::escrow`] as of the latest sealed tick, which a deferring state lacks.
-    pub fn compute_latest_escrow(&self, leader: &RegionLeader, link: LinkId) -> Vec<u64> {
-        self.get_link_status(&leader.logged, link).escrow
-    }
-
     /// Describes the links that are throttled, halted or have a refused credit.
     pub fn list_degraded_links(&self, state: &RegionState) -> impl Iterator<Item = LinkStatus> {
         let links = (0..).map(LinkId).zip(self.links.iter().zip(&state.links));
