@@ -32,7 +32,7 @@ has 840 cache lines of border cells, and none is still cached when its next tick
 
 Now a transfer changes only the counter. `applied - sent` is folded into the cells at checkpoints and
 markers, and into a copy for a read. The leader tracks how far its border cells are from zero and from
-overflow, and settles early only when a record could cross that margin.
+overflow, and settles early only when its debits or its credits could cross the respective margin.
 
 This took a tick from 234-259 to 153-184 microseconds. The commit also added the first AVX-512
 kernels, and the two were not timed apart. With nine regions, whose state is mostly cached, the commit

@@ -5,7 +5,7 @@
 With every `Tuning` optimization on, `exchange_only.toml` took 1.6-1.9 cores at a border p99 of 15-17 ms.
 The targets are a quarter of Valkey's CPU and half its p99, about 0.8 cores and 7.5 ms. The next three sections lead to
 version 0.1.0, which reached neither. The [second round](#second-round) reached the latency target, and the [third](#third-round) the capacity target.
-The [fourth](#fourth-round) lowered the CPU by a further 16%, and the [fifth](#fifth-round) hardly at all.
+The [fourth](#fourth-round) lowered the CPU by a further 16%, the [fifth](#fifth-round) hardly at all, and the [sixth](#sixth-round) by about a tenth.
 
 Timed figures come from otherwise idle 32-vCPU hosts without AVX-512: three alternating runs of 4 or 6 s,
 with `ticks.slow_hz=1` to shorten the drain. Each comparison had its own host, so rows do not chain.
@@ -274,6 +274,33 @@ The load and the recorded observations are unchanged, and the runtime is no fast
 ### Longer runs
 
 The largest finding was that [longer runs cost more](drained-borders.md).
+
+## Sixth round
+
+I had estimated the remaining small items at 5% in all and left them. They were worth about twice that: 3% each in the ledger, in [the path of a
+record](io-cost.md#second-round-the-path-of-a-record) and in [frames, reports and the generator](frame-cost.md). Gains are from simultaneous runs on a loaded host with
+AVX-512, and were not confirmed on a separate idle one.
+
+| Change in the ledger | Its own gain |
+|---|---|
+| The border margin is separate for debits and credits, and a checkpoint measures it while its column is cached | 0.7-0.8% in two profiles |
+| Dense blocks of a column are packed in groups of eight, by a kernel per bit width | 0.6-0.8% in those. A cached snapshot takes 26-29 µs instead of 63-72 |
+| A replica's cursor over lane writes stays in registers | 3-6% of a cached record; 0.3-0.5% in the profiles |
+| A replica loads a large record before it validates it | Not separable from noise. The serial misses that it removes were 0.4% |
+| Together, with fat LTO | 1.6% in five rounds and 3.2% in six |
+
+| Attempt | Result |
+|---|---|
+| A lazy follower that gets only snapshots, as an upper bound: no entries and no hedging | 6.4% less CPU, but a p99 of 14 ms instead of 9-10. I had expected 15%. Each hedge would also have to send seconds of log |
+| Prefetching the next region's whole columns throughout a tick, so that no line is hinted twice | Ticks 6-27% slower at eleven settings, and 38-47% with level 2 hints |
+| Prefetching the list of predicted lines; other step sizes; loading a prefetched column again | From 2% faster to 7% slower |
+| Loading only the lines that fluxes touch, in a small program | 20 µs for six columns, against 17-19 for all lines. One core loads a line in 5-7 ns either way |
+| An AVX-512 kernel for counters only | Equal |
+| Grouped packing for sends too | Not kept: a border rarely fills a block |
+| `opt-level = "s"` for the protocol crates, for fewer instruction misses | 1.4% more |
+| Profile-guided optimization, trained on the same workload | 5.6% less in six rounds, spread over all files. Not a default: a profile is valid only for one compiler and one source tree, and must be trained on the host's physics |
+
+My first profile-guided build was 5% slower. The benchmark kills its nodes, so the profile held only the parent, and all code of a node counted as cold.
 
 ## A 30 s against a 300 s partition
 
