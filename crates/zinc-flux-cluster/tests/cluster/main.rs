@@ -17,3 +17,4 @@ mod reconciliation;
 mod recovery;
 mod slow_nodes;
 mod status;
+mod timers;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus};
+use zinc_flux_replication::{GroupError, GroupId, GroupStatus, NodeId, RejoinStatus};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
@@ -31,6 +31,34 @@ fn get_sync_count(cluster: &mut Cluster, node: NodeId) -> u64 {
         .get_wal()
         .get_statistics()
         .sync_count
+}
+
+/// Returns the state of the replica on `node`.
+fn get_status(cluster: &Cluster, node: NodeId) -> GroupStatus {
+    let (_, replication) = cluster.iter_running().find(|(id, _)| *id == node).unwrap();
+    replication.get_group_status(GROUP).unwrap()
+}
+
+/// Runs up to the step in which the sync that is in flight on `node` ends.
+fn wait_for_sync(cluster: &mut Cluster, node: NodeId) {
+    let process = cluster.get_machine(node).process.as_ref().unwrap();
+    let end_time = process.sync.as_ref().expect("a sync is in flight").0;
+    cluster.wait_until(|cluster| cluster.now >= end_time);
+}
+
+/// Runs up to the step in which everything that `node` has written is durable.
+fn wait_for_all_syncs(cluster: &mut Cluster, node: NodeId) {
+    while !cluster.get_replication(node).is_synced() {
+        wait_for_sync(cluster, node);
+    }
+}
+
+/// Starts one group that receives no proposals, and waits until its messages have settled.
+fn start_idle_cluster(seed: u64, node_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(seed, node_count, 1, Duration::ZERO);
+    cluster.proposal_probability = 0.0;
+    cluster.run_for(500);
+    cluster
 }
 
 #[test]
@@ -96,6 +124,56 @@ fn last_required_sync_commits_without_further_input() {
                 "node_count {node_count}: commit_ms is {commit_ms}"
             );
         }
+    }
+}
+
+#[test]
+fn sync_of_the_log_floor_finishes_a_rejoin_without_further_input() {
+    for seed in 0..10 {
+        let mut cluster = start_idle_cluster(seed, 3);
+        cluster.stop_node(NODES[2], true);
+        let replication = cluster.get_replication(NODES[0]);
+        let log_floor = replication.propose(GROUP, encode_integer(0)).unwrap();
+        cluster.wait_for_commits(1);
+        cluster.get_machine(NODES[2]).max_sync_ms = 20;
+        cluster.start_node(NODES[2]);
+        cluster.wait_until(|cluster| get_status(cluster, NODES[2]).last_log_id == log_floor);
+        assert!(!cluster.get_replication(NODES[2]).is_rejoined());
+        wait_for_all_syncs(&mut cluster, NODES[2]);
+        let rejoin = get_status(&cluster, NODES[2]).rejoin;
+        assert_eq!(rejoin, RejoinStatus::Finished, "seed {seed}");
+    }
+}
+
+#[test]
+fn sync_of_its_vote_elects_a_successor_without_further_input() {
+    for seed in 0..10 {
+        let mut cluster = start_idle_cluster(seed, 3);
+        let term = get_status(&cluster, NODES[1]).route.term;
+        cluster.get_machine(NODES[1]).max_sync_ms = 60;
+        let replication = cluster.get_replication(NODES[0]);
+        (replication.hand_over_leadership(GROUP, Some(NODES[1]))).unwrap();
+        cluster.wait_until(|cluster| get_status(cluster, NODES[1]).route.term > term);
+        wait_for_sync(&mut cluster, NODES[1]);
+        let leader = get_status(&cluster, NODES[1]).route.leader;
+        assert_eq!(leader, Some(NODES[1]), "seed {seed}");
+    }
+}
+
+#[test]
+fn sync_of_a_committed_membership_applies_it_without_further_input() {
+    for seed in 0..10 {
+        let mut cluster = start_idle_cluster(seed, 4);
+        cluster.get_machine(NODES[1]).max_sync_ms = 60;
+        let target_nodes = [NODES[0], NODES[1], NODES[3]];
+        let replication = cluster.get_replication(NODES[0]);
+        replication.set_target_nodes(GROUP, &target_nodes).unwrap();
+        cluster.wait_until(|cluster| !get_status(cluster, NODES[0]).is_reconfiguring);
+        let expected_route = get_status(&cluster, NODES[0]).route;
+        assert_ne!(get_status(&cluster, NODES[1]).route, expected_route);
+        wait_for_all_syncs(&mut cluster, NODES[1]);
+        let route = get_status(&cluster, NODES[1]).route;
+        assert_eq!(route, expected_route, "seed {seed}");
     }
 }
 
