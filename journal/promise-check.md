@@ -213,3 +213,55 @@ No clock was stepped and no machine destroyed.
 |---|---|---|
 | A node that was paused during `link reconcile` later applied its outdated counters. If the repair had been repeated and an account had crossed the border meanwhile, the link halted again and the audit failed. The defect is older, but the client now repeats a repair after 6 s | Asking which long requests are safe to repeat, then pausing the coordinator at each millisecond: 14 of 90 cases failed. The promise check halts no link, so it cannot see this | Each write requires the link generation that was read before the halt. A deadline was rejected, because it would not stop a delayed packet |
 | No test of the cluster or replication crates failed when a successor repeated its acknowledgement before its sync | Removing the condition | A test. The code was correct |
+
+## The check of `32265e2`
+
+It covers the CPU work since `5360a0f`. No run reported a violation, and the review found no defect. Runs on one host took 240 or 300 s,
+with the data in memory. The upgrades and the mixed runs start from `5360a0f`, unless the row names another version.
+
+| Run | Seeds | Faults | Commands | Reads | Added moves |
+|---|---|---|---|---|---|
+| 1 node, plain and upgrade | 908108, 811572 | 156 | 82,520 | 83,341 | |
+| 3 and 5 nodes | 671810, 493610 | 153 | 70,296 | 69,863 | |
+| 3 and 5 nodes, upgrade | 691733, 908479 | 181 | 74,478 | 74,078 | |
+| 3 and 5 nodes, upgrade from 0.1.0 (`11b54f2`) | 959229, 818407 | 149 | 69,143 | 69,243 | |
+| 3 nodes (busy) and 5 nodes, handovers | 165154, 334329 | 96 | 69,170 | 74,736 | 931 |
+| 3 nodes and 5 nodes (busy), mixed | 620293, 46086 | 70 | 70,909 | 77,003 | 1,058 |
+| 5 machines, handovers | 731905 | See below | 7,970 | 8,109 | 491 |
+| 3 machines, busy, handovers | 748213 | See below | 6,639 | 7,100 | 628 |
+
+Two worlds shared five virtual machines for 200 s. Their faults were five power losses of one machine and three of all, three partitions
+(two-way, one-way and partial), packet loss, duplication and reordering, two slow disks, a pause and a SIGTERM. No clock was stepped, and
+no disk or machine was lost.
+
+| Other check | Result |
+|---|---|
+| `mutate`, on the history of seed 334329 | 22 of 22 detected |
+| Simulator, seeds 720,000 to 759,999 | None failed |
+| Deliberate bugs | 14 of 14 caught. The rarest fails 20 of 2,000 seeds |
+| Border margin | A temporary assertion at the end of each record compared both margins and each column's sum with the exact logged values. It held in the ledger's region tests and in seeds 770,000 to 772,999 |
+| Packers | Old and new code wrote the same 280 MB for 400,000 random vectors and checkpoints, into buffers with random prior contents. The host has AVX-512 |
+| Generator | Old and new code wrote identical histories in virtual time, with narrow and with wide pools, and identical reports for `every_fault.toml`. The applied counters are cumulative, so the next tick's digest sees any change after the earlier digest |
+
+The mean times below are virtual, in ms, old and then new, over 300 handovers or 100 restarts of three 60 Hz regions in the cluster tests'
+harness. On the degraded network the two versions draw different losses, and the differences have both signs.
+
+| Added sync latency, network | Handover pause | Rejoin |
+|---|---|---|
+| 0 ms | 7.0, 7.0 | 14.0, 14.0 |
+| 4 ms | 18.9, 18.9 | 27.2, 27.2 |
+| 14 ms | 51.7, 51.7 | 75.8, 75.8 |
+| 0 ms, degraded | 18.1, 18.3 | 185, 196 |
+| 4 ms, degraded | 30.1, 29.6 | 178, 167 |
+
+Three conditions of `depends_on_sync` and the kept timer had no test. None of the three is redundant, and each now has a test that fails
+without it. Removing one costs only time:
+
+| Removed | Effect |
+|---|---|
+| The rejoin condition | A replica that has synced its log floor stays `CatchingUp` until its next input |
+| The handover condition | A successor counts its deferred votes only at its next retransmission or message |
+| `applied < committed` | A follower applies a committed membership only at its next input |
+| `timer <= time` in `can_keep_timer` | A command that waits for a tick which never occurs is answered after 76 ms instead of within 35 ms |
+
+`COMMIT_DELAY_MARGIN` only avoids early wake-ups, so it has no test.
