@@ -15,11 +15,13 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Parser, value_parser};
+use redis::Connection;
 use serde::Serialize;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_workload::report::{Latency, LatencyHistogram};
 use zinc_flux_workload::{Plan, Workload};
 
+use crate::producer::PipelinedConnection;
 use crate::servers::Servers;
 
 /// The number of frames by which a producer may run ahead of its syncs.
@@ -84,6 +86,35 @@ impl Run {
     }
 }
 
+/// The client connections to one shard.
+struct ShardConnections {
+    by_consumer: Vec<Connection>,
+    by_producer: Vec<Vec<PipelinedConnection>>,
+}
+
+impl ShardConnections {
+    fn open(
+        servers: &Servers,
+        shard: usize,
+        consumer_count: u32,
+        producer_count: u32,
+    ) -> Result<Self> {
+        let connect_producer = |_| {
+            (0..CONNECTIONS_PER_PRODUCER)
+                .map(|_| Ok(PipelinedConnection::new(servers.connect_to_primary(shard)?)))
+                .collect()
+        };
+        Ok(Self {
+            by_consumer: (0..consumer_count)
+                .map(|_| servers.connect_to_replica(shard))
+                .collect::<Result<_>>()?,
+            by_producer: (0..producer_count)
+                .map(connect_producer)
+                .collect::<Result<_>>()?,
+        })
+    }
+}
+
 fn join_threads<T>(threads: Vec<thread::JoinHandle<Result<T>>>) -> Result<Vec<T>> {
     threads
         .into_iter()
@@ -97,6 +128,12 @@ fn join_threads<T>(threads: Vec<thread::JoinHandle<Result<T>>>) -> Result<Vec<T>
 
 /// Returns the mean cores of the servers and of this process, from the end of warm-up to the end of the load.
 fn measure_cpu_cores(run: &Run, servers: &Servers) -> Result<[f64; 2]> {
+    let startup_duration = run.start.elapsed();
+    ensure!(
+        !run.is_measured(startup_duration),
+        "starting the clients took {startup_duration:?}, which exceeds run.warmup_s {}",
+        run.plan.workload.run.warmup_s
+    );
     run.sleep_until(run.plan.to_run_time(0.0));
     let before = servers.read_cpu_seconds()?;
     run.sleep_until(run.plan.get_load_end());
@@ -104,32 +141,36 @@ fn measure_cpu_cores(run: &Run, servers: &Servers) -> Result<[f64; 2]> {
     Ok([0, 1].map(|index| (after[index] - before[index]) / run.plan.workload.run.duration_s))
 }
 
-fn measure_run(run: &Arc<Run>, servers: &Servers) -> Result<Report> {
-    let nodes = 0..run.plan.workload.deployment.node_count;
+fn measure_run(options: Options, plan: Arc<Plan>, servers: &Servers) -> Result<Report> {
+    let node_count = plan.workload.deployment.node_count;
+    // A loaded server accepts connections slowly, so all are open before the clock starts.
+    let shards = (0..options.shard_count as usize)
+        .map(|shard| ShardConnections::open(servers, shard, node_count, options.producer_count))
+        .collect::<Result<Vec<_>>>()?;
+    let run = Arc::new(Run {
+        options,
+        plan,
+        start: Instant::now(),
+    });
     let (mut producers, mut consumers) = (Vec::new(), Vec::new());
-    for shard in 0..run.options.shard_count as usize {
-        for node in nodes.clone() {
-            let (run, connection) = (run.clone(), servers.connect_to_replica(shard)?);
+    for (shard, connections) in shards.into_iter().enumerate() {
+        for (node, connection) in (0..).zip(connections.by_consumer) {
+            let run = run.clone();
             consumers.push(thread::spawn(move || {
                 consumer::receive_transfers(&run, connection, node)
             }));
         }
-        for index in 0..run.options.producer_count as usize {
-            let connections = (0..CONNECTIONS_PER_PRODUCER).map(|_| {
-                servers
-                    .connect_to_primary(shard)
-                    .map(producer::PipelinedConnection::new)
-            });
-            let (run, connections) = (run.clone(), connections.collect::<Result<_>>()?);
+        for (index, connections) in connections.by_producer.into_iter().enumerate() {
+            let run = run.clone();
             producers.push(thread::spawn(move || {
                 producer::send_ticks(&run, connections, shard, index)
             }));
         }
     }
-    let [server_cpu_cores, client_cpu_cores] = measure_cpu_cores(run, servers)?;
+    let [server_cpu_cores, client_cpu_cores] = measure_cpu_cores(&run, servers)?;
     let sent_count: u64 = join_threads(producers)?.into_iter().sum();
     for shard in 0..run.options.shard_count as usize {
-        producer::close_streams(servers.connect_to_primary(shard)?, nodes.clone())?;
+        producer::close_streams(servers.connect_to_primary(shard)?, 0..node_count)?;
     }
     let (mut latencies, mut received_count) = (LatencyHistogram::default(), 0);
     for receipts in join_threads(consumers)? {
@@ -159,14 +200,7 @@ fn main() -> Result<()> {
         .with_context(|| format!("cannot read {}", options.workload.display()))?;
     let plan = Arc::new(Plan::new(Workload::parse(&text, &options.overrides)?)?);
     let servers = Servers::start(&options.server, options.shard_count)?;
-    let report = measure_run(
-        &Arc::new(Run {
-            options,
-            plan,
-            start: Instant::now(),
-        }),
-        &servers,
-    )?;
+    let report = measure_run(options, plan, &servers)?;
     println!("{}", serde_json::to_string(&report)?);
     Ok(())
 }
