@@ -61,7 +61,7 @@ Medians (ranges) on an idle 32-vCPU host with AVX-512 and varying CPU steal. Eve
 | exchange_only: 1/4 of Valkey's CPU | 0.21 (0.19-0.24), nine rounds: 0.64 against 2.96 cores |
 | 1/2 of its p99 | 0.35 (0.31-0.56): 5.3 against 14.1 ms |
 | Valkey with small records; `baseline` | 1.41 cores, 11.2 ms; 3.26 cores for 2.65M/s. Zinc Flux took 0.58 cores, 5.0 ms in those rounds |
-| capacity: 3 times Valkey | 57.4M/s. Valkey sustained 10.8M, and never delivered over 15.7M |
+| capacity: 3 times Valkey | 57.4M/s, in runs of 8 s. Valkey sustained 10.8M but not 13.9M; overloaded, it delivered at most 14.8M (15.7M before the fix below) |
 | Highest rate within 16.7 ms | 34.9M/s at 9.9 ms; Valkey 5.9M/s |
 | zirconia: 3M/s, 8 cores, 16.7 ms, 33 ms, 99.9%, 128 MiB | 3.17M, 6.18 (5.11-7.00), 10.3, 29.2 (MISSED in two of six runs: 34 and 41), 99.99%, 70 |
 | Machine lost: 33 ms | 19.1 (9.3-20.0) |
@@ -70,4 +70,4 @@ Medians (ranges) on an idle 32-vCPU host with AVX-512 and varying CPU steal. Eve
 
 - The result depends on the host. On another one, the same build had CPU ratios of 0.24 and 0.285 (MISSED) in two sets of six rounds, and zirconia took 7.0-10.3 cores (MISSED in six of nine runs).
 - Drained border cells cost more: after 4 minutes exchange_only takes 0.81 cores for 3.01M/s, and large_regions with drained ore writes 209 MB/s. Both would miss their targets.
-- The Valkey baseline started its clock before opening its connections, which corrupted overloaded runs. The reference and capacity rows were measured after the fix. Nine rounds before it gave a CPU ratio of 0.22 (0.19-0.26). Valkey's capacity rows in docs/performance.md predate the fix.
+- The Valkey baseline started its clock before opening its connections, which corrupted overloaded runs. It now also refuses a warm-up that ends before its clients have started, including `run.warmup_s = 0`. Valkey's reference and capacity figures were measured after the fix, and its small records before it. Nine rounds before it gave a CPU ratio of 0.22 (0.19-0.26). Valkey's capacity rows in docs/performance.md predate the fix.
