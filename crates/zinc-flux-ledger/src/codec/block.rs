@@ -5,12 +5,7 @@
 //! | header | 1 byte | Bit width of the largest value; `DENSE_FLAG` if no value is zero |
 //! | bitmap | 1 bit per value | The non-zero values; absent if the block is dense or all zero |
 //! | values | width bits each | The non-zero values, little-endian, padded to a byte |
-//!
-//! Invariant: the portable kernels here and those in `avx512` give identical results, so replicas
-//! may run on different processors.
 
-#[cfg(target_arch = "x86_64")]
-use super::avx512::Avx512;
 use super::pack::{PackBuffer, pack_dense_values, pack_sparse_values};
 
 pub(crate) const BLOCK_LENGTH: usize = 64;
@@ -120,15 +115,6 @@ unsafe fn append_block(
 
 #[inline(always)]
 fn scan_block(values: &[u64]) -> BlockSummary {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(kernels) = Avx512::detect() {
-        return kernels.scan_block(values);
-    }
-    scan_block_portable(values)
-}
-
-#[inline(always)]
-pub(super) fn scan_block_portable(values: &[u64]) -> BlockSummary {
     let mut summary = BlockSummary::default();
     for (index, &value) in values.iter().enumerate() {
         summary.bitmap |= u64::from(value != 0) << index;

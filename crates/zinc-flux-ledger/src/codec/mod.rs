@@ -2,10 +2,6 @@
 //!
 //! Invariant: decoding never panics, and allocates only after the input has been validated.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2;
-#[cfg(target_arch = "x86_64")]
-mod avx512;
 mod block;
 mod pack;
 mod packed;

@@ -38,10 +38,7 @@ pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
 
 /// Appends the differences `values - bases`, for [`Update::AddSignedDifference`], and overwrites
 /// `bases` with `values`. Returns the exact change of their sum.
-#[multiversion(targets(
-    "x86_64+avx512vbmi+avx512vl+bmi1+bmi2+lzcnt+popcnt",
-    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
-))]
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_and_overwrite(
     values: &[u64],
     bases: &mut [u64],

@@ -3,15 +3,10 @@
 //! Invariant: a [`PackedBlock`] exists only if all its values lie within its bytes, so the loop over
 //! them needs no bounds check.
 
-#[cfg(target_arch = "x86_64")]
-use super::avx512::Avx512;
 use super::block::{BLOCK_LENGTH, DENSE_FLAG, MAX_UNALIGNED_WIDTH, for_each_set_bit};
 use super::{DecodeError, check_field};
 
 const WORD_BYTES: usize = size_of::<u64>();
-/// A block with fewer non-zero values is faster to apply one value at a time.
-#[cfg(target_arch = "x86_64")]
-const MIN_VECTORIZED_COUNT: u32 = 10;
 
 /// How a packed value changes its target. All arithmetic wraps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,13 +99,6 @@ impl<'a> PackedBlock<'a> {
         self.bitmap.count_ones()
     }
 
-    /// Returns the bytes from the first value on, the bit width and the bitmap of non-zero values.
-    #[cfg(target_arch = "x86_64")]
-    #[inline(always)]
-    pub(super) fn into_parts(self) -> (&'a [u8], usize, u64) {
-        (self.bytes, self.width, self.bitmap)
-    }
-
     /// Calls `visit(index, value)` for each non-zero value.
     #[inline(always)]
     pub fn for_each_value(self, mut visit: impl FnMut(usize, u64)) {
@@ -150,24 +138,6 @@ impl<'a> PackedBlock<'a> {
     /// Applies each value to the element of `targets` with the same index.
     #[inline(always)]
     pub(super) fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
-        #[cfg(target_arch = "x86_64")]
-        if self.count_nonzero() >= MIN_VECTORIZED_COUNT {
-            if let Some(kernels) = Avx512::detect() {
-                return kernels.update_targets(self, update, targets);
-            }
-            if let Some(totals) = super::avx2::update_targets(self, update, targets) {
-                return totals;
-            }
-        }
-        self.update_targets_portable(update, targets)
-    }
-
-    #[inline(always)]
-    pub(super) fn update_targets_portable(
-        self,
-        update: Update,
-        targets: &mut [u64],
-    ) -> UpdateTotals {
         let mut totals = UpdateTotals::default();
         self.for_each_value(
             #[inline(always)]
@@ -185,69 +155,5 @@ impl<'a> PackedBlock<'a> {
             },
         );
         totals
-    }
-}
-
-#[cfg(all(test, target_arch = "x86_64"))]
-mod tests {
-    use super::super::block::{encode_block, scan_block_portable};
-    use super::*;
-
-    #[test]
-    fn kernels_match_the_portable_ones() {
-        let mut random = fastrand::Rng::with_seed(1);
-        for _ in 0..20_000 {
-            let (length, max_value, density) = (
-                random.usize(1..=64),
-                u64::MAX >> random.u32(..64),
-                random.f64() * 1.5,
-            );
-            let mut draw_value = || {
-                if random.f64() < density {
-                    random.u64(..=max_value)
-                } else {
-                    0
-                }
-            };
-            let [values, bases]: [Vec<u64>; 2] =
-                [(); 2].map(|()| (0..length).map(|_| draw_value()).collect());
-            if let Some(kernels) = Avx512::detect() {
-                assert_eq!(kernels.scan_block(&values), scan_block_portable(&values));
-            }
-
-            let mut bytes = Vec::new();
-            encode_block(&values, &mut bytes, |_, _| {});
-            bytes.resize(bytes.len() + random.usize(..16), u8::MAX);
-            let block = PackedBlock::read(&bytes, length).unwrap();
-            // Targets near both ends of the range wrap in both directions.
-            let bases: Vec<u64> = bases
-                .iter()
-                .map(|&base| if random.bool() { base } else { !base })
-                .collect();
-            for update in [
-                Update::Add,
-                Update::AddToCounter,
-                Update::Subtract,
-                Update::AddSignedDifference,
-            ] {
-                let apply = |kernel: &dyn Fn(&mut [u64]) -> Option<UpdateTotals>| {
-                    let mut targets = bases.clone();
-                    Some((kernel(&mut targets)?, targets))
-                };
-                let expected =
-                    apply(&|targets| Some(block.update_targets_portable(update, targets)));
-                for result in [
-                    apply(&|targets| {
-                        Some(Avx512::detect()?.update_targets(block, update, targets))
-                    }),
-                    apply(&|targets| super::super::avx2::update_targets(block, update, targets)),
-                ]
-                .into_iter()
-                .flatten()
-                {
-                    assert_eq!(Some(result), expected, "{update:?}");
-                }
-            }
-        }
     }
 }
