@@ -3,7 +3,6 @@
 //! Invariant: decoding never panics, and allocates only after the input has been validated.
 
 mod block;
-mod pack;
 mod packed;
 mod unpack;
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use multiversion::multiversion;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_item};
 
-use super::block::{BLOCK_LENGTH, encode_column_block};
+use super::block::{BLOCK_LENGTH, encode_block};
 use super::unpack::{PackedBlock, Update, UpdateTotals};
 use super::{DecodeError, Reader};
 
@@ -32,7 +32,7 @@ fn prefetch_later_block(values: &[u64]) {
 pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
     for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
         prefetch_later_block(&values[index * BLOCK_LENGTH..]);
-        encode_column_block(block, output);
+        encode_block(block, output, |_, _| {});
     }
 }
 
@@ -54,7 +54,7 @@ pub(crate) fn encode_and_overwrite(
             let difference = value.wrapping_sub(base);
             *encoded = (difference << 1) ^ (difference >> 63).wrapping_neg();
         }
-        if encode_column_block(&differences[..block.len()], output) == 0 {
+        if encode_block(&differences[..block.len()], output, |_, _| {}) == 0 {
             continue;
         }
         // Summing the halves separately vectorizes, and is exact for fewer than 2^31 values.
@@ -204,7 +204,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
-    use super::super::block::{DENSE_FLAG, encode_block};
+    use super::super::block::DENSE_FLAG;
     use super::*;
 
     fn decode_vector(bytes: &[u8], length: usize) -> Result<Vec<u64>, DecodeError> {
@@ -237,11 +237,6 @@ mod tests {
                     let values: Vec<u64> = (0..length).map(|_| draw_value()).collect();
                     let mut bytes = Vec::new();
                     encode_vector(&values, &mut bytes);
-                    let mut expected_bytes = Vec::new();
-                    for block in values.chunks(BLOCK_LENGTH) {
-                        encode_block(block, &mut expected_bytes, |_, _| {});
-                    }
-                    assert_eq!(bytes, expected_bytes, "width {width}");
                     assert_eq!(decode_vector(&bytes, length), Ok(values), "width {width}");
                     if bytes.pop().is_some() {
                         assert_eq!(decode_vector(&bytes, length), Err(DecodeError::Truncated));

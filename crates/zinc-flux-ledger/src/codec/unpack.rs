@@ -3,10 +3,8 @@
 //! Invariant: a [`PackedBlock`] exists only if all its values lie within its bytes, so the loop over
 //! them needs no bounds check.
 
-use super::block::{BLOCK_LENGTH, DENSE_FLAG, MAX_UNALIGNED_WIDTH, for_each_set_bit};
+use super::block::{BLOCK_LENGTH, DENSE_FLAG, MAX_UNALIGNED_WIDTH, WORD_BYTES, for_each_set_bit};
 use super::{DecodeError, check_field};
-
-const WORD_BYTES: usize = size_of::<u64>();
 
 /// How a packed value changes its target. All arithmetic wraps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
