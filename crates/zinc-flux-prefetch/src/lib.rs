@@ -4,12 +4,8 @@
 //! counters in main memory. Requesting them together overlaps misses that would otherwise be serial.
 
 mod arena;
-mod queue;
-mod successor;
 
 pub use arena::RecordArena;
-pub use queue::PrefetchQueue;
-pub use successor::{LineList, SuccessorPrefetcher};
 
 /// The size of a cache line.
 pub const CACHE_LINE_BYTES: usize = 64;
@@ -60,14 +56,12 @@ pub fn prefetch_slice<T>(items: &[T]) {
 
 #[inline(always)]
 fn prefetch_bytes(start: usize, byte_count: usize) {
-    list_line_addresses(start, byte_count.min(MAX_PREFETCH_BYTES)).for_each(prefetch_line);
-}
-
-#[inline(always)]
-fn list_line_addresses(start: usize, byte_count: usize) -> impl Iterator<Item = usize> {
+    let byte_count = byte_count.min(MAX_PREFETCH_BYTES);
     // An empty vector has an unmapped address, whose page table walk is never cached.
     let misalignment = start % CACHE_LINE_BYTES * usize::from(byte_count > 0);
-    (start - misalignment..start + byte_count).step_by(CACHE_LINE_BYTES)
+    (start - misalignment..start + byte_count)
+        .step_by(CACHE_LINE_BYTES)
+        .for_each(prefetch_line);
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -4,9 +4,9 @@
 //! of the send order. The marker of a higher epoch precedes every use of the frame that carried it.
 
 use multiversion::multiversion;
-use zinc_flux_prefetch::{PrefetchQueue, prefetch_slice};
+use zinc_flux_prefetch::prefetch_slice;
 
-use super::{FieldStatus, RegionLeader, STEP_LINE_COUNT};
+use super::{FieldStatus, RegionLeader};
 use crate::codec::read_quantity_vectors;
 use crate::exchange::ReceivedTransfers;
 use crate::limits::MAX_ESCROW_BOUND;
@@ -49,7 +49,7 @@ impl RegionLeader {
         self.apply_control_input();
         for link in 0..self.links.len() {
             if self.has_creditable_parcel(link) {
-                self.credit_link(link, &mut PrefetchQueue::default());
+                self.credit_link(link);
             }
         }
         exchange.copy_link_conditions(self);
@@ -137,7 +137,7 @@ impl RegionLeader {
     }
 
     /// Credits the backlog of `link`. If any part is refused, all of it stays in escrow.
-    pub(crate) fn credit_link(&mut self, link: usize, queue: &mut PrefetchQueue) {
+    pub(crate) fn credit_link(&mut self, link: usize) {
         if !self.has_backlog(link) {
             return;
         }
@@ -146,7 +146,7 @@ impl RegionLeader {
         received
             .lanes
             .compact_section(self.logged.links[link].get_shape());
-        let refusal = self.append_credits(link, &received, queue).err();
+        let refusal = self.append_credits(link, &received).err();
         if refusal.is_some() {
             self.roll_back_to(savepoint);
         }
@@ -154,12 +154,7 @@ impl RegionLeader {
         (link.received, link.credit_refusal) = (received, refusal.map(Box::new));
     }
 
-    fn append_credits(
-        &mut self,
-        link: usize,
-        received: &ReceivedTransfers,
-        queue: &mut PrefetchQueue,
-    ) -> Result<(), Refusal> {
+    fn append_credits(&mut self, link: usize, received: &ReceivedTransfers) -> Result<(), Refusal> {
         let step = received.sequence - self.logged.links[link].inbound.counters.sequence;
         write_advance(link, Direction::Inbound, step, &mut self.record);
         self.logged.advance_sequence(link, Direction::Inbound, step);
@@ -170,7 +165,6 @@ impl RegionLeader {
             &mut self.live_columns,
             &mut self.fields,
             &mut self.record,
-            queue,
         )?;
         for parcel in &received.parcels {
             self.undo_log.push(self.logged.credit_parcel(link, parcel)?);
@@ -193,7 +187,6 @@ fn credit_lanes(
     live_columns: &mut [Vec<u64>],
     fields: &mut [FieldStatus],
     record: &mut Vec<u8>,
-    queue: &mut PrefetchQueue,
 ) -> Result<(), Refusal> {
     let mut overflow = None;
     read_quantity_vectors(
@@ -201,7 +194,6 @@ fn credit_lanes(
         link.get_pair_count(),
         #[inline(always)]
         |quantity, amounts| {
-            queue.prefetch_lines(STEP_LINE_COUNT);
             write_lanes_header(link_index, Direction::Inbound, quantity, record);
             record.extend_from_slice(amounts.as_bytes());
             let (column, mut total) = (live_columns[quantity].as_mut_slice(), 0);

@@ -12,11 +12,8 @@ mod escrow;
 mod inbound;
 mod prefetch;
 
-use std::sync::atomic::AtomicBool;
-
 use bytes::Bytes;
 use checkpoint::FieldStatus;
-pub(crate) use prefetch::STEP_LINE_COUNT;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, RecordArena};
 
 use crate::codec::FORMAT_VERSION;
@@ -82,8 +79,6 @@ pub struct RegionLeader {
     pub(crate) live_columns: Vec<Vec<u64>>,
     /// Indexed by quantity.
     pub(crate) fields: Vec<FieldStatus>,
-    /// Whether the latest tick read a live column. It only selects how the next one prefetches.
-    pub(crate) has_read_cells: AtomicBool,
     pub(crate) links: Vec<LeaderLink>,
     /// One border cell of each cache line that holds any.
     border_line_cells: Vec<u32>,
@@ -116,7 +111,6 @@ impl RegionLeader {
             logged,
             live_columns: state.copy_columns(),
             fields: vec![FieldStatus::default(); state.quantities.len()],
-            has_read_cells: AtomicBool::new(false),
             links: state.links.iter().map(LeaderLink::new).collect(),
             border_line_cells,
             record: vec![FORMAT_VERSION],

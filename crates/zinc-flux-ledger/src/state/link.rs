@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_prefetch::{LineList, load_values, prefetch_slice};
+use zinc_flux_prefetch::{load_values, prefetch_slice};
 
 use super::execution::measure_state;
 use crate::codec::mix_bits;
@@ -263,40 +263,20 @@ impl Link {
         }
     }
 
-    /// Returns the vectors that limit a send, and the counters of both ends.
-    fn list_counters(&self) -> ([&[u64]; 3], [&LinkCounters; 2]) {
-        (
-            [
-                &self.acknowledged_totals,
-                &self.bounds,
-                &self.bounds_at_send,
-            ],
-            [&self.inbound.counters, &self.outbound.counters],
-        )
-    }
-
     /// Prefetches what a tick reads and writes.
     pub fn prefetch_counters(&self) {
-        let (limits, ends) = self.list_counters();
-        limits.into_iter().for_each(prefetch_slice);
-        for counters in ends {
+        for limits in [
+            &self.acknowledged_totals,
+            &self.bounds,
+            &self.bounds_at_send,
+        ] {
+            prefetch_slice(limits);
+        }
+        for counters in [&self.inbound.counters, &self.outbound.counters] {
             prefetch_slice(&counters.lane_totals);
             if counters.lanes.len() <= MAX_LOADED_LANE_COUNT {
                 load_values(&counters.lanes);
             }
-        }
-    }
-
-    /// Appends the border cells and what [`prefetch_counters`](Self::prefetch_counters) covers.
-    pub fn list_counter_lines(&self, lines: &mut LineList) {
-        lines.push_slice(&self.local_cells);
-        let (limits, ends) = self.list_counters();
-        for values in limits {
-            lines.push_slice(values);
-        }
-        for counters in ends {
-            lines.push_slice(&counters.lane_totals);
-            lines.push_slice(&counters.lanes);
         }
     }
 

@@ -5,8 +5,6 @@
 
 use std::cell::Cell;
 
-use zinc_flux_prefetch::PrefetchQueue;
-
 use super::interior::InteriorLog;
 use super::output::LoggedSend;
 use crate::RegionLeader;
@@ -17,8 +15,6 @@ pub(super) struct TickBuffers {
     pub interior_log: InteriorLog,
     pub sends: Vec<LoggedSend>,
     pub halo_quantities: Vec<usize>,
-    /// The live columns, indexed by quantity.
-    pub prefetch_queue: PrefetchQueue,
     /// The sections of one link's output.
     pub link_output: Vec<u8>,
     /// During a tick, the leader's own buffer. Otherwise the one that ticks write their record to.
@@ -42,7 +38,6 @@ impl TickBuffers {
         self.interior_log.clear();
         self.sends.clear();
         self.halo_quantities.clear();
-        self.prefetch_queue.clear();
         SPARE_BUFFERS.set(Some(self));
     }
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use multiversion::multiversion;
-use zinc_flux_prefetch::{PrefetchQueue, load_values, prefetch_item};
+use zinc_flux_prefetch::{load_values, prefetch_item};
 
 use super::OpenTick;
 use crate::record::Sign;
@@ -15,10 +15,6 @@ use crate::{Location, QuantityId, Refusal, WriteError};
 
 /// How many fluxes ahead their cells are prefetched.
 const PREFETCH_DISTANCE: usize = 24;
-/// How many fluxes are applied between two steps of the prefetch queue.
-const STEP_FLUX_COUNT: usize = 8;
-/// The cache lines of the next tick that a step prefetches once the queue is empty.
-const STEP_SUCCESSOR_LINE_COUNT: usize = 12;
 /// With one flux per this many cells, loading the whole column is faster than prefetching each cell.
 const MAX_CELLS_PER_DENSE_FLUX: usize = 32;
 /// A larger column would leave the cache before its fluxes are applied.
@@ -92,8 +88,8 @@ impl OpenTick {
         fluxes: &[Flux],
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
-        let (column, queue) = self.prepare_column(index, fluxes.len());
-        let failed_index = move_until_failure(column, queue, fluxes, 0);
+        let (column, is_cached) = self.prepare_column(index, fluxes.len());
+        let failed_index = move_until_failure(column, is_cached, fluxes, 0);
         self.finish_fluxes(quantity, fluxes, failed_index)
     }
 
@@ -105,11 +101,10 @@ impl OpenTick {
         fluxes: &mut [Flux],
     ) -> Result<(), WriteError> {
         let index = self.leader.check_quantity(quantity)?;
-        let (column, mut queue) = self.prepare_column(index, fluxes.len());
+        let (column, is_cached) = self.prepare_column(index, fluxes.len());
         let mut next_index = 0;
         let failed_index = loop {
-            let Some(failed_index) =
-                move_until_failure(column, queue.as_deref_mut(), fluxes, next_index)
+            let Some(failed_index) = move_until_failure(column, is_cached, fluxes, next_index)
             else {
                 break None;
             };
@@ -161,25 +156,17 @@ impl OpenTick {
         Ok(())
     }
 
-    /// Returns the live column of `quantity`. If all of it is in the cache, it also returns the
-    /// queue of the other columns, to be prefetched meanwhile.
-    fn prepare_column(
-        &mut self,
-        quantity: usize,
-        flux_count: usize,
-    ) -> (&mut [u64], Option<&mut PrefetchQueue>) {
-        let (column, field, queue) = (
-            &mut self.leader.live_columns[quantity],
-            &mut self.leader.fields[quantity],
-            &mut self.buffers.prefetch_queue,
-        );
+    /// Returns the live column of `quantity`, and whether all of it is in the cache.
+    fn prepare_column(&mut self, quantity: usize, flux_count: usize) -> (&mut [u64], bool) {
+        let column = &mut self.leader.live_columns[quantity];
+        let field = &mut self.leader.fields[quantity];
         if column.len() <= MAX_LOADED_CELL_COUNT.min(flux_count * MAX_CELLS_PER_DENSE_FLUX) {
             field.has_dense_writes = true;
             if !std::mem::replace(&mut field.is_cached, true) {
-                load_values(&column[queue.cancel_slice(quantity)..]);
+                load_values(column);
             }
         }
-        (column, field.is_cached.then_some(queue))
+        (column, field.is_cached)
     }
 
     pub(super) fn check_cell_range(
@@ -241,30 +228,12 @@ fn append_range<T: Copy>(log: &mut Vec<T>, items: &[T]) -> Range<usize> {
 #[inline(never)]
 fn move_until_failure(
     column: &mut [u64],
-    queue: Option<&mut PrefetchQueue>,
+    is_cached: bool,
     fluxes: &[Flux],
-    mut first_index: usize,
+    first_index: usize,
 ) -> Option<usize> {
-    if let Some(queue) = queue {
-        let (steps, remainder) = fluxes[first_index..].as_chunks::<STEP_FLUX_COUNT>();
-        let mut move_fluxes = |fluxes: &[Flux]| {
-            fluxes
-                .iter()
-                .position(|&flux| move_units(column, flux).is_none())
-        };
-        for step in steps {
-            if !queue.prefetch_lines(2 * STEP_FLUX_COUNT) {
-                queue.successor.prefetch_lines(STEP_SUCCESSOR_LINE_COUNT);
-            }
-            if let Some(offset) = move_fluxes(step) {
-                return Some(first_index + offset);
-            }
-            first_index += STEP_FLUX_COUNT;
-        }
-        return move_fluxes(remainder).map(|offset| first_index + offset);
-    }
     (first_index..fluxes.len()).find(|&index| {
-        if let Some(later_flux) = fluxes.get(index + PREFETCH_DISTANCE) {
+        if !is_cached && let Some(later_flux) = fluxes.get(index + PREFETCH_DISTANCE) {
             for cell in [later_flux.from, later_flux.to] {
                 if let Some(value) = column.get(cell as usize) {
                     prefetch_item(value);

@@ -57,13 +57,13 @@ impl OpenTick {
     /// The part of [`begin`](Self::begin) after [`RegionLeader::collect_input`]. It does nearly all
     /// the work, and needs no access to the exchange.
     pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Self {
-        let mut buffers = TickBuffers::acquire(&mut leader);
-        leader.prefetch_tick_state(&mut buffers.prefetch_queue, now);
+        let buffers = TickBuffers::acquire(&mut leader);
+        leader.prefetch_tick_state();
         leader.apply_control_input();
         let savepoint = leader.create_savepoint();
         leader.append_entries(write_tick);
         for index in 0..leader.links.len() {
-            leader.credit_link(index, &mut buffers.prefetch_queue);
+            leader.credit_link(index);
             let link = &mut leader.links[index];
             link.has_sent = false;
             link.throttled_quantities.clear();

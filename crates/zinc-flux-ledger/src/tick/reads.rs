@@ -4,7 +4,6 @@
 //! the host must not report as saved. No read panics: an unknown link or quantity is empty or zero.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
@@ -55,10 +54,6 @@ impl OpenTick {
     /// Returns the live value of every cell.
     #[inline]
     pub fn get_cells(&self, quantity: QuantityId) -> &[u64] {
-        // Threads that share the tick would contend for an unconditional store.
-        if !self.leader.has_read_cells.load(Ordering::Relaxed) {
-            self.leader.has_read_cells.store(true, Ordering::Relaxed);
-        }
         self.leader
             .live_columns
             .get(usize::from(quantity.0))

@@ -8,7 +8,6 @@ use super::OpenTick;
 use super::output::LoggedSend;
 use crate::codec::{BLOCK_LENGTH, encode_block, mix_bits};
 use crate::exchange::{weigh_amount, weigh_block};
-use crate::leader::STEP_LINE_COUNT;
 use crate::record::{Sign, write_advance, write_lanes_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
@@ -127,8 +126,7 @@ impl OpenTick {
         amounts: &[u64],
         capacity: u64,
     ) -> Option<SendSummary> {
-        let (leader, queue) = (&mut *self.leader, &mut self.buffers.prefetch_queue);
-        queue.prefetch_lines(STEP_LINE_COUNT);
+        let leader = &mut *self.leader;
         let (record, has_sent) = (&mut leader.record, &mut leader.links[link_index].has_sent);
         let previous_length = record.len();
         if !*has_sent {
@@ -151,7 +149,6 @@ impl OpenTick {
             record.truncate(previous_length);
             return Some(SendSummary::default());
         }
-        queue.prefetch_lines(STEP_LINE_COUNT);
         let logged = &mut leader.logged;
         let link = &logged.links[link_index];
         if link.bounds_at_send[quantity] != link.bounds[quantity] {
