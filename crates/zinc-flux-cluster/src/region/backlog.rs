@@ -160,21 +160,8 @@ impl RegionHost {
         let backlog = std::mem::take(&mut replica.backlog);
         self.backlogs.regions.remove(&(backlog.due_time, region));
         self.backlogs.byte_count -= backlog.byte_count;
-        let is_copied = replica.leadership.as_ref().is_some_and(|leadership| {
-            (leadership.leader.as_ref()).is_some_and(|leader| {
-                leader.copy_committed_state(
-                    &leadership.exchange,
-                    &mut replica.state,
-                    backlog.byte_count,
-                )
-            })
-        });
-        let records = if is_copied {
-            &[]
-        } else {
-            replica.state.prefetch_counters(backlog.byte_count);
-            backlog.records.as_slice()
-        };
+        replica.state.prefetch_counters(backlog.byte_count);
+        let records = backlog.records;
         for (index, (id, record)) in records.iter().enumerate() {
             if let Some((_, next_record)) = records.get(index + 1) {
                 prefetch_slice(next_record);

@@ -37,8 +37,6 @@ use crate::{
 /// before the leader's [`RegionState`] applies it, because they need nothing else from that state.
 #[derive(Clone, Copy, Debug)]
 pub struct DeferrableRecord {
-    /// Counts the records of one leader.
-    pub(crate) number: u64,
     /// The tick number and the marker after the record.
     pub(crate) tick: u64,
     pub(crate) marker: CutMarker,
@@ -63,8 +61,6 @@ pub struct LinkExchange {
     committed_index: u64,
     committed_tick: u64,
     committed_marker: CutMarker,
-    /// The [`DeferrableRecord::number`] of the latest record that was deferred.
-    deferred_record_number: Option<u64>,
     tick_rate: TickRate,
     schedule: TickSchedule,
     last_tick_time: Option<Duration>,
@@ -93,7 +89,6 @@ impl LinkExchange {
             committed_index: state.applied_index,
             committed_tick: state.tick,
             committed_marker: state.marker,
-            deferred_record_number: None,
             tick_rate: state.tick_rate,
             schedule: TickSchedule {
                 period: config.get_tick_period(state.tick_rate),
@@ -141,13 +136,7 @@ impl LinkExchange {
         self.follow_committed_state(state);
         self.follow_committed_ticks(state, record.tick);
         (self.committed_index, self.committed_marker) = (index, record.marker);
-        self.deferred_record_number = Some(record.number);
         self.update_urgency();
-    }
-
-    /// Returns the log index of the leader's latest record, `number`, if it has committed and was deferred.
-    pub(crate) fn find_deferred_index(&self, number: u64) -> Option<u64> {
-        (self.deferred_record_number == Some(number)).then_some(self.committed_index)
     }
 
     /// Returns whether a full frame waits for `state` to apply its deferred records.

@@ -22,8 +22,8 @@ use crate::halo::HaloView;
 use crate::record::{Event, write_event};
 use crate::state::{Link, Undo};
 use crate::{
-    DeferrableRecord, LedgerConfig, LinkExchange, LinkId, QuantityId, Refusal, RegionId,
-    RegionState, TickRate, WriteError,
+    DeferrableRecord, LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate,
+    WriteError,
 };
 
 /// The capacity that the open record retains between ticks.
@@ -89,7 +89,6 @@ pub struct RegionLeader {
     /// Memory for the next tick's output.
     pub(crate) spare_output: Vec<u8>,
     sealed_records: RecordArena,
-    sealed_record_count: u64,
     pub(crate) undo_log: Vec<Undo>,
 }
 
@@ -117,7 +116,6 @@ impl RegionLeader {
             is_record_deferrable: true,
             spare_output: Vec::new(),
             sealed_records: RecordArena::default(),
-            sealed_record_count: 0,
             undo_log: Vec::new(),
         }
     }
@@ -151,43 +149,9 @@ impl RegionLeader {
     pub fn get_deferrable_record(&self) -> Option<DeferrableRecord> {
         // Full frames are built from the committed state.
         (self.is_record_deferrable && self.config.delta_frames).then_some(DeferrableRecord {
-            number: self.sealed_record_count + 1,
             tick: self.logged.tick,
             marker: self.logged.marker,
         })
-    }
-
-    /// Advances `state` past its deferred records by copying their result, if that is cheaper than
-    /// applying `record_bytes` of records. Returns whether it did.
-    ///
-    /// It does so only while the speculative state is exactly what `exchange` knows to be committed.
-    pub fn copy_committed_state(
-        &self,
-        exchange: &LinkExchange,
-        state: &mut RegionState,
-        record_bytes: usize,
-    ) -> bool {
-        /// Copying this many cell values takes as long as applying one byte of a record.
-        const VALUES_PER_RECORD_BYTE: usize = 2;
-        let logged = &self.logged;
-        let Some(index) = exchange.find_deferred_index(self.sealed_record_count) else {
-            return false;
-        };
-        // A marker's cut is taken by applying it.
-        if self.get_open_record_bytes() > 0
-            || logged.marker != state.marker
-            || logged.quantities.len() * logged.cell_count as usize
-                > VALUES_PER_RECORD_BYTE * record_bytes
-        {
-            return false;
-        }
-        (state.applied_index, state.tick) = (index, logged.tick);
-        state.columns.copy_from(&logged.columns);
-        for (link, source) in state.links.iter_mut().zip(&logged.links) {
-            link.copy_lanes_from(source);
-        }
-        state.reasons.clone_from(&logged.reasons);
-        true
     }
 
     /// Seals and returns the open record, unless it is empty.
@@ -202,7 +166,6 @@ impl RegionLeader {
         self.logged.keys.evict_keys();
         self.undo_log.clear();
         self.is_record_deferrable = true;
-        self.sealed_record_count += 1;
         if self.record.len() > MAX_COPIED_RECORD_BYTES {
             self.record.shrink_to_fit();
             return std::mem::replace(&mut self.record, vec![FORMAT_VERSION]).into();

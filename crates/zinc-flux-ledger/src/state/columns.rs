@@ -171,15 +171,6 @@ impl Columns {
             .push(Column::new(values, links, self.columns.len()));
     }
 
-    /// Overwrites the values with those of `source`, which has the same shape.
-    pub fn copy_from(&mut self, source: &Self) {
-        for (column, source) in self.columns.iter_mut().zip(&source.columns) {
-            column.stored_values.copy_from_slice(&source.stored_values);
-            column.settled_lanes.copy_from_slice(&source.settled_lanes);
-            column.settled_totals = source.settled_totals;
-        }
-    }
-
     /// Returns the logged values of `quantity`.
     pub fn get_logged_column(&self, quantity: usize, links: &[Link]) -> LoggedColumn<'_> {
         let column = &self.columns[quantity];

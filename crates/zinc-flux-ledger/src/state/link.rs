@@ -280,24 +280,6 @@ impl Link {
         }
     }
 
-    /// Copies from `source` what sends, credits and acknowledgements of lanes change.
-    pub fn copy_lanes_from(&mut self, source: &Self) {
-        for direction in [Direction::Outbound, Direction::Inbound] {
-            let (counters, source) = (
-                &mut self.get_end_mut(direction).counters,
-                &source.get_end(direction).counters,
-            );
-            counters.sequence = source.sequence;
-            counters.lanes.copy_from_slice(&source.lanes);
-            counters.lane_totals.copy_from_slice(&source.lane_totals);
-        }
-        self.acknowledged_sequence = source.acknowledged_sequence;
-        self.acknowledged_totals
-            .copy_from_slice(&source.acknowledged_totals);
-        self.bounds_at_send.copy_from_slice(&source.bounds_at_send);
-        debug_assert_eq!(self, source);
-    }
-
     pub fn add_quantity(&mut self, bound: u64) {
         self.bounds.push(bound);
         self.bounds_at_send.push(bound);

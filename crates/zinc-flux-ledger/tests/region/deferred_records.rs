@@ -1,7 +1,5 @@
 //! Records whose frames leave before the leader's committed state applies them.
 
-use zinc_flux_ledger::Flux;
-
 use crate::harness::*;
 
 #[test]
@@ -56,63 +54,4 @@ fn departure_arrival_and_release_of_a_parcel_are_not_deferrable() {
     }
     world.regions[0].run_tick(|_| ());
     assert!(world.regions[0].defer_record());
-}
-
-#[test]
-fn copy_is_refused_while_anything_is_uncommitted_or_a_cut_is_pending() {
-    let writes: [fn(&mut World); 3] = [
-        |world| world.regions[0].run_tick(|_| ()),
-        |world| {
-            world.regions[0]
-                .get_leader()
-                .set_link_bound(LINK, ORE, 1)
-                .unwrap()
-        },
-        |world| {
-            let marker = world.create_marker(false);
-            world.regions[0].get_leader().append_marker(marker);
-            world.regions[0].propose_record();
-            assert!(world.regions[0].defer_record());
-        },
-    ];
-    for write in writes {
-        let mut world = World::create_pair();
-        world.regions[0].run_tick(|tick| send_ore(tick, [7, 0, 0, 0]));
-        assert!(world.regions[0].defer_record());
-        write(&mut world);
-        assert!(!world.regions[0].copy_backlog());
-        assert_eq!(world.regions[0].state.get_tick(), 0);
-    }
-}
-
-#[test]
-fn copy_excludes_unlogged_flow_and_a_rolled_back_tick() {
-    let [mut copied, mut replayed] = [(); 2].map(|()| {
-        let mut region = World::create_pair().regions.swap_remove(0);
-        region.run_tick(|tick| {
-            tick.apply_fluxes(
-                ORE,
-                &[Flux {
-                    from: 5,
-                    to: 6,
-                    amount: 9,
-                }],
-            )
-            .unwrap();
-            tick.apply_sources(WATER, "rain", 0, &[3]).unwrap();
-            send_ore(tick, [7, 0, 0, 0])
-        });
-        assert!(region.defer_record());
-        region.run_and_roll_back_tick(|tick| {
-            tick.apply_sources(HEAT, "rain", 0, &[4]).unwrap();
-            tick.apply_sinks(HEAT, "radiation", 0, &[5]).unwrap();
-            tick.set_link_bound(LINK, ORE, 900).unwrap();
-            send_ore(tick, [0, 8, 0, 0])
-        });
-        region
-    });
-    assert!(copied.copy_backlog());
-    replayed.apply_backlog();
-    assert_eq!(copied.state, replayed.state);
-    assert_eq!(copied.get_ore()[6], INITIAL_BALANCE);
 }

@@ -217,18 +217,6 @@ impl Region {
         true
     }
 
-    /// Replaces the backlog by a copy of the leader's state, if that is valid. Returns whether it is.
-    pub fn copy_backlog(&mut self) -> bool {
-        const RECORD_BYTES: usize = 1 << 20;
-        let leader = self.leader.as_ref().unwrap();
-        let is_copied = !self.backlog.is_empty()
-            && leader.copy_committed_state(&self.exchange, &mut self.state, RECORD_BYTES);
-        if is_copied {
-            self.backlog.clear();
-        }
-        is_copied
-    }
-
     pub fn apply_backlog(&mut self) {
         for record in std::mem::take(&mut self.backlog) {
             self.apply_record(&record);

@@ -381,13 +381,6 @@ fn deferring_records_changes_no_frame_and_no_state() {
             eager.run_step_and_announce_rates();
             deferred.run_step_and_announce_rates();
             assert_eq!(deferred.network, eager.network, "seed {seed}, step {step}");
-            let index = step % REGION_COUNT;
-            if deferred.world.regions[index].copy_backlog() {
-                deferred.count_event("copied state", 1);
-                let [state, expected] =
-                    [&deferred, &eager].map(|schedule| &schedule.world.regions[index].state);
-                assert_eq!(state, expected, "seed {seed}, step {step}");
-            }
         }
         for (region, expected) in deferred.world.regions.iter_mut().zip(&eager.world.regions) {
             region.apply_backlog();
@@ -400,12 +393,7 @@ fn deferring_records_changes_no_frame_and_no_state() {
     }
     check_coverage(
         &event_counts,
-        &[
-            "arrival",
-            "copied state",
-            "deferred record",
-            "full frame after a backlog",
-        ],
+        &["arrival", "deferred record", "full frame after a backlog"],
     );
 }
 
