@@ -16,7 +16,6 @@ mod driver;
 mod environment;
 mod event_queue;
 mod handle;
-mod heap_headroom;
 mod http;
 mod layout;
 mod node;
@@ -36,7 +35,6 @@ pub use creation::CreateWorldError;
 pub use driver::{IoMetrics, NodeFailure};
 pub use environment::{Clock, Environment, PacketFilter, SystemClock};
 pub use handle::NodeHandle;
-pub use heap_headroom::spawn_heap_prefault_thread;
 pub use http::HttpLimits;
 pub use layout::{
     ClusterLayout, LayoutError, NodeLayout, add_node_config, generate_world_id,
@@ -55,6 +53,12 @@ pub use zinc_flux_cluster::{
 pub use zinc_flux_ledger::*;
 pub use zinc_flux_replication::NodeId;
 pub use zinc_flux_storage as storage;
+
+/// Has no effect: the runtime uses no prefault thread.
+#[doc(hidden)]
+pub fn spawn_heap_prefault_thread() -> std::io::Result<()> {
+    Ok(())
+}
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/host-integration.md")]

@@ -95,7 +95,6 @@ pub fn run_node() -> anyhow::Result<()> {
     });
 
     let node = Node::start_with_environment(config, environment)?;
-    zinc_flux::spawn_heap_prefault_thread()?;
     tracing::info!(
         process_id = std::process::id(),
         "the benchmark node started"

@@ -20,7 +20,6 @@ pub fn run_node(arguments: &RunArguments) -> Result<()> {
     let mut config = NodeConfig::load(&arguments.config)?;
     config.clock_rate = arguments.clock_rate.unwrap_or(config.clock_rate);
     let node = Node::start(config)?;
-    zinc_flux::spawn_heap_prefault_thread()?;
     log_start(node.get_config());
     let handle = node.get_handle();
     std::thread::Builder::new()
