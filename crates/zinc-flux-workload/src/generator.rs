@@ -45,7 +45,7 @@ pub struct TickGenerator {
     pools: Arc<Pools>,
     /// The first frame without load.
     drain_frame: u64,
-    /// Indexed by link, quantity and cell pair.
+    /// Indexed by link, active quantity and cell pair.
     accepted_amounts: Vec<u64>,
     fluxes: Vec<Flux>,
 }
@@ -56,7 +56,7 @@ impl TickGenerator {
         let workload = &plan.workload;
         let mut rng = create_rng(workload.run.seed, Stream::AmountPool, 0);
         let pair_count = workload.world.cells_per_border as usize;
-        let lane_count = pair_count * plan.world.quantities.len();
+        let lane_count = pair_count * plan.active_quantities.len();
         let max_flux_count = get_mean_flux_count(&plan).ceil() as usize;
         let mut cells: Vec<u32> = (0..workload.world.cells_per_region).collect();
         rng.shuffle(&mut cells);
@@ -108,23 +108,25 @@ impl TickGenerator {
         }
         // The credits have just written these counters, and nothing else in a tick changes them.
         timer.measure_work(|| self.digest_applied_counters(tick, &mut observation));
-        if due.frame < self.drain_frame {
+        if due.frame < self.drain_frame && !self.plan.active_quantities.is_empty() {
             let stream_index = due.frame << 20 | u64::from(due.region.0);
             let mut rng = create_rng(self.plan.workload.run.seed, Stream::Tick, stream_index);
             self.send_transfers(tick, &mut rng, &mut observation)?;
             timer.measure_work(|| self.digest_accepted_amounts(&mut observation));
-            for (quantity, index) in self.list_quantities() {
-                timer.measure_work(|| self.draw_fluxes(index, &mut rng));
+            for &quantity in &self.plan.active_quantities {
+                timer.measure_work(|| {
+                    draw_fluxes(
+                        &self.plan,
+                        &self.pools,
+                        quantity,
+                        &mut rng,
+                        &mut self.fluxes,
+                    )
+                });
                 tick.apply_limited_fluxes(quantity, &mut self.fluxes)?;
             }
         }
         Ok(observation)
-    }
-
-    fn list_quantities(&self) -> impl Iterator<Item = (QuantityId, usize)> + use<> {
-        (0..)
-            .map(QuantityId)
-            .zip(0..self.plan.world.quantities.len())
     }
 
     /// Follows the moving hot clusters with the tick rate and the bounds.
@@ -150,12 +152,12 @@ impl TickGenerator {
         let pair_count = self.plan.workload.world.cells_per_border as usize;
         let tiers = self.plan.schedule.get_stage(observation.frame).link_tiers
             [observation.region.0 as usize];
-        let quantity_count = self.plan.world.quantities.len();
-        let mut windows = Vec::with_capacity(LINK_COUNT * quantity_count);
+        let quantities = &self.plan.active_quantities;
+        let mut windows = Vec::with_capacity(LINK_COUNT * quantities.len());
         for tier in tiers {
-            for index in 0..quantity_count {
-                let pool =
-                    &self.pools.border_amounts[self.plan.get_group_index(index)][usize::from(tier)];
+            for quantity in quantities {
+                let group_index = self.plan.get_group_index(quantity.0.into());
+                let pool = &self.pools.border_amounts[group_index][usize::from(tier)];
                 let window = pool.draw_window(pair_count, rng);
                 // Real physics has just computed its amounts, so they are in the cache.
                 prefetch_slice(window);
@@ -166,9 +168,7 @@ impl TickGenerator {
             .into_iter()
             .zip(self.accepted_amounts.chunks_mut(pair_count));
         for (link, end) in tick.list_links().zip(&mut observation.links) {
-            for (quantity, (amounts, accepted_amounts)) in
-                (0..quantity_count as u16).map(QuantityId).zip(&mut sends)
-            {
+            for (&quantity, (amounts, accepted_amounts)) in quantities.iter().zip(&mut sends) {
                 let summary = tick.send(link, quantity, amounts, accepted_amounts)?;
                 end.transfer_count += summary.transfer_count;
                 end.refused_units = end
@@ -178,13 +178,6 @@ impl TickGenerator {
             end.sent_sequence = tick.get_outbound_sequence(link);
         }
         Ok(())
-    }
-
-    fn draw_fluxes(&mut self, quantity_index: usize, rng: &mut Rng) {
-        let cell_count = self.plan.workload.world.cells_per_region as usize;
-        let flux_count = round_randomly(get_mean_flux_count(&self.plan), rng).min(cell_count / 2);
-        let group_index = self.plan.get_group_index(quantity_index);
-        (self.pools.fluxes).draw_fluxes(group_index, flux_count, rng, &mut self.fluxes);
     }
 
     fn digest_accepted_amounts(&self, observation: &mut TickObservation) {
@@ -202,15 +195,27 @@ impl TickGenerator {
         let pair_count = self.plan.workload.world.cells_per_border as usize;
         for (link, end) in tick.list_links().zip(&mut observation.links) {
             end.applied_sequence = tick.get_inbound_sequence(link);
-            for (quantity, weights) in (0..)
-                .map(QuantityId)
-                .zip(self.pools.lane_weights.chunks(pair_count))
+            for (&quantity, weights) in
+                (self.plan.active_quantities.iter()).zip(self.pools.lane_weights.chunks(pair_count))
             {
                 end.applied =
                     end.applied + digest_lanes(tick.get_applied_counters(link, quantity), weights);
             }
         }
     }
+}
+
+fn draw_fluxes(
+    plan: &Plan,
+    pools: &Pools,
+    quantity: QuantityId,
+    rng: &mut Rng,
+    fluxes: &mut Vec<Flux>,
+) {
+    let cell_count = plan.workload.world.cells_per_region as usize;
+    let flux_count = round_randomly(get_mean_flux_count(plan), rng).min(cell_count / 2);
+    let group_index = plan.get_group_index(quantity.0.into());
+    (pools.fluxes).draw_fluxes(group_index, flux_count, rng, fluxes);
 }
 
 /// Returns the mean number of interior fluxes per quantity and tick; each changes two cells.

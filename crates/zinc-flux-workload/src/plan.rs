@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use zinc_flux_ledger::limits::MAX_ESCROW_BOUND;
 use zinc_flux_ledger::world::{CellLayout, GridLayout, Topology, WorldDefinition};
-use zinc_flux_ledger::{QuantityDefinition, RegionContents, RegionDefinition, RegionId};
+use zinc_flux_ledger::{
+    QuantityDefinition, QuantityId, RegionContents, RegionDefinition, RegionId,
+};
 
 use crate::file::{
     Fault, FaultTarget, FramePhase, InitialPlacement, QuantityGroup, Workload, WorkloadError,
@@ -47,6 +49,8 @@ pub struct Plan {
     /// Indexed by region and link.
     pub(crate) neighbors: Vec<[RegionId; LINK_COUNT]>,
     pub(crate) schedule: TickSchedule,
+    /// The quantities that ticks and players move: those that some cell may hold initially.
+    pub(crate) active_quantities: Vec<QuantityId>,
     /// Indexed by quantity group.
     mean_amounts: Vec<f64>,
 }
@@ -75,7 +79,13 @@ impl Plan {
         for (region, &tick_rate) in world.regions.iter_mut().zip(tick_rates) {
             region.tick_rate = tick_rate;
         }
+        let is_active = |quantity: &QuantityDefinition| {
+            workload.quantities[usize::from(quantity.checkpoint_group)].is_active()
+        };
         Ok(Self {
+            active_quantities: ((0..).map(QuantityId).zip(&world.quantities))
+                .filter_map(|(id, quantity)| is_active(quantity).then_some(id))
+                .collect(),
             neighbors: (world.get_neighbor_lists().iter())
                 .map(|list| {
                     list[..]
@@ -206,10 +216,13 @@ impl Plan {
             region.0.into(),
         );
         let columns = (0..self.world.quantities.len()).map(|quantity_index| {
-            let [minimum, maximum] = self.get_quantity_group(quantity_index).initial_cell_range;
-            (0..self.workload.world.cells_per_region)
-                .map(|_| rng.u64(minimum..=maximum))
-                .collect()
+            let cell_count = self.workload.world.cells_per_region as usize;
+            match self.get_quantity_group(quantity_index).initial_cell_range {
+                [0, 0] => vec![0; cell_count],
+                [minimum, maximum] => (0..cell_count)
+                    .map(|_| rng.u64(minimum..=maximum))
+                    .collect(),
+            }
         });
         RegionContents {
             columns: columns.collect(),
@@ -230,7 +243,7 @@ impl Plan {
                 .flat_map(|(tiers, rate)| {
                     tiers.map(|tier| self.get_mean_active_lane_count(tier) * rate.get_hz())
                 });
-        link_rates.sum::<f64>() * self.world.quantities.len() as f64
+        link_rates.sum::<f64>() * self.active_quantities.len() as f64
     }
 
     /// Returns the receiver and the expected transfer count of each link of `region` in `frame`.
@@ -240,7 +253,7 @@ impl Plan {
         frame: u64,
     ) -> impl Iterator<Item = (RegionId, f64)> {
         let tiers = self.schedule.get_stage(frame).link_tiers[region.0 as usize];
-        let quantity_count = self.world.quantities.len() as f64;
+        let quantity_count = self.active_quantities.len() as f64;
         let transfer_counts =
             tiers.map(|tier| self.get_mean_active_lane_count(tier) * quantity_count);
         self.neighbors[region.0 as usize]

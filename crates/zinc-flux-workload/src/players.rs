@@ -314,7 +314,10 @@ impl Players {
                 amount: get_amount(quantity).min(balance),
             };
         }
-        let quantity = QuantityId(rng.u16(..self.plan.world.quantities.len() as u16));
+        let quantity = match self.plan.active_quantities.as_slice() {
+            [] => QuantityId(0),
+            quantities => quantities[usize::from(rng.u16(..quantities.len() as u16))],
+        };
         PlayerAction::Mine {
             cell,
             quantity,

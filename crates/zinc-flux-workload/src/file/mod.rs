@@ -256,6 +256,13 @@ pub struct QuantityGroup {
     pub transfer_amount_range: [u64; 2],
 }
 
+impl QuantityGroup {
+    /// Returns whether the load moves these quantities: `initial_cell_range` is not `[0, 0]`.
+    pub fn is_active(&self) -> bool {
+        self.initial_cell_range != [0, 0]
+    }
+}
+
 /// One `[[hot_clusters]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

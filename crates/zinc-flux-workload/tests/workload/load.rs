@@ -7,7 +7,7 @@ use zinc_flux_ledger::{
 use zinc_flux_workload::history::{CommandObservation, PlayerAction, ReplyOutcome};
 use zinc_flux_workload::{DueTick, FrameLoop, Observation, PlayerOptions, Players, TickGenerator};
 
-use crate::reference_run::{CENTER, PLAYER_OPTIONS};
+use crate::reference_run::{CENTER, PLAYER_OPTIONS, ReferenceRun, Scenario};
 use crate::{assert_close, build_plan};
 
 /// Returns the commands of a shard whose every request is applied at once.
@@ -171,4 +171,21 @@ fn each_tick_changes_another_subset_of_the_stated_size() {
     });
     assert_eq!((first.len(), second.len()), (100, 100));
     assert_ne!(first, second);
+}
+
+#[test]
+fn quantities_that_start_empty_leave_the_load_unchanged() {
+    let ore = "{name='ore', quantity_count=2, initial_cell_range=[100_000_000, 500_000_000], \
+               transfer_amount_range=[1, 5000]}";
+    let empty =
+        "{name='empty', quantity_count=3, initial_cell_range=[0, 0], transfer_amount_range=[1, 1]}";
+    let [expected, actual, idle] = [ore, &format!("{ore}, {empty}"), empty].map(|groups| {
+        ReferenceRun::record(Scenario::FaultFree, &[&format!("quantities=[{groups}]")])
+            .build_report()
+    });
+    assert_eq!(actual, expected);
+    assert_eq!(
+        (idle.performance.transfers_per_s, idle.failures),
+        (0.0, vec![])
+    );
 }
