@@ -46,3 +46,22 @@ Three alternating 10 s runs per variant, on a loaded host, so that only the byte
 
 The second threshold was chosen after seeing these two workloads. Once the log has reached its limit,
 segments are reused and the variants behave alike.
+
+## A failed sync leaves a readable batch that is not on disk
+
+Without direct I/O, Linux marks the pages of a failed sync as clean and keeps them. The next process read
+such a batch, synced the file without effect, and appended to it. A later power loss left a hole in the log,
+and every batch behind the hole was lost. The simulated disk had retried failed syncs, so no test saw it.
+
+| Option | Result |
+|---|---|
+| Drop the file's cached pages before recovery | Advisory, and without effect on ZFS and macOS |
+| Rewrite the last batch in place | Writes to sectors that may hold acknowledged data |
+| Append a copy of the last batch at each start (chosen) | One write per start. Positions are independent of offsets, so the format is unchanged |
+
+## Sector size
+
+`statx` reports the alignment of direct I/O only on some kernels and file systems, and every implementation
+of the file system trait would have to forward it. The writer instead writes one sector behind the end of the
+log, and doubles its size while the device refuses. Padding only on disk would have kept the format, but
+positions would then count a quarter of the bytes of small batches, and the size limit would not bound the files.

@@ -141,8 +141,13 @@ impl WriteBatch {
     }
 
     /// Fills in the header and returns the bytes to write. Runs on the writer's thread.
-    pub(crate) fn seal(&mut self, previous_checksum: u32, checksum_seed: u32) -> &[u8] {
-        self.buffer.pad_to_sectors();
+    pub(crate) fn seal(
+        &mut self,
+        previous_checksum: u32,
+        checksum_seed: u32,
+        sector_bytes: usize,
+    ) -> &[u8] {
+        self.buffer.pad_to_sectors(sector_bytes);
         let header = &mut self.header;
         header.previous_checksum = previous_checksum;
         let batch = &mut self.buffer.as_mut_slice()[..HEADER_BYTES + header.payload_bytes];

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use crate::FileSystem;
+
 /// A failed file system operation.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot {operation} {file_name}: {cause}")]
@@ -31,13 +33,36 @@ impl<T> IoContext<T> for io::Result<T> {
     }
 }
 
+/// Reads a file. The inner error is damage of the file. The outer one is a missing permission or
+/// resource of this process, which is no reason to give up the log.
+pub(crate) fn read_stored_file(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> Result<Result<Vec<u8>, Corruption>, IoError> {
+    use io::ErrorKind::{OutOfMemory, PermissionDenied};
+    let is_process_error = |error: &io::Error| {
+        matches!(error.kind(), PermissionDenied | OutOfMemory)
+            || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+    };
+    match file_system.read_file(name) {
+        Err(error) if !is_process_error(&error) => Ok(Err(Corruption::UnreadableFile {
+            file_name: name.to_owned(),
+            cause: error.to_string(),
+        })),
+        result => result.map(Ok).with_operation("read", name),
+    }
+}
+
 /// Damage other than a torn last batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the fields")]
 pub enum Corruption {
     /// The identity file is unreadable.
-    #[error("the identity file is missing or fails its checksum")]
+    #[error("the identity file is missing, unreadable or fails its checksum")]
     Identity,
+    /// The device cannot read a segment.
+    #[error("cannot read {file_name}: {cause}")]
+    UnreadableFile { file_name: String, cause: String },
     /// A batch is unreadable although a later one is valid.
     #[error(
         "the batch at log position {position} is missing or fails its checksum; the log ends at position {end_position}"
@@ -71,9 +96,9 @@ pub enum OpenError {
     /// The directory belongs to another node of this world.
     #[error("the data directory belongs to node_id {actual}, but this node has node_id {expected}")]
     ForeignNode { expected: u32, actual: u32 },
-    /// Another release wrote the directory.
+    /// A later release wrote the directory.
     #[error(
-        "the data directory has format version {actual}, but this release reads version {expected}"
+        "the data directory has format version {actual}, but this release reads versions up to {expected}"
     )]
     UnsupportedVersion { expected: u32, actual: u32 },
     /// The log is corrupt and `refuse_corruption` is set. No file was changed.

@@ -4,12 +4,12 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::error::{DATA_DIRECTORY, IoContext};
-use crate::file_system::AlignedBuffer;
+use crate::error::{DATA_DIRECTORY, IoContext, read_stored_file};
+use crate::file_system::{AlignedBuffer, measure_sector_bytes};
 use crate::{FileSystem, IoError, OpenError, StorageConfig};
 
-/// Version of the on-disk format.
-pub const FORMAT_VERSION: u32 = 1;
+/// Version of the on-disk format. Opening a directory of an earlier version upgrades it.
+pub const FORMAT_VERSION: u32 = 2;
 
 pub(crate) const IDENTITY_FILE: &str = "zinc-flux.identity";
 pub(crate) const TEMPORARY_IDENTITY_FILE: &str = "zinc-flux.identity.tmp";
@@ -17,30 +17,34 @@ const MAGIC: &[u8; 8] = b"ZINCFLUX";
 /// Magic, version, world ID and node ID. Their CRC-32 follows.
 const IDENTITY_BYTES: usize = 32;
 
-fn encode_identity(config: &StorageConfig) -> Vec<u8> {
+fn encode_identity(config: &StorageConfig, version: u32) -> Vec<u8> {
     let mut contents = MAGIC.to_vec();
-    contents.put_u32_le(FORMAT_VERSION);
+    contents.put_u32_le(version);
     contents.put_u128_le(config.world_id);
     contents.put_u32_le(config.node_id);
     contents
 }
 
-/// Returns the identity's checksum. It also seeds every batch checksum, which invalidates segments
-/// that were copied from another node.
-pub(crate) fn compute_identity_checksum(config: &StorageConfig) -> u32 {
-    crc32fast::hash(&encode_identity(config))
+/// Returns the seed of every batch checksum, which invalidates segments that were copied from
+/// another node. It is the checksum of the identity in version 1, so that an upgrade keeps it.
+pub(crate) fn compute_checksum_seed(config: &StorageConfig) -> u32 {
+    crc32fast::hash(&encode_identity(config, 1))
 }
 
 pub(crate) fn write_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
 ) -> Result<(), IoError> {
-    let mut contents = encode_identity(config);
-    contents.put_u32_le(compute_identity_checksum(config));
+    let mut contents = encode_identity(config, FORMAT_VERSION);
+    contents.put_u32_le(crc32fast::hash(&contents));
     let name = TEMPORARY_IDENTITY_FILE;
     let mut file = file_system.open_file(name).with_operation("create", name)?;
-    file.write_at(0, AlignedBuffer::from_contents(contents).as_slice())
-        .with_operation("write", name)?;
+    let sector_bytes = measure_sector_bytes(&mut *file, 0).with_operation("write", name)?;
+    file.write_at(
+        0,
+        AlignedBuffer::from_contents(contents, sector_bytes).as_slice(),
+    )
+    .with_operation("write", name)?;
     file.sync().with_operation("sync", name)?;
     file_system
         .rename_file(name, IDENTITY_FILE)
@@ -50,27 +54,26 @@ pub(crate) fn write_identity(
         .with_operation("sync", DATA_DIRECTORY)
 }
 
-/// Returns whether the identity file is intact, or an error if it does not match `config`.
+/// Returns the directory's format version, `None` if the identity file is damaged, or an error if it
+/// does not match `config`.
 pub(crate) fn verify_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
-) -> Result<bool, OpenError> {
-    let contents = file_system
-        .read_file(IDENTITY_FILE)
-        .with_operation("read", IDENTITY_FILE)?;
+) -> Result<Option<u32>, OpenError> {
+    let contents = read_stored_file(file_system, IDENTITY_FILE)?.unwrap_or_default();
     let Some((identity, mut trailer)) = contents.split_at_checked(IDENTITY_BYTES) else {
-        return Ok(false);
+        return Ok(None);
     };
     let is_intact = trailer.try_get_u32_le() == Ok(crc32fast::hash(identity));
     let Some(mut fields) = identity.strip_prefix(MAGIC).filter(|_| is_intact) else {
-        return Ok(false);
+        return Ok(None);
     };
     let (version, world_id, node_id) = (
         fields.get_u32_le(),
         fields.get_u128_le(),
         fields.get_u32_le(),
     );
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         Err(OpenError::UnsupportedVersion {
             expected: FORMAT_VERSION,
             actual: version,
@@ -86,6 +89,6 @@ pub(crate) fn verify_identity(
             actual: node_id,
         })
     } else {
-        Ok(true)
+        Ok(Some(version))
     }
 }

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::batch::{BatchHeader, LogEnd};
-use crate::error::{DATA_DIRECTORY, IoContext};
-use crate::identity::{self, IDENTITY_FILE, TEMPORARY_IDENTITY_FILE};
+use crate::batch::{BatchHeader, HEADER_BYTES, LogEnd};
+use crate::error::{DATA_DIRECTORY, IoContext, read_stored_file};
+use crate::identity::{self, FORMAT_VERSION, IDENTITY_FILE, TEMPORARY_IDENTITY_FILE};
 use crate::replay::Replay;
 use crate::wal::LiveRecords;
 use crate::writer::{Segment, SegmentLayout, format_segment_name, parse_segment_name};
@@ -37,40 +37,42 @@ pub fn open(
     let names = file_system
         .list_files()
         .with_operation("list", DATA_DIRECTORY)?;
-    let is_identity_intact = check_identity(&*file_system, &config, &names)?;
+    let format_version = check_identity(&*file_system, &config, &names)?;
     let index = LogIndex::scan(
         &*file_system,
         &names,
-        identity::compute_identity_checksum(&config),
+        identity::compute_checksum_seed(&config),
     )?;
     let mut replay = Replay::default();
-    let corruption = index.replay_batches(&*file_system, &mut replay)?;
+    let result = index.replay_batches(&*file_system, &mut replay)?;
+    // An unreadable segment may hold the end of the log, so even a complete replay is truncated.
+    let corruption = (index.read_error.clone()).or(result.as_ref().err().cloned());
     let (mut recovered, live) = replay.finish(corruption);
-    if !is_identity_intact {
+    if format_version.is_none() {
         recovered.corruption.get_or_insert(Corruption::Identity);
     }
 
     let Some(corruption) = &recovered.corruption else {
-        let layout = index.into_layout();
-        let wal = Wal::new(config.clone(), live, layout.end.position);
-        return Ok((
-            wal,
-            WalWriter::new(file_system, config, layout, directory_lock)?,
-            recovered,
-        ));
+        // From here on, earlier releases refuse the directory instead of misreading new records.
+        if format_version != Some(FORMAT_VERSION) {
+            identity::write_identity(&*file_system, &config)?;
+        }
+        let layout = index.into_layout(result.unwrap_or_default());
+        let writer = WalWriter::new(file_system, config.clone(), layout, directory_lock)?;
+        return Ok((Wal::new(config, live, &writer), writer, recovered));
     };
     if config.refuse_corruption {
         return Err(OpenError::Corrupt(corruption.clone()));
     }
     quarantine_segments(&*file_system, &names)?;
     identity::write_identity(&*file_system, &config)?;
-    let mut wal = Wal::new(config.clone(), LiveRecords::default(), 0);
     let mut writer = WalWriter::new(
         file_system,
-        config,
+        config.clone(),
         SegmentLayout::default(),
         directory_lock,
     )?;
+    let mut wal = Wal::new(config, LiveRecords::default(), &writer);
     if let Some(mut batch) = wal.encode_initial_batch(&recovered) {
         writer.write_batch(&mut batch)?;
         wal.handle_batch_synced(batch);
@@ -78,17 +80,18 @@ pub fn open(
     Ok((wal, writer, recovered))
 }
 
-/// Verifies the identity, or creates it in an empty directory. Returns whether it is intact.
+/// Verifies the identity, or creates it in an empty directory. Returns the format version,
+/// or `None` if the identity is damaged.
 fn check_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
     names: &[String],
-) -> Result<bool, OpenError> {
+) -> Result<Option<u32>, OpenError> {
     if names.iter().any(|name| name == IDENTITY_FILE) {
         return identity::verify_identity(file_system, config);
     }
     if names.iter().any(|name| parse_segment_name(name).is_some()) {
-        return Ok(false);
+        return Ok(None);
     }
     let is_ignored = |name: &str| {
         name.starts_with('.') || ["lost+found", TEMPORARY_IDENTITY_FILE].contains(&name)
@@ -99,7 +102,7 @@ fn check_identity(
         });
     }
     identity::write_identity(file_system, config)?;
-    Ok(true)
+    Ok(Some(FORMAT_VERSION))
 }
 
 fn quarantine_segments(file_system: &dyn FileSystem, names: &[String]) -> Result<(), IoError> {
@@ -127,11 +130,6 @@ fn quarantine_segments(file_system: &dyn FileSystem, names: &[String]) -> Result
         .with_operation("sync", DATA_DIRECTORY)
 }
 
-fn read_segment(file_system: &dyn FileSystem, number: u64) -> Result<Vec<u8>, IoError> {
-    let name = format_segment_name(number);
-    file_system.read_file(&name).with_operation("read", &name)
-}
-
 struct BatchLocation {
     header: BatchHeader,
     segment_number: u64,
@@ -143,6 +141,8 @@ struct LogIndex {
     batches: BTreeMap<u64, BatchLocation>,
     segments: Vec<Segment>,
     checksum_seed: u32,
+    /// The error of a segment that is missing from the index.
+    read_error: Option<Corruption>,
 }
 
 impl LogIndex {
@@ -155,9 +155,16 @@ impl LogIndex {
             batches: BTreeMap::new(),
             segments: Vec::new(),
             checksum_seed,
+            read_error: None,
         };
         for number in names.iter().filter_map(|name| parse_segment_name(name)) {
-            let contents = read_segment(file_system, number)?;
+            let contents = match read_stored_file(file_system, &format_segment_name(number))? {
+                Ok(contents) => contents,
+                Err(corruption) => {
+                    index.read_error = Some(corruption);
+                    continue;
+                }
+            };
             let (mut offset, mut end_position) = (0, 0);
             while offset < contents.len() {
                 let Some((header, _)) = BatchHeader::decode(&contents[offset..], checksum_seed)
@@ -165,6 +172,7 @@ impl LogIndex {
                     offset += SECTOR_BYTES;
                     continue;
                 };
+                // Of two copies of a batch, the later one is the durable one.
                 index.batches.insert(
                     header.position,
                     BatchLocation {
@@ -185,14 +193,15 @@ impl LogIndex {
         Ok(index)
     }
 
-    /// Replays the live batches up to the first damaged one, which it reports.
+    /// Replays the live batches up to the first damaged one, which it reports. If there is none,
+    /// returns the bytes of the last batch.
     fn replay_batches(
         &self,
         file_system: &dyn FileSystem,
         replay: &mut Replay,
-    ) -> Result<Option<Corruption>, IoError> {
+    ) -> Result<Result<Vec<u8>, Corruption>, IoError> {
         let Some((_, last)) = self.batches.last_key_value() else {
-            return Ok(None);
+            return Ok(Ok(Vec::new()));
         };
         let end_position = last.header.get_end().position;
         let mut position = last.header.first_live_position;
@@ -204,10 +213,14 @@ impl LogIndex {
                 end_position,
             };
             let Some(location) = self.batches.get(&position) else {
-                return Ok(Some(missing_batch));
+                return Ok(Err(missing_batch));
             };
             if loaded_number.replace(location.segment_number) != Some(location.segment_number) {
-                contents = read_segment(file_system, location.segment_number)?;
+                let name = format_segment_name(location.segment_number);
+                contents = match read_stored_file(file_system, &name)? {
+                    Ok(contents) => contents,
+                    Err(corruption) => return Ok(Err(corruption)),
+                };
             }
             let batch = contents
                 .get(location.offset..)
@@ -216,17 +229,18 @@ impl LogIndex {
                     previous_checksum.is_none_or(|checksum| checksum == header.previous_checksum)
                 });
             let Some((header, payload)) = batch else {
-                return Ok(Some(missing_batch));
+                return Ok(Err(missing_batch));
             };
             if let Err(corruption) = replay.apply_batch(position, &payload) {
-                return Ok(Some(corruption));
+                return Ok(Err(corruption));
             }
             (position, previous_checksum) = (header.get_end().position, Some(header.checksum));
         }
-        Ok(None)
+        let last_batch = &contents[last.offset..][..HEADER_BYTES + last.header.payload_bytes];
+        Ok(Ok(last_batch.to_vec()))
     }
 
-    fn into_layout(mut self) -> SegmentLayout {
+    fn into_layout(mut self, last_batch: Vec<u8>) -> SegmentLayout {
         self.segments.sort_by_key(|segment| segment.end_position);
         let (write_offset, end) =
             self.batches
@@ -241,6 +255,7 @@ impl LogIndex {
             used_segments: self.segments.into(),
             write_offset,
             end,
+            last_batch,
         }
     }
 }

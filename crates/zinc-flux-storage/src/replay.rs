@@ -147,7 +147,8 @@ impl Replay {
     /// Applies all records of the batch at `position`, or none if one is malformed.
     pub fn apply_batch(&mut self, position: u64, mut payload: &[u8]) -> Result<(), Corruption> {
         let mut records = Vec::new();
-        while !payload.is_empty() {
+        // Zeros pad a batch to the sector size of its device.
+        while payload.iter().any(|&byte| byte != 0) {
             records.push(
                 Record::decode(&mut payload).ok_or(Corruption::MalformedRecord { position })?,
             );

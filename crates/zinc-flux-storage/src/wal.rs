@@ -11,7 +11,9 @@ use rustc_hash::FxHashMap;
 use crate::batch::{BatchHeader, HEADER_BYTES};
 use crate::file_system::AlignedBuffer;
 use crate::record::Record;
-use crate::{GroupSnapshot, LogEntry, Recovered, SECTOR_BYTES, StorageConfig, WriteBatch};
+use crate::{
+    GroupSnapshot, LogEntry, Recovered, SECTOR_BYTES, StorageConfig, WalWriter, WriteBatch,
+};
 
 /// A larger batch buffer is freed after use, so that one burst does not pin memory.
 const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
@@ -78,6 +80,7 @@ pub struct WalStatistics {
 /// Collects writes into batches. Calls take effect in order, and each batch is atomic.
 pub struct Wal {
     config: StorageConfig,
+    sector_bytes: usize,
     live: LiveRecords,
     buffer: AlignedBuffer,
     /// `None` while a batch is in flight.
@@ -100,15 +103,16 @@ pub struct Wal {
 }
 
 impl Wal {
-    pub(crate) fn new(config: StorageConfig, live: LiveRecords, end_position: u64) -> Self {
+    pub(crate) fn new(config: StorageConfig, live: LiveRecords, writer: &WalWriter) -> Self {
         Self {
             config,
+            sector_bytes: writer.get_sector_bytes(),
             live,
             buffer: reset_buffer(AlignedBuffer::default()),
             spare_buffer: Some(AlignedBuffer::default()),
             small_batch_count: 0,
             open_batch_number: 1,
-            open_position: end_position,
+            open_position: writer.get_end_position(),
             // The first batch runs a compaction scan, which sets these four.
             first_live_position: 0,
             next_scan_position: 0,
@@ -284,6 +288,11 @@ impl Wal {
                 Record::CommitIndex(log.commit_index).encode(group, self.buffer.get_appender());
             }
         }
+        // Positions count in units of `SECTOR_BYTES`. Further padding must be part of the payload
+        // for the size limit to bound the files.
+        if self.sector_bytes > SECTOR_BYTES {
+            self.buffer.pad_to_sectors(self.sector_bytes);
+        }
         let header = BatchHeader {
             checksum: 0,
             previous_checksum: 0,
@@ -309,7 +318,7 @@ impl Wal {
     /// Completes the batch in flight and reuses its buffer.
     ///
     /// # Panics
-    /// If [`WalWriter::write_batch`](crate::WalWriter::write_batch) did not succeed for it.
+    /// If [`WalWriter::write_batch`] did not succeed for it.
     pub fn handle_batch_synced(&mut self, batch: WriteBatch) {
         assert!(batch.is_durable, "batch {} was not written", batch.number);
         self.statistics.sync_count += 1;

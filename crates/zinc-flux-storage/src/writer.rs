@@ -10,11 +10,9 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 
 use crate::batch::LogEnd;
 use crate::error::{DATA_DIRECTORY, IoContext};
-use crate::file_system::get_zeros;
-use crate::identity::compute_identity_checksum;
-use crate::{
-    FileSystem, IoError, SECTOR_BYTES, StorageConfig, WritableFile, WriteBatch, WriteError,
-};
+use crate::file_system::{AlignedBuffer, get_zeros, measure_sector_bytes};
+use crate::identity::compute_checksum_seed;
+use crate::{FileSystem, IoError, StorageConfig, WritableFile, WriteBatch, WriteError};
 
 /// Size of one zero-filling write, small enough not to delay commits on the same device.
 const ZERO_FILL_BYTES: u64 = 512 << 10;
@@ -57,6 +55,8 @@ pub(crate) struct SegmentLayout {
     /// Offset of the next batch in the last used segment.
     pub write_offset: u64,
     pub end: LogEnd,
+    /// The last batch as recovery read it, until the writer has copied it.
+    pub last_batch: Vec<u8>,
 }
 
 /// The result of a background task: a new segment and its zero-filled bytes, or none after a removal.
@@ -67,6 +67,7 @@ pub struct WalWriter {
     file_system: Arc<dyn FileSystem>,
     config: StorageConfig,
     checksum_seed: u32,
+    sector_bytes: usize,
     layout: SegmentLayout,
     file: Box<dyn WritableFile>,
     file_name: String,
@@ -87,28 +88,44 @@ impl WalWriter {
         mut layout: SegmentLayout,
         directory_lock: Box<dyn Send>,
     ) -> Result<Self, IoError> {
-        if layout.used_segments.is_empty() {
-            layout
-                .used_segments
-                .push_back(create_segment(&*file_system, 0, config.min_segment_bytes, true)?.0);
-        }
-        let segments = &layout.used_segments;
-        let file_name = format_segment_name(segments[segments.len() - 1].number);
+        let last_segment = layout.used_segments.back();
+        let file_name = format_segment_name(last_segment.map_or(0, |segment| segment.number));
         let mut file = file_system
             .open_file(&file_name)
             .with_operation("open", &file_name)?;
-        // A killed process may have left its last batch or a new segment's name unsynced.
-        file.sync().with_operation("sync", &file_name)?;
-        file_system
-            .sync_directory()
-            .with_operation("sync", DATA_DIRECTORY)?;
+        let sector_bytes = measure_sector_bytes(&mut *file, layout.write_offset)
+            .with_operation("write", &file_name)?;
+        layout.write_offset = layout.write_offset.next_multiple_of(sector_bytes as u64);
+        if let Some(segment) = layout.used_segments.back_mut() {
+            // If the sync of the last batch failed, the page cache may hold its only copy and count
+            // that as clean. A rewrite in place could tear a batch that was acknowledged.
+            let copy =
+                AlignedBuffer::from_contents(std::mem::take(&mut layout.last_batch), sector_bytes);
+            file.write_at(layout.write_offset, copy.as_slice())
+                .with_operation("write", &file_name)?;
+            layout.write_offset += copy.as_slice().len() as u64;
+            segment.capacity_bytes = segment.capacity_bytes.max(layout.write_offset);
+            file.sync().with_operation("sync", &file_name)?;
+            // A killed process may have left a new segment's name unsynced.
+            file_system
+                .sync_directory()
+                .with_operation("sync", DATA_DIRECTORY)?;
+        } else {
+            let size = config
+                .min_segment_bytes
+                .next_multiple_of(sector_bytes as u64);
+            let (segment, _) = create_segment(&*file_system, 0, size, true)?;
+            layout.used_segments.push_back(segment);
+        }
+        let segments = &layout.used_segments;
         Ok(Self {
             next_segment_number: segments
                 .iter()
                 .map(|segment| segment.number + 1)
                 .max()
                 .unwrap_or(0),
-            checksum_seed: compute_identity_checksum(&config),
+            checksum_seed: compute_checksum_seed(&config),
+            sector_bytes,
             file_system,
             config,
             layout,
@@ -120,6 +137,15 @@ impl WalWriter {
             is_poisoned: false,
             _directory_lock: directory_lock,
         })
+    }
+
+    /// Returns the alignment that the device requires.
+    pub(crate) fn get_sector_bytes(&self) -> usize {
+        self.sector_bytes
+    }
+
+    pub(crate) fn get_end_position(&self) -> u64 {
+        self.layout.end.position
     }
 
     /// Writes `batch` and returns once it is durable. After an error, every later call fails.
@@ -140,7 +166,11 @@ impl WalWriter {
         if self.layout.write_offset + byte_count > self.get_current_segment().capacity_bytes {
             self.switch_segment()?;
         }
-        let data = batch.seal(self.layout.end.checksum, self.checksum_seed);
+        let data = batch.seal(
+            self.layout.end.checksum,
+            self.checksum_seed,
+            self.sector_bytes,
+        );
         self.file
             .write_at(self.layout.write_offset, data)
             .with_operation("write", &self.file_name)?;
@@ -214,7 +244,9 @@ impl WalWriter {
         if self.free_segments.is_empty() {
             let number = self.next_segment_number;
             self.next_segment_number += 1;
-            let size = (live_bytes / 4).clamp(self.config.min_segment_bytes, segment_bytes);
+            let size = (live_bytes / 4)
+                .clamp(self.config.min_segment_bytes, segment_bytes)
+                .next_multiple_of(self.sector_bytes as u64);
             let is_zero_filled = self.large_batch_excess_bytes <= 0;
             return self.start_background_task(move |file_system| {
                 create_segment(file_system, number, size, is_zero_filled).map(Some)
@@ -285,10 +317,9 @@ impl Drop for WalWriter {
 fn create_segment(
     file_system: &dyn FileSystem,
     number: u64,
-    size: u64,
+    capacity_bytes: u64,
     is_zero_filled: bool,
 ) -> Result<(Segment, u64), IoError> {
-    let capacity_bytes = size.next_multiple_of(SECTOR_BYTES as u64);
     let filled_bytes = if is_zero_filled { capacity_bytes } else { 0 };
     let name = format_segment_name(number);
     let mut file = file_system

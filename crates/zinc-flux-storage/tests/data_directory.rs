@@ -280,10 +280,10 @@ fn entry_that_contains_a_batch_is_not_recovered_as_one() {
     wal.append_entry(0, 1, 2, 0, &data);
     sync_batch(&mut wal, &mut writer);
     drop(writer);
+    let mut contents = read_segment(directory.path());
     assert!(open_log().2.groups[&0].entries[0].data == data);
 
     // A torn write and the reuse of a segment both leave a payload without its header.
-    let mut contents = read_segment(directory.path());
     contents[..SECTOR_BYTES].fill(0);
     fs::write(directory.path().join(FIRST_SEGMENT), contents).unwrap();
     let (_, _, recovered) = open_log();
@@ -307,4 +307,133 @@ fn large_batches_extend_segments_that_are_not_zero_filled() {
             .len(),
         20
     );
+}
+
+#[test]
+fn batch_that_is_recovered_after_a_failed_sync_survives_a_power_loss() {
+    for seed in 0..20 {
+        let disk = Arc::new(SimulatedFileSystem::new());
+        let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+        wal.append_entry(0, 1, 1, 0, &[1; 10_000]);
+        disk.fail_syncs_after(Some(0));
+        assert!(writer.write_batch(&mut wal.take_batch().unwrap()).is_err());
+        disk.fail_syncs_after(None);
+        drop(writer);
+
+        let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+        wal.append_entry(0, 1, 2, 0, b"acknowledged");
+        sync_batch(&mut wal, &mut writer);
+        drop(writer);
+        disk.lose_power(&mut fastrand::Rng::with_seed(seed));
+        let (_, _, recovered) = open(disk, create_config()).unwrap();
+        assert_eq!(recovered.corruption, None, "seed {seed}");
+        assert_eq!(recovered.groups[&0].entries.len(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn refuses_or_quarantines_a_log_with_an_unreadable_file() {
+    // Each segment holds one entry, and the last holds the end of the log.
+    for (file_name, entry_count) in [
+        ("zinc-flux.identity", Some(3)),
+        (FIRST_SEGMENT, None),
+        ("segment-00000001.wal", Some(1)),
+        ("segment-00000002.wal", Some(2)),
+    ] {
+        let disk = Arc::new(SimulatedFileSystem::new());
+        let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+        wal.set_metadata(0, Bytes::from_static(b"vote"));
+        for index in 1..=3 {
+            wal.append_entry(0, 1, index, 0, &[1; 40_000]);
+            sync_batch(&mut wal, &mut writer);
+        }
+        drop(writer);
+        disk.fail_reads(file_name);
+        let config = StorageConfig {
+            refuse_corruption: true,
+            ..create_config()
+        };
+        assert!(matches!(
+            open(disk.clone(), config),
+            Err(OpenError::Corrupt(_))
+        ));
+
+        let (_, _, mut recovered) = open(disk.clone(), create_config()).unwrap();
+        assert!(recovered.corruption.take().is_some(), "{file_name}");
+        let group = recovered.groups.get(&0);
+        assert_eq!(
+            group.map(|group| group.entries.len()),
+            entry_count,
+            "{file_name}"
+        );
+        assert_eq!(
+            open(disk, create_config()).unwrap().2,
+            recovered,
+            "{file_name}"
+        );
+    }
+}
+
+#[test]
+fn missing_read_permission_quarantines_nothing() {
+    let disk = Arc::new(SimulatedFileSystem::new());
+    drop(open(disk.clone(), create_config()).unwrap());
+    let names = disk.list_files().unwrap();
+    disk.set_write_only();
+    assert!(matches!(
+        open(disk.clone(), create_config()),
+        Err(OpenError::Io(_))
+    ));
+    assert_eq!(disk.list_files().unwrap(), names);
+}
+
+#[test]
+fn size_limit_bounds_the_files_on_a_device_with_large_sectors() {
+    for sector_bytes in [16 << 10, 64 << 10] {
+        let disk = Arc::new(SimulatedFileSystem::new());
+        disk.set_sector_bytes(sector_bytes);
+        let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+        for value in 0..200 {
+            wal.set_node_value(0, vec![value].into());
+            sync_batch(&mut wal, &mut writer);
+        }
+        drop(writer);
+        assert!(
+            disk.get_used_bytes() < 1 << 20,
+            "used_bytes {}",
+            disk.get_used_bytes()
+        );
+        assert_eq!(
+            open(disk, create_config()).unwrap().2.node_values[&0],
+            [199][..]
+        );
+    }
+}
+
+#[test]
+fn upgrades_version_1_and_refuses_a_later_version() {
+    let directory = create_damaged_directory(FIRST_SEGMENT, 10 * SECTOR_BYTES);
+    let path = directory.path().join("zinc-flux.identity");
+    let current_identity = fs::read(&path).unwrap();
+    let open_version = |version: u32| {
+        let mut identity = current_identity.clone();
+        identity[8..12].copy_from_slice(&version.to_le_bytes());
+        let checksum = crc32fast::hash(&identity[..32]);
+        identity[32..36].copy_from_slice(&checksum.to_le_bytes());
+        fs::write(&path, identity).unwrap();
+        open_directory(directory.path(), create_config())
+    };
+    assert!(matches!(
+        open_version(3),
+        Err(OpenError::UnsupportedVersion {
+            expected: 2,
+            actual: 3
+        })
+    ));
+    let (_, _, recovered) = open_version(1).unwrap();
+    assert_eq!(
+        (recovered.corruption, recovered.groups[&0].entries.len()),
+        (None, 3)
+    );
+    assert_eq!(fs::read(&path).unwrap(), current_identity);
 }

@@ -2,8 +2,6 @@
 //!
 //! Invariant: after `pad_to_sectors`, the contents start and end on sector boundaries in memory.
 
-use super::SECTOR_BYTES;
-
 #[derive(Debug, Default)]
 pub(crate) struct AlignedBuffer {
     storage: Vec<u8>,
@@ -11,12 +9,12 @@ pub(crate) struct AlignedBuffer {
 }
 
 impl AlignedBuffer {
-    pub fn from_contents(contents: Vec<u8>) -> Self {
+    pub fn from_contents(contents: Vec<u8>, sector_bytes: usize) -> Self {
         let mut buffer = Self {
             storage: contents,
             start: 0,
         };
-        buffer.pad_to_sectors();
+        buffer.pad_to_sectors(sector_bytes);
         buffer
     }
 
@@ -42,10 +40,10 @@ impl AlignedBuffer {
     }
 
     /// Appends zeros up to a sector boundary. Moves the contents only after a reallocation.
-    pub fn pad_to_sectors(&mut self) {
+    pub fn pad_to_sectors(&mut self, sector_bytes: usize) {
         let length = self.as_slice().len();
-        self.storage.reserve(2 * SECTOR_BYTES);
-        let start = self.storage.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+        self.storage.reserve(2 * sector_bytes);
+        let start = self.storage.as_ptr().addr().wrapping_neg() % sector_bytes;
         if start != self.start {
             self.storage.resize(start.max(self.start) + length, 0);
             self.storage
@@ -54,6 +52,6 @@ impl AlignedBuffer {
             self.start = start;
         }
         self.storage
-            .resize(start + length.next_multiple_of(SECTOR_BYTES), 0);
+            .resize(start + length.next_multiple_of(sector_bytes), 0);
     }
 }

@@ -14,8 +14,10 @@ pub use real::RealFileSystem;
 pub use simulated::{DiskImage, SimulatedFileSystem};
 pub(crate) use zeros::get_zeros;
 
-/// Alignment of every write's offset, length and memory address.
+/// The smallest alignment of a write's offset, length and memory address.
 pub const SECTOR_BYTES: usize = 4096;
+/// The largest sector size that a device may require.
+const MAX_SECTOR_BYTES: usize = 64 << 10;
 
 /// A node's data directory.
 pub trait FileSystem: Send + Sync {
@@ -40,7 +42,30 @@ pub trait FileSystem: Send + Sync {
 /// An open file.
 pub trait WritableFile: Send {
     /// Writes all of `data`. The offset, length and address are multiples of [`SECTOR_BYTES`].
+    /// Fails with `InvalidInput` if the device requires a larger alignment.
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
-    /// Makes the file's contents durable, including writes of earlier processes.
+    /// Makes the file's contents durable, including writes of earlier processes. After a failure,
+    /// the affected writes may stay readable although no later sync makes them durable.
     fn sync(&mut self) -> io::Result<()>;
+}
+
+/// Returns the smallest write that `file` accepts. It overwrites one sector at or after
+/// `end_offset`, behind which the file holds no live data.
+pub(crate) fn measure_sector_bytes(
+    file: &mut dyn WritableFile,
+    end_offset: u64,
+) -> io::Result<usize> {
+    let mut sector_bytes = SECTOR_BYTES;
+    loop {
+        let offset = end_offset.next_multiple_of(sector_bytes as u64);
+        match file.write_at(offset, &get_zeros()?[..sector_bytes]) {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidInput
+                    && sector_bytes < MAX_SECTOR_BYTES =>
+            {
+                sector_bytes *= 2;
+            }
+            result => return result.map(|()| sector_bytes),
+        }
+    }
 }

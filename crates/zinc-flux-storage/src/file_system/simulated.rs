@@ -1,9 +1,10 @@
 //! A deterministic in-memory disk with fault injection.
 //!
 //! Invariant: only synced sectors and synced names are certain to survive a power loss. Every
-//! other sector survives, is lost or is torn independently, which models reordered writes.
+//! other sector survives, is lost or is torn independently, which models reordered writes. As
+//! in Linux's page cache, a sector whose sync failed stays readable and is not synced again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
@@ -20,6 +21,8 @@ struct Inode {
     sectors: Sectors,
     /// The durable contents of each sector that was written since the last sync.
     overwritten_sectors: BTreeMap<usize, Bytes>,
+    /// The sectors whose latest write was followed by a failed sync.
+    failed_sectors: BTreeSet<usize>,
 }
 
 /// A copy of a simulated disk. Copies share sector contents.
@@ -38,6 +41,9 @@ struct Disk {
     is_full: bool,
     is_write_only: bool,
     remaining_sync_count: Option<u32>,
+    /// The alignment below which writes fail, if it exceeds `SECTOR_BYTES`.
+    device_sector_bytes: Option<usize>,
+    unreadable_inodes: BTreeSet<u64>,
 }
 
 impl Disk {
@@ -104,7 +110,18 @@ impl SimulatedFileSystem {
         self.get_disk().is_full = is_full;
     }
 
-    /// Makes every sync after the next `sync_count` fail without effect. `None` ends the fault.
+    /// Makes writes fail with `InvalidInput` unless they are aligned to `sector_bytes`.
+    pub fn set_sector_bytes(&self, sector_bytes: usize) {
+        self.get_disk().device_sector_bytes = Some(sector_bytes);
+    }
+
+    /// Makes every read of the existing file `name` fail with `EIO`.
+    pub fn fail_reads(&self, name: &str) {
+        let disk = &mut *self.get_disk();
+        disk.unreadable_inodes.insert(disk.image.names[name]);
+    }
+
+    /// Makes every sync after the next `sync_count` fail. `None` ends the fault.
     pub fn fail_syncs_after(&self, sync_count: Option<u32>) {
         self.get_disk().remaining_sync_count = sync_count;
     }
@@ -118,6 +135,7 @@ impl SimulatedFileSystem {
         image.durable_names = image.names.clone();
         let mut damaged_sector_count = 0;
         for inode in image.inodes.values_mut() {
+            inode.failed_sectors.clear();
             for (index, durable_sector) in std::mem::take(&mut inode.overwritten_sectors) {
                 let written_length = match rng.u8(..3) {
                     0 => continue,
@@ -181,10 +199,16 @@ impl FileSystem for SimulatedFileSystem {
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let disk = self.get_disk();
         if disk.is_write_only {
-            return Err(io::Error::other("the simulated disk is write-only"));
+            return Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                "the simulated disk is write-only",
+            ));
         }
         let image = &disk.image;
         let inode_number = image.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        if disk.unreadable_inodes.contains(inode_number) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
         let sectors: Vec<_> = image.inodes[inode_number]
             .sectors
             .iter()
@@ -259,6 +283,9 @@ impl WritableFile for SimulatedFile {
         if disk.is_full {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        if !(offset | length | address).is_multiple_of(disk.device_sector_bytes.unwrap_or(1)) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
         let is_write_only = disk.is_write_only;
         let inode = disk
             .image
@@ -273,6 +300,7 @@ impl WritableFile for SimulatedFile {
             } else {
                 Bytes::copy_from_slice(contents)
             };
+            inode.failed_sectors.remove(&index);
             let previous_sector = std::mem::replace(&mut inode.sectors[index], sector);
             inode
                 .overwritten_sectors
@@ -284,13 +312,18 @@ impl WritableFile for SimulatedFile {
 
     fn sync(&mut self) -> io::Result<()> {
         let mut disk = self.file_system.get_disk();
-        disk.begin_sync()?;
+        let result = disk.begin_sync();
         let inode = disk
             .image
             .inodes
             .get_mut(&self.inode_number)
             .ok_or(io::ErrorKind::NotFound)?;
-        inode.overwritten_sectors.clear();
-        Ok(())
+        if result.is_err() {
+            inode
+                .failed_sectors
+                .extend(inode.overwritten_sectors.keys());
+        }
+        (inode.overwritten_sectors).retain(|index, _| inode.failed_sectors.contains(index));
+        result
     }
 }

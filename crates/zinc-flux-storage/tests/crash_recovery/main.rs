@@ -172,7 +172,11 @@ fn recovers_every_synced_batch_and_no_partial_batch() {
     for seed in 0..150 {
         let rng = &mut Rng::with_seed(seed);
         let (disk, mut model) = (SimulatedFileSystem::new(), Model::default());
-        for _ in 0..12 {
+        for round in 0..12 {
+            // A third of the logs move to a device with larger sectors.
+            if seed % 3 == 0 && round == seed % 5 {
+                disk.set_sector_bytes(16 << 10);
+            }
             let history = write_until_crash(&disk, model, rng);
             if rng.bool() {
                 damaged_sector_count += disk.lose_power(rng);

@@ -22,7 +22,9 @@ pub(super) enum ConnectionError {
     UnexpectedMessage,
     #[error("world_id is {actual}; expected {expected}")]
     ForeignWorld { actual: WorldId, expected: WorldId },
-    #[error("wire versions {actual:?} do not overlap the supported versions {supported:?}")]
+    #[error(
+        "wire versions {actual:?} do not overlap the supported versions {supported:?}; restart every node with the same release"
+    )]
     IncompatibleVersions {
         actual: RangeInclusive<u32>,
         supported: RangeInclusive<u32>,

@@ -280,7 +280,7 @@ fn refuses_other_world() {
 #[test]
 fn requires_overlapping_wire_versions() {
     let mut network = Network::new();
-    network.endpoints[1].transport.hello.versions = 2..=3;
+    network.endpoints[1].transport.hello.versions = 1..=1;
     network.check_refusal();
     let mut network = Network::new();
     network.endpoints[1].transport.hello.versions = 1..=3;
