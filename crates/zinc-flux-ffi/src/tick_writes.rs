@@ -68,6 +68,7 @@ pub unsafe extern "C" fn zf_tick_apply_fluxes(
     flux_count: usize,
 ) -> ZfStatus {
     write_tick(tick, |tick, _| {
+        check_not_cells(tick, quantity, "fluxes", fluxes, flux_count)?;
         // SAFETY: the crate's pointer contract, and the layout assertion above.
         let fluxes = unsafe { borrow_array("fluxes", fluxes.cast(), flux_count) }?;
         Ok(tick.apply_fluxes(QuantityId(quantity), fluxes)?)
@@ -84,6 +85,7 @@ pub unsafe extern "C" fn zf_tick_apply_limited_fluxes(
     flux_count: usize,
 ) -> ZfStatus {
     write_tick(tick, |tick, _| {
+        check_not_cells(tick, quantity, "fluxes", fluxes, flux_count)?;
         // SAFETY: the crate's pointer contract, and the layout assertion above.
         let fluxes = unsafe { borrow_array_mut("fluxes", fluxes.cast(), flux_count) }?;
         Ok(tick.apply_limited_fluxes(QuantityId(quantity), fluxes)?)
@@ -121,8 +123,10 @@ pub unsafe extern "C" fn zf_tick_send(
     summary: Option<&mut MaybeUninit<ZfSendSummary>>,
 ) -> ZfStatus {
     write_tick(tick, |tick, _| {
-        check_not_cells(tick, quantity, "amounts", amounts, pair_count)?;
         let parameters = ["amounts", "accepted_amounts"];
+        for (parameter, pointer) in parameters.into_iter().zip([amounts, accepted_amounts]) {
+            check_not_cells(tick, quantity, parameter, pointer, pair_count)?;
+        }
         // SAFETY: the crate's pointer contract.
         let (amounts, accepted_amounts) =
             unsafe { borrow_array_pair(parameters, amounts, accepted_amounts, pair_count) }?;
@@ -198,6 +202,38 @@ pub unsafe extern "C" fn zf_tick_apply_sinks(
     amount_count: usize,
 ) -> ZfStatus {
     let (write, amounts) = (OpenTick::apply_sinks, (amounts, amount_count));
+    // SAFETY: the crate's pointer contract.
+    unsafe { write_with_reason(write, tick, quantity, reason, first_cell, amounts) }
+}
+
+/// Like `zf_tick_apply_sources`, for a field such as sunlight. The sum is logged with this tick,
+/// but a failover may move the units to other cells of the region.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_tick_apply_deferred_sources(
+    tick: Option<&mut ZfTick>,
+    quantity: u16,
+    reason: *const c_char,
+    first_cell: u32,
+    amounts: *const u64,
+    amount_count: usize,
+) -> ZfStatus {
+    let (write, amounts) = (OpenTick::apply_deferred_sources, (amounts, amount_count));
+    // SAFETY: the crate's pointer contract.
+    unsafe { write_with_reason(write, tick, quantity, reason, first_cell, amounts) }
+}
+
+/// Like `zf_tick_apply_sinks`, for a field such as radiation. The sum is logged with this tick,
+/// but a failover may take the units from other cells of the region.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_tick_apply_deferred_sinks(
+    tick: Option<&mut ZfTick>,
+    quantity: u16,
+    reason: *const c_char,
+    first_cell: u32,
+    amounts: *const u64,
+    amount_count: usize,
+) -> ZfStatus {
+    let (write, amounts) = (OpenTick::apply_deferred_sinks, (amounts, amount_count));
     // SAFETY: the crate's pointer contract.
     unsafe { write_with_reason(write, tick, quantity, reason, first_cell, amounts) }
 }

@@ -35,6 +35,30 @@ impl OpenTick {
         self.write_with_reason(Sign::Debit, quantity, reason, first_cell, amounts)
     }
 
+    /// Like [`apply_sources`](Self::apply_sources), for a field such as sunlight. The sum is logged
+    /// with this tick, but a failover may move the units to other cells of the region.
+    pub fn apply_deferred_sources(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        self.write_with_reason(Sign::Credit, quantity, reason, first_cell, amounts)
+    }
+
+    /// Like [`apply_sinks`](Self::apply_sinks), for a field such as radiation. The sum is logged
+    /// with this tick, but a failover may take the units from other cells of the region.
+    pub fn apply_deferred_sinks(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        self.write_with_reason(Sign::Debit, quantity, reason, first_cell, amounts)
+    }
+
     fn write_with_reason(
         &mut self,
         sign: Sign,
