@@ -702,6 +702,24 @@ ZfStatus zf_tick_apply_sinks(struct ZfTick *tick,
                              const uint64_t *amounts,
                              size_t amount_count);
 
+// Like `zf_tick_apply_sources`, for a field such as sunlight. The sum is logged with this tick,
+// but a failover may move the units to other cells of the region.
+ZfStatus zf_tick_apply_deferred_sources(struct ZfTick *tick,
+                                        uint16_t quantity,
+                                        const char *reason,
+                                        uint32_t first_cell,
+                                        const uint64_t *amounts,
+                                        size_t amount_count);
+
+// Like `zf_tick_apply_sinks`, for a field such as radiation. The sum is logged with this tick,
+// but a failover may take the units from other cells of the region.
+ZfStatus zf_tick_apply_deferred_sinks(struct ZfTick *tick,
+                                      uint16_t quantity,
+                                      const char *reason,
+                                      uint32_t first_cell,
+                                      const uint64_t *amounts,
+                                      size_t amount_count);
+
 // Sends the border cells of `quantity`, as they are at the end of this tick, to every neighbor.
 // Call it in every tick.
 ZfStatus zf_tick_publish_halo(struct ZfTick *tick, uint16_t quantity);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ESCROW_BOUND, MAX_NAME_BYTES};
+use crate::limits::{MAX_ESCROW_BOUND, MAX_NAME_BYTES, MAX_RECORD_WRITE_BYTES};
 use crate::{LinkId, QuantityId, ReconcileError, Refusal};
 
 /// Why a write was rejected. A rejected write changes nothing, and an open tick stays usable.
@@ -39,4 +39,6 @@ pub enum WriteError {
     },
     #[error(transparent)]
     Reconciliation(#[from] ReconcileError),
+    #[error("the tick has logged {byte_count} bytes, above the limit of {MAX_RECORD_WRITE_BYTES}")]
+    RecordFull { byte_count: usize },
 }

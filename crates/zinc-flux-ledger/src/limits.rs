@@ -33,6 +33,8 @@ pub const MAX_BALANCE_COUNT: usize = 1 << 24;
 /// limit. Further ones stay in escrow, so that the region's snapshot fits in a packet.
 pub const ARRIVAL_LIMIT_MULTIPLE: usize = 2;
 
+/// The version of an application state entry in a new region. Later writes cannot exhaust the rest.
+pub const MAX_INITIAL_STATE_VERSION: u64 = 1 << 53;
 /// Bytes in the key of an application state entry.
 pub const MAX_STATE_KEY_BYTES: usize = 128;
 /// Bytes in the value of an application state entry.
@@ -70,5 +72,8 @@ pub const MAX_FEED_PAGE_BYTES: usize = 1 << 20;
 pub const MAX_CUT_COUNT: usize = 4;
 /// Cuts with a snapshot that a replica retains, however many later cuts it takes.
 pub const MAX_CUT_SNAPSHOT_COUNT: usize = 4;
+/// Bytes that the sends, sources, sinks, bounds and commands of one record log. Once they exceed it,
+/// the record accepts no further one. Credits and field checkpoints do not count.
+pub const MAX_RECORD_WRITE_BYTES: usize = 32 << 20;
 /// Bytes in a frame.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;

@@ -21,6 +21,21 @@ const MIN_DELEGATED_TICK_COUNT: usize = 8;
 ///
 /// It holds no lock, so ticks of different regions can run on different threads. Dropping it rolls
 /// the tick back.
+///
+/// Physics can borrow the [`OpenTick`], but cannot move it into the guard of another region:
+///
+/// ```
+/// fn swap_guards(first: &mut zinc_flux::Tick, second: &mut zinc_flux::Tick) {
+///     let _: &mut zinc_flux::OpenTick = &mut **first;
+///     std::mem::swap(first, second);
+/// }
+/// ```
+///
+/// ```compile_fail,E0277
+/// fn swap_contents(first: &mut zinc_flux::Tick, second: &mut zinc_flux::Tick) {
+///     std::mem::swap(&mut **first, &mut **second);
+/// }
+/// ```
 pub struct Tick {
     node: NodeHandle,
     region: RegionId,

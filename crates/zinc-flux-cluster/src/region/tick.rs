@@ -53,7 +53,7 @@ pub struct RegionTick {
     region: RegionId,
     term: u64,
     checkout_id: u64,
-    tick: OpenTick,
+    tick: Box<OpenTick>,
 }
 
 impl RegionTick {

@@ -125,6 +125,10 @@ static void test_rejected_writes_change_nothing(const ZfNode* node) {
   CHECK_OK(zf_tick_get_cells(tick, kOre, &cells));
   CHECK_FAILURE(zf_tick_apply_sinks(tick, kOre, "decay", 0, cells.values, 4), INVALID_ARGUMENT,
                 "overlaps");
+  CHECK_FAILURE(zf_tick_send(tick, 0, kOre, amounts, (uint64_t*)cells.values, 2, NULL),
+                INVALID_ARGUMENT, "accepted_amounts overlaps");
+  CHECK_FAILURE(zf_tick_apply_limited_fluxes(tick, kOre, (ZfFlux*)cells.values, 1),
+                INVALID_ARGUMENT, "fluxes overlaps");
   CHECK_OK(zf_tick_apply_fluxes(tick, kOre, NULL, 0));
   CHECK(has_cells(tick, (uint64_t[]){100, 200, 300, 400}));
   CHECK_OK(zf_tick_apply_fluxes(tick, kOre, fluxes, 1));
@@ -145,6 +149,9 @@ static void test_interior_writes(const ZfNode* node) {
   CHECK_OK(zf_tick_apply_deltas(tick, kOre, 2, (int64_t[]){-5, 5}, 2));
   CHECK_OK(zf_tick_apply_sources(tick, kOre, "meteor", 0, (uint64_t[]){30}, 1));
   CHECK_OK(zf_tick_apply_sinks(tick, kOre, "decay", 3, (uint64_t[]){5}, 1));
+  CHECK_OK(zf_tick_apply_deferred_sources(tick, kOre, "rain", 1, (uint64_t[]){7, 2}, 2));
+  CHECK(has_cells(tick, (uint64_t[]){30, 307, 297, 400}));
+  CHECK_OK(zf_tick_apply_deferred_sinks(tick, kOre, "evaporation", 1, (uint64_t[]){7, 2}, 2));
   CHECK(has_cells(tick, (uint64_t[]){30, 300, 295, 400}));
   commit_tick(node, tick);
 }

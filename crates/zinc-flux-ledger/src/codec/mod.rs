@@ -21,14 +21,14 @@ pub enum DecodeError {
     Truncated,
     #[error("{field} {value} is invalid")]
     InvalidValue { field: &'static str, value: u64 },
-    #[error("format version {version} is not supported; expected {FORMAT_VERSION}")]
+    #[error("format version {version} is not supported; this release writes {FORMAT_VERSION}")]
     UnsupportedVersion { version: u8 },
     #[error("malformed structure: {0}")]
     Structure(#[from] postcard::Error),
 }
 
 /// The first byte of every record, frame and snapshot.
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 
 /// Returns an error that names `field` and `value` unless `is_valid`.
 #[inline]
@@ -50,21 +50,31 @@ pub(crate) fn check_field(
 /// A cursor over untrusted bytes.
 pub(crate) struct Reader<'a> {
     bytes: &'a [u8],
+    version: u8,
 }
 
 impl<'a> Reader<'a> {
+    /// Reads `bytes` of the current format.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes }
+        Self {
+            bytes,
+            version: FORMAT_VERSION,
+        }
     }
 
-    /// Starts after the leading [`FORMAT_VERSION`].
+    /// Starts after the leading version of a stored record or snapshot, which may be an earlier one.
     #[inline]
     pub fn open_versioned(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let mut reader = Self::new(bytes);
         match reader.read_byte()? {
-            FORMAT_VERSION => Ok(reader),
+            version @ 1..=FORMAT_VERSION => Ok(Self { version, ..reader }),
             version => Err(DecodeError::UnsupportedVersion { version }),
         }
+    }
+
+    /// Returns the format version of the input.
+    pub fn get_version(&self) -> u8 {
+        self.version
     }
 
     pub fn is_empty(&self) -> bool {

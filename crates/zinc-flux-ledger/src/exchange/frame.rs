@@ -61,6 +61,10 @@ impl<'a> Frame<'a> {
     #[inline(always)]
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         let reader = &mut Reader::open_versioned(bytes)?;
+        let version = reader.get_version();
+        if version != FORMAT_VERSION {
+            return Err(DecodeError::UnsupportedVersion { version });
+        }
         let flags = reader.read_byte()?;
         let frame = Self {
             requests_full_frame: flags & REQUESTS_FULL_FRAME_FLAG != 0,

@@ -6,7 +6,6 @@
 use super::{LeaderLink, RegionLeader};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::Event;
-use crate::state::Undo;
 use crate::{
     CutMarker, Direction, HaltCause, LinkId, QuantityDefinition, QuantityId, ReceiverState,
     Reconciliation, TickRate, WriteError,
@@ -23,19 +22,10 @@ fn check_bound(bound: u64) -> Result<(), WriteError> {
 impl RegionLeader {
     /// Changes the tick rate. Deferred flow is logged too, because the next tick may be distant.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
-        if self.append_tick_rate(tick_rate) {
+        if tick_rate != self.logged.tick_rate {
+            self.append_event(&Event::SetTickRate(tick_rate));
             self.checkpoint_fields();
         }
-    }
-
-    /// Returns whether the rate changed.
-    pub(crate) fn append_tick_rate(&mut self, tick_rate: TickRate) -> bool {
-        let is_change = tick_rate != self.logged.tick_rate;
-        if is_change {
-            self.undo_log.push(Undo::TickRate(self.logged.tick_rate));
-            self.append_event(&Event::SetTickRate(tick_rate));
-        }
-        is_change
     }
 
     /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::RegionLeader;
 use crate::codec::write_value;
+use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::write_command;
 use crate::state::{Execution, Undo};
 use crate::{Command, CommandError, CommandOutcome, CommandReply};
@@ -33,6 +34,16 @@ impl RegionLeader {
                 key,
                 ahead_ms,
                 max_clock_skew_ms,
+            });
+        }
+
+        let size = self.count_write_bytes();
+        if size > MAX_RECORD_WRITE_BYTES {
+            return Err(CommandError::InvalidSize {
+                parameter: "the bytes logged by this tick or batch".to_owned(),
+                size,
+                minimum: 0,
+                maximum: MAX_RECORD_WRITE_BYTES,
             });
         }
 

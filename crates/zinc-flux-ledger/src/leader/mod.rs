@@ -19,6 +19,7 @@ use zinc_flux_prefetch::{CACHE_LINE_BYTES, RecordArena};
 use crate::codec::FORMAT_VERSION;
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::halo::HaloView;
+use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, write_event};
 use crate::state::{Link, Undo};
 use crate::{
@@ -84,6 +85,8 @@ pub struct RegionLeader {
     border_line_cells: Vec<u32>,
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
+    /// The leading bytes of the open record that do not count against its limit.
+    pub(crate) exempt_record_bytes: usize,
     /// Whether the open record qualifies as a [`DeferrableRecord`].
     pub(crate) is_record_deferrable: bool,
     /// Memory for the next tick's output.
@@ -113,6 +116,7 @@ impl RegionLeader {
             links: state.links.iter().map(LeaderLink::new).collect(),
             border_line_cells,
             record: vec![FORMAT_VERSION],
+            exempt_record_bytes: 0,
             is_record_deferrable: true,
             spare_output: Vec::new(),
             sealed_records: RecordArena::default(),
@@ -165,6 +169,7 @@ impl RegionLeader {
         self.checkpoint_wrapped_fields();
         self.logged.keys.evict_keys();
         self.undo_log.clear();
+        self.exempt_record_bytes = 0;
         self.is_record_deferrable = true;
         if self.record.len() > MAX_COPIED_RECORD_BYTES {
             self.record.shrink_to_fit();
@@ -212,6 +217,21 @@ impl RegionLeader {
             &mut self.live_columns,
         );
         self.record.truncate(savepoint.record_length);
+    }
+
+    /// Returns the bytes of the open record that count against [`MAX_RECORD_WRITE_BYTES`].
+    #[inline]
+    fn count_write_bytes(&self) -> usize {
+        self.record.len() - self.exempt_record_bytes
+    }
+
+    /// Refuses a further write once the open record is full.
+    #[inline]
+    pub(crate) fn check_record_size(&self) -> Result<(), WriteError> {
+        match self.count_write_bytes() {
+            ..=MAX_RECORD_WRITE_BYTES => Ok(()),
+            byte_count => Err(WriteError::RecordFull { byte_count }),
+        }
     }
 
     #[inline]

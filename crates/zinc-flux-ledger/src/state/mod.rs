@@ -51,9 +51,8 @@ pub(crate) struct ReasonTotals {
 /// A region's state at one log index. Cell values are the logged ones: they exclude interior flow
 /// since the latest field checkpoint.
 ///
-/// Store and transmit it with [`encode_snapshot`](Self::encode_snapshot). The serde traits serve
-/// that codec only: they omit the cells and validate nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Store and transmit it with [`encode_snapshot`](Self::encode_snapshot).
+#[derive(Clone, Debug)]
 pub struct RegionState {
     pub(crate) id: RegionId,
     pub(crate) cell_count: u32,
@@ -63,8 +62,6 @@ pub struct RegionState {
     pub(crate) tick: u64,
     pub(crate) tick_rate: TickRate,
     pub(crate) marker: CutMarker,
-    /// A snapshot stores the columns in packed form, after the other fields.
-    #[serde(skip)]
     pub(crate) columns: Columns,
     pub(crate) links: Vec<Link>,
     pub(crate) accounts: BTreeMap<AccountId, Account>,
@@ -72,19 +69,15 @@ pub struct RegionState {
     pub(crate) application_state: ApplicationState,
     /// The greatest version that any application state entry has had here.
     pub(crate) state_version: u64,
-    #[serde(skip)]
     pub(crate) state_bytes: usize,
     /// The number of non-zero balances in `accounts`.
-    #[serde(skip)]
     pub(crate) balance_count: usize,
     pub(crate) initial_totals: Vec<u128>,
     pub(crate) reasons: BTreeMap<String, BTreeMap<QuantityId, ReasonTotals>>,
     pub(crate) keys: keys::KeyTable,
     pub(crate) command_count: u64,
     pub(crate) feed: feed::Feed,
-    #[serde(skip)]
     pub(crate) cuts: VecDeque<Cut>,
-    #[serde(skip)]
     omits_cut_snapshots: bool,
 }
 

@@ -11,8 +11,8 @@ use super::parallel::map_columns;
 use super::{Columns, Link, RegionState};
 use crate::codec::{DecodeError, FORMAT_VERSION, PackedVector, Reader, check_field, write_value};
 use crate::limits::{
-    MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_LANE_COUNT, MAX_LINK_COUNT, MAX_QUANTITY_COUNT,
-    MAX_REGION_VALUE_COUNT,
+    MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_INITIAL_STATE_VERSION, MAX_LANE_COUNT, MAX_LINK_COUNT,
+    MAX_QUANTITY_COUNT, MAX_REGION_VALUE_COUNT,
 };
 use crate::{CutMarker, LinkDefinition, RegionContents, RegionDefinition};
 
@@ -34,9 +34,12 @@ impl RegionState {
             .values()
             .map(|account| &account.state)
             .chain([&application_state]);
-        let versions = states
-            .flat_map(|state| state.values())
-            .map(|entry| entry.version);
+        let mut state_version = 0;
+        for entry in states.flat_map(|state| state.values()) {
+            let is_valid = (1..=MAX_INITIAL_STATE_VERSION).contains(&entry.version);
+            check_field(is_valid, "state entry version", entry.version as usize)?;
+            state_version = state_version.max(entry.version);
+        }
         let mut state = Self {
             id: definition.id,
             cell_count: definition.cell_count,
@@ -48,7 +51,7 @@ impl RegionState {
             marker: CutMarker::default(),
             columns: Columns::default(),
             links: definition.links.iter().map(Link::new).collect(),
-            state_version: versions.max().unwrap_or(0),
+            state_version,
             accounts,
             departures: Default::default(),
             application_state,
@@ -110,7 +113,24 @@ impl RegionState {
         let command_bytes = self.feed.measure_bytes() + self.keys.results.measure_row_bytes();
         let mut snapshot = Vec::with_capacity(column_bytes + command_bytes);
         snapshot.push(FORMAT_VERSION);
-        write_value(self, &mut snapshot);
+        write_value(&self.id, &mut snapshot);
+        write_value(&self.cell_count, &mut snapshot);
+        write_value(&self.host_parameters, &mut snapshot);
+        write_value(&self.quantities, &mut snapshot);
+        write_value(&self.applied_index, &mut snapshot);
+        write_value(&self.tick, &mut snapshot);
+        write_value(&self.tick_rate, &mut snapshot);
+        write_value(&self.marker, &mut snapshot);
+        write_value(&self.links, &mut snapshot);
+        write_value(&self.accounts, &mut snapshot);
+        write_value(&self.departures, &mut snapshot);
+        write_value(&self.application_state, &mut snapshot);
+        write_value(&self.state_version, &mut snapshot);
+        write_value(&self.initial_totals, &mut snapshot);
+        write_value(&self.reasons, &mut snapshot);
+        write_value(&self.keys, &mut snapshot);
+        write_value(&self.command_count, &mut snapshot);
+        write_value(&self.feed, &mut snapshot);
         for column in self.list_columns() {
             column.encode_values(&mut snapshot);
         }
@@ -119,10 +139,36 @@ impl RegionState {
         snapshot
     }
 
-    /// Decodes and validates the result of [`encode_snapshot`](Self::encode_snapshot).
+    /// Decodes and validates the result of [`encode_snapshot`](Self::encode_snapshot), in this or
+    /// an earlier format.
     pub fn decode_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::open_versioned(snapshot)?;
-        let mut state: Self = reader.read_value()?;
+        // The initializers run in the order of the encoding.
+        let mut state = Self {
+            id: reader.read_value()?,
+            cell_count: reader.read_value()?,
+            host_parameters: reader.read_value()?,
+            quantities: reader.read_value()?,
+            applied_index: reader.read_value()?,
+            tick: reader.read_value()?,
+            tick_rate: reader.read_value()?,
+            marker: reader.read_value()?,
+            links: reader.read_value()?,
+            accounts: reader.read_value()?,
+            departures: reader.read_value()?,
+            application_state: reader.read_value()?,
+            state_version: reader.read_value()?,
+            initial_totals: reader.read_value()?,
+            reasons: reader.read_value()?,
+            keys: reader.read_value()?,
+            command_count: reader.read_value()?,
+            feed: reader.read_value()?,
+            columns: Columns::default(),
+            state_bytes: 0,
+            balance_count: 0,
+            cuts: Default::default(),
+            omits_cut_snapshots: false,
+        };
         state.check_shape()?;
         let columns = (state.quantities.iter())
             .map(|_| PackedVector::read(&mut reader, state.cell_count as usize))

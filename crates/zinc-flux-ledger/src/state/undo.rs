@@ -9,7 +9,7 @@ use super::link::adjust_total;
 use super::parcel::ArrivalUndo;
 use crate::codec::{Reader, Update};
 use crate::record::{Entry, LaneWrite, ReasonWrite, Sign};
-use crate::{AccountId, CommandKey, QuantityId, StateEntry, TickRate};
+use crate::{AccountId, CommandKey, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
@@ -42,7 +42,6 @@ pub(crate) enum Undo {
     },
     Arrival(Box<ArrivalUndo>),
     Command(CommandKey),
-    TickRate(TickRate),
     Bounds {
         link: usize,
         quantity: usize,
@@ -107,7 +106,6 @@ impl RegionState {
                 self.keys.remove(key);
                 self.command_count -= 1;
             }
-            Undo::TickRate(tick_rate) => self.tick_rate = tick_rate,
             Undo::Bounds {
                 link,
                 quantity,

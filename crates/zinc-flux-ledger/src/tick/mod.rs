@@ -26,12 +26,17 @@ use crate::{
 };
 
 /// A tick in progress. End it with [`seal`](Self::seal) or [`roll_back`](Self::roll_back).
-pub struct OpenTick {
+///
+/// The type is unsized, so that physics which borrows it cannot exchange it for the tick of another
+/// region, whose log would then receive this record.
+pub struct OpenTick<Tail: ?Sized = [()]> {
     leader: Box<RegionLeader>,
     start_time: Duration,
     savepoint: Savepoint,
     buffers: Box<TickBuffers>,
-    has_changed_rate: bool,
+    /// The rate from the next tick on. It is logged once, however often the tick changes it.
+    tick_rate: TickRate,
+    _tail: Tail,
 }
 
 /// A tick whose record is encoded.
@@ -49,14 +54,14 @@ impl OpenTick {
         mut leader: Box<RegionLeader>,
         exchange: &mut LinkExchange,
         now: Duration,
-    ) -> Self {
+    ) -> Box<Self> {
         leader.collect_input(exchange);
         Self::begin_with_collected_input(leader, now)
     }
 
     /// The part of [`begin`](Self::begin) after [`RegionLeader::collect_input`]. It does nearly all
     /// the work, and needs no access to the exchange.
-    pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Self {
+    pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Box<Self> {
         let buffers = TickBuffers::acquire(&mut leader);
         leader.prefetch_tick_state();
         leader.apply_control_input();
@@ -70,13 +75,15 @@ impl OpenTick {
             link.halo
                 .refresh(&leader.logged.links[index], &link.encoded_halo);
         }
-        Self {
+        leader.exempt_record_bytes = leader.record.len();
+        Box::new(OpenTick {
+            tick_rate: leader.get_tick_rate(),
             leader,
             start_time: now,
             savepoint,
             buffers,
-            has_changed_rate: false,
-        }
+            _tail: [],
+        })
     }
 
     /// Sends the border cells of `quantity`, as they are at the end of this tick, to every neighbor.
@@ -100,7 +107,7 @@ impl OpenTick {
 
     /// Changes the tick rate, from the next tick on.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
-        self.has_changed_rate |= self.leader.append_tick_rate(tick_rate);
+        self.tick_rate = tick_rate;
     }
 
     /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.
@@ -110,18 +117,17 @@ impl OpenTick {
         quantity: QuantityId,
         bound: u64,
     ) -> Result<(), WriteError> {
+        self.leader.check_record_size()?;
         self.leader.set_link_bound(link, quantity, bound)
     }
 
     /// Adds the field checkpoints that are due, checks the balance and encodes the record.
-    pub fn seal(mut self) -> SealedTick {
+    #[allow(clippy::boxed_local, reason = "the type is unsized")]
+    pub fn seal(mut self: Box<Self>) -> SealedTick {
         let output = self.encode_output();
         let mut leader = self.leader;
-        if self.has_changed_rate {
-            leader.checkpoint_fields();
-        } else {
-            leader.checkpoint_due_fields();
-        }
+        leader.set_tick_rate(self.tick_rate);
+        leader.checkpoint_due_fields();
         let deferrable_record = leader.get_deferrable_record();
         let record = leader.seal_record();
         self.buffers.release(&mut leader);
@@ -135,10 +141,12 @@ impl OpenTick {
     }
 
     /// Reverts the tick, its credits included. Writes from before the tick stay in the open record.
-    pub fn roll_back(mut self) -> Box<RegionLeader> {
+    #[allow(clippy::boxed_local, reason = "the type is unsized")]
+    pub fn roll_back(mut self: Box<Self>) -> Box<RegionLeader> {
         let mut leader = self.leader;
         self.buffers.interior_log.revert(&mut leader.live_columns);
         leader.roll_back_to(self.savepoint);
+        leader.exempt_record_bytes = 0;
         self.buffers.release(&mut leader);
         leader
     }

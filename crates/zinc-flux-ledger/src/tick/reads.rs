@@ -28,7 +28,7 @@ impl OpenTick {
 
     /// Returns the tick rate.
     pub fn get_tick_rate(&self) -> TickRate {
-        self.leader.logged.tick_rate
+        self.tick_rate
     }
 
     /// Returns the number of cells.

@@ -36,6 +36,7 @@ impl OpenTick {
     ) -> Result<SendSummary, WriteError> {
         let leader = &mut *self.leader;
         let (link_index, quantity) = (leader.check_link(link)?, leader.check_quantity(quantity)?);
+        leader.check_record_size()?;
         let state = &leader.logged.links[link_index];
         let pair_count = state.get_pair_count();
         for (parameter, length) in [

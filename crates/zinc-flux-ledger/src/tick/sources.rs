@@ -74,6 +74,7 @@ impl OpenTick {
                 length: reason.len(),
             });
         }
+        self.leader.check_record_size()?;
         self.leader.logged.check_reason_count(reason)?;
         let values = &mut self.leader.live_columns[index][cells.clone()];
         if write_amounts(values, sign, amounts) {

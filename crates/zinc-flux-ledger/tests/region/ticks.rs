@@ -226,3 +226,44 @@ fn rolled_back_tick_leaves_no_trace() {
     };
     assert_eq!(run(2), run(0));
 }
+
+#[test]
+fn full_record_refuses_further_writes_and_still_commits() {
+    let mut world = World::create_pair();
+    let amounts = [1 << 62; CELL_COUNT];
+    let command = build_command(1, &[mine_ore(5, 1)]);
+    let region = &mut world.regions[0];
+    region.run_tick(|tick| {
+        let error = (0..1 << 20).find_map(|index| match index % 2 {
+            0 => tick.apply_sources(HEAT, "sun", 0, &amounts).err(),
+            _ => tick.apply_sinks(HEAT, "sun", 0, &amounts).err(),
+        });
+        assert!(matches!(error, Some(WriteError::RecordFull { .. })));
+        assert_eq!(tick.send(LINK, ORE, &[1; 4], &mut [0; 4]).err(), error);
+        assert_eq!(tick.set_link_bound(LINK, ORE, 1).err(), error);
+        let reply = tick.execute_command(&command, UNIX_TIME_MS);
+        assert!(matches!(reply, Err(CommandError::InvalidSize { .. })));
+        for tick_hz in [1.0, 60.0].repeat(1000) {
+            tick.set_tick_rate(TickRate::from_hz(tick_hz).unwrap());
+        }
+        assert_eq!(tick.get_cells(ORE), [INITIAL_BALANCE; CELL_COUNT]);
+    });
+    assert!(region.uncommitted_records[0].len() < limits::MAX_RECORD_WRITE_BYTES + 100);
+    let reply = region.commit_tick(|tick| tick.execute_command(&command, UNIX_TIME_MS));
+    assert!(!reply.unwrap().is_duplicate);
+    world.assert_balanced();
+}
+
+#[test]
+fn region_refuses_initial_versions_that_writes_could_repeat() {
+    let maximum = limits::MAX_INITIAL_STATE_VERSION;
+    for (version, is_valid) in [(0, false), (1, true), (maximum, true), (u64::MAX, false)] {
+        let value = Default::default();
+        let contents = RegionContents {
+            state: [("key".to_owned(), StateEntry { version, value })].into(),
+            ..RegionContents::default()
+        };
+        let result = RegionState::new(&define_region(0, 2), contents);
+        assert_eq!(result.is_ok(), is_valid, "version {version}");
+    }
+}
