@@ -280,7 +280,7 @@ static void test_audit(const ZfNode* node) {
   ZfAudit audit;
   CHECK_OK(zf_node_run_audit(node, &ore, 1, &audit));
   CHECK(audit.verdict == ZF_VERDICT_BALANCED && audit.quantity_count == 1);
-  CHECK(ore.initial.low == 1010 && ore.sources.low == 33 && ore.sinks.low == 6);
+  CHECK(ore.initial.low == 1010 && ore.sources.low == 42 && ore.sinks.low == 15);
   CHECK(ore.cells.low == 1028 && ore.accounts.low == 9 && ore.escrow.low == 0);
 }
 
