@@ -38,3 +38,10 @@ a part of its cause.
 - `rcgen`'s default key is P-384, not P-256. Handshakes took 90% of the seeds' CPU when 1,000 nodes started.
 - Probing for free ports and binding them later failed when two clusters were laid out at once. The probe now leaves each
   port in TIME_WAIT, which other probes cannot bind and nodes can.
+
+## Idle connections exhausted the descriptors
+
+The two listeners admitted 8,192 and 2,048 connections whatever the open file limit. Under a limit of 4,096, idle
+connections took every descriptor, the log could not open its next segment, and the node stopped. The limits are now
+shares of the open file limit: a half for HTTP and an eighth for peer handshakes. A host can still take the rest, so
+a failed accept closes an unauthenticated connection, and the log extends its current segment while it cannot open another.

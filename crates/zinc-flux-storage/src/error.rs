@@ -33,6 +33,10 @@ impl<T> IoContext<T> for io::Result<T> {
     }
 }
 
+pub(crate) fn is_out_of_descriptors(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
 /// Reads a file. The inner error is damage of the file. The outer one is a missing permission or
 /// resource of this process, which is no reason to give up the log.
 pub(crate) fn read_stored_file(
@@ -41,8 +45,7 @@ pub(crate) fn read_stored_file(
 ) -> Result<Result<Vec<u8>, Corruption>, IoError> {
     use io::ErrorKind::{OutOfMemory, PermissionDenied};
     let is_process_error = |error: &io::Error| {
-        matches!(error.kind(), PermissionDenied | OutOfMemory)
-            || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+        matches!(error.kind(), PermissionDenied | OutOfMemory) || is_out_of_descriptors(error)
     };
     match file_system.read_file(name) {
         Err(error) if !is_process_error(&error) => Ok(Err(Corruption::UnreadableFile {

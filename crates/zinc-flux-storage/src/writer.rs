@@ -2,14 +2,15 @@
 //!
 //! Invariant: a segment is overwritten or removed only after a durable batch has declared all its
 //! batches dead. Segments are ordered by their contents, not their names, so switching segments
-//! needs no rename and no directory sync. While no free segment is ready, the current one grows.
+//! needs no rename and no directory sync. While no free segment is ready, or the process has no
+//! descriptor to open it, the current one grows.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 
 use crate::batch::LogEnd;
-use crate::error::{DATA_DIRECTORY, IoContext};
+use crate::error::{DATA_DIRECTORY, IoContext, is_out_of_descriptors};
 use crate::file_system::{AlignedBuffer, get_zeros, measure_sector_bytes};
 use crate::identity::compute_checksum_seed;
 use crate::{FileSystem, IoError, StorageConfig, WritableFile, WriteBatch, WriteError};
@@ -211,15 +212,16 @@ impl WalWriter {
     }
 
     fn switch_segment(&mut self) -> Result<(), IoError> {
-        if let Some(segment) = self.free_segments.pop_front() {
-            self.file_name = format_segment_name(segment.number);
-            self.file = self
-                .file_system
-                .open_file(&self.file_name)
-                .with_operation("open", &self.file_name)?;
-            self.layout.used_segments.push_back(segment);
-            self.layout.write_offset = 0;
-        }
+        let Some(segment) = self.free_segments.front() else {
+            return Ok(());
+        };
+        let file_name = format_segment_name(segment.number);
+        self.file = match self.file_system.open_file(&file_name) {
+            Err(error) if is_out_of_descriptors(&error) => return Ok(()),
+            result => result.with_operation("open", &file_name)?,
+        };
+        (self.file_name, self.layout.write_offset) = (file_name, 0);
+        (self.layout.used_segments).extend(self.free_segments.pop_front());
         Ok(())
     }
 
@@ -243,7 +245,6 @@ impl WalWriter {
             .max(self.config.min_segment_bytes);
         if self.free_segments.is_empty() {
             let number = self.next_segment_number;
-            self.next_segment_number += 1;
             let size = (live_bytes / 4)
                 .clamp(self.config.min_segment_bytes, segment_bytes)
                 .next_multiple_of(self.sector_bytes as u64);
@@ -295,9 +296,12 @@ impl WalWriter {
             Some(Ok(result)) => result,
         };
         self.background_task = None;
-        let Some((segment, preallocated_bytes)) = result? else {
-            return Ok(0);
+        let (segment, preallocated_bytes) = match result {
+            Ok(Some(created)) => created,
+            Err(error) if !is_out_of_descriptors(&error.cause) => return Err(error),
+            _ => return Ok(0),
         };
+        self.next_segment_number += 1;
         self.free_segments.push_back(segment);
         Ok(preallocated_bytes)
     }

@@ -437,3 +437,21 @@ fn upgrades_version_1_and_refuses_a_later_version() {
     );
     assert_eq!(fs::read(&path).unwrap(), current_identity);
 }
+
+#[test]
+fn keeps_writing_while_the_process_has_no_descriptor() {
+    let disk = Arc::new(SimulatedFileSystem::new());
+    let (mut wal, mut writer, _) = open(disk.clone(), create_config()).unwrap();
+    for index in 1..=40 {
+        disk.set_out_of_descriptors(index % 20 < 5 && index != 40);
+        wal.append_entry(0, 1, index, 0, &[1; 40_000]);
+        sync_batch(&mut wal, &mut writer);
+    }
+    drop(writer);
+    assert_eq!(
+        open(disk, create_config()).unwrap().2.groups[&0]
+            .entries
+            .len(),
+        40
+    );
+}

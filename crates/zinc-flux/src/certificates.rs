@@ -14,7 +14,7 @@ use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::NodeId;
@@ -44,13 +44,23 @@ pub(crate) fn get_server_name(node_id: NodeId) -> ServerName<'static> {
         .expect("a certificate name is a valid DNS name")
 }
 
-/// Checks that `certificate` was issued to `node_id`. It does not check the issuer.
+/// Checks that `certificate` was issued to `node_id`. It does not check the issuer. Unlike TLS,
+/// it accepts no wildcard, which would match every node.
 pub(crate) fn verify_node_name(
     certificate: &CertificateDer<'_>,
     node_id: NodeId,
 ) -> Result<(), rustls::Error> {
-    let certificate = ParsedCertificate::try_from(certificate)?;
-    rustls::client::verify_server_name(&certificate, &get_server_name(node_id))
+    let certificate = webpki::EndEntityCert::try_from(certificate)
+        .map_err(|_| rustls::CertificateError::BadEncoding)?;
+    let expected_name = get_certificate_name(node_id);
+    if (certificate.valid_dns_names()).any(|name| name.eq_ignore_ascii_case(&expected_name)) {
+        return Ok(());
+    }
+    Err(rustls::CertificateError::NotValidForNameContext {
+        expected: get_server_name(node_id),
+        presented: certificate.valid_dns_names().map(str::to_owned).collect(),
+    }
+    .into())
 }
 
 /// A self-signed authority, for clusters whose operator has none.

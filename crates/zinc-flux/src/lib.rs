@@ -18,6 +18,7 @@ mod event_queue;
 mod handle;
 mod http;
 mod layout;
+mod listener;
 mod node;
 mod poller;
 mod quantizer;

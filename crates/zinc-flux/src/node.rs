@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use socket2::{Domain, Socket, Type};
 use zinc_flux_cluster::{NodeCore, RecoveryError};
 use zinc_flux_storage::{FileSystem, OpenError, Recovered, StorageConfig, Wal, WalWriter};
 
@@ -20,14 +19,11 @@ use crate::certificates::Credentials;
 use crate::driver::{Driver, IoRole};
 use crate::environment::generate_seed;
 use crate::http::HttpServer;
+use crate::listener::{DescriptorBudget, bind_listener};
 use crate::poller::Poller;
 use crate::transport::Transport;
 use crate::{CertificateError, ConfigError, Environment, NodeConfig, NodeFailure, NodeHandle};
 
-/// Every node may connect to a new directory leader at once.
-const LISTEN_BACKLOG: i32 = 4096;
-/// The directory's leader has one connection per node, besides its HTTP clients.
-const OPEN_FILE_LIMIT: u64 = 65_536;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a node did not start.
@@ -84,9 +80,7 @@ impl Node {
         environment: Environment,
     ) -> Result<Self, StartError> {
         config.validate()?;
-        if let Err(error) = rlimit::increase_nofile_limit(OPEN_FILE_LIMIT) {
-            tracing::warn!(%error, "cannot raise the open file limit to {OPEN_FILE_LIMIT}");
-        }
+        let descriptor_budget = DescriptorBudget::acquire()?;
         let Environment {
             clock,
             file_system,
@@ -103,20 +97,21 @@ impl Node {
         let poller = Poller::new()?;
         let mut transport = None;
         if let Some((peer, credentials)) = config.peer.as_ref().zip(credentials.clone()) {
-            let listener = bind_listener("peer.listen_address", peer.listen_address)?;
+            let listener = listen_on_address("peer.listen_address", peer.listen_address)?;
             let registry = poller.get_registry();
             transport = Some(Transport::new(
                 world_id,
                 node_id,
                 credentials,
                 listener,
+                descriptor_budget.handshake_count,
                 registry,
                 packet_filter,
             )?);
         }
         let http_address = config.http.as_ref().map(|http| http.listen_address);
         let http_listener = http_address
-            .map(|address| bind_listener("http.listen_address", address))
+            .map(|address| listen_on_address("http.listen_address", address))
             .transpose()?;
 
         let (wal, writer, recovered) = thread::scope(|scope| {
@@ -153,7 +148,11 @@ impl Node {
                 .push(builder.spawn(move || handle.get_driver().run_io_thread(role))?);
         }
         if let Some(listener) = http_listener {
-            node.http_server = Some(HttpServer::start(node.get_handle(), listener)?);
+            node.http_server = Some(HttpServer::start(
+                node.get_handle(),
+                listener,
+                descriptor_budget.http_connection_count,
+            )?);
         }
         Ok(node)
     }
@@ -194,18 +193,8 @@ impl Drop for Node {
     }
 }
 
-/// Returns a non-blocking listener.
-fn bind_listener(key: &'static str, address: SocketAddr) -> Result<TcpListener, StartError> {
-    let bind_socket = || {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        // On Windows the option would let two processes share the port.
-        socket.set_reuse_address(cfg!(unix))?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(LISTEN_BACKLOG)?;
-        Ok(socket.into())
-    };
-    bind_socket().map_err(|cause| StartError::Listen {
+fn listen_on_address(key: &'static str, address: SocketAddr) -> Result<TcpListener, StartError> {
+    bind_listener(address).map_err(|cause| StartError::Listen {
         key,
         address,
         cause,

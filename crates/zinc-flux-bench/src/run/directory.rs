@@ -80,13 +80,17 @@ pub fn build_layout(plan: &Plan, arguments: &RunArguments) -> anyhow::Result<Clu
     Ok(layout)
 }
 
-/// Returns the address on which the nodes, and so the hosts, listen.
+/// Returns the address on which the hosts listen: that of the nodes, or IPv4 for host names.
 pub fn get_listen_ip(configs: &[NodeConfig]) -> anyhow::Result<IpAddr> {
     let peer = configs[0].peer.as_ref();
-    Ok(peer
-        .context("node 0 has no peer address")?
-        .listen_address
-        .ip())
+    let peer = peer.context("node 0 has no peer address")?;
+    let has_host_name = (peer.advertised_address.as_ref())
+        .is_some_and(|address| address.parse::<std::net::SocketAddr>().is_err());
+    Ok(if has_host_name {
+        std::net::Ipv4Addr::UNSPECIFIED.into()
+    } else {
+        peer.listen_address.ip()
+    })
 }
 
 /// Removes the directory when dropped, unless `--keep-data` is set.

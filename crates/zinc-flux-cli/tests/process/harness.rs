@@ -357,25 +357,33 @@ impl Cluster {
 
     /// Runs the `command` that `cluster.json` lists for each of `nodes`.
     pub fn restart_nodes(&mut self, nodes: &[usize]) {
-        for &node in nodes {
-            let command: Vec<String> =
-                serde_json::from_value(self.read_cluster_file()["nodes"][node]["command"].take())
-                    .unwrap();
-            let log_path = self
-                .workspace
-                .get_path(&format!("zinc-flux-data/logs/node-{node}.log"));
-            let log = File::options()
-                .create(true)
-                .append(true)
-                .open(log_path)
+        nodes.iter().for_each(|&node| self.restart_node(node, &[]));
+    }
+
+    pub fn restart_node_with_file_limit(&mut self, node: usize, open_file_limit: usize) {
+        let script = format!("ulimit -n {open_file_limit} && exec \"$@\"");
+        self.restart_node(node, &["sh", "-c", &script, "sh"]);
+    }
+
+    fn restart_node(&mut self, node: usize, command_prefix: &[&str]) {
+        let mut command: Vec<String> =
+            serde_json::from_value(self.read_cluster_file()["nodes"][node]["command"].take())
                 .unwrap();
-            let child = Command::new(&command[0])
-                .args(&command[1..])
-                .stdout(Stdio::null())
-                .stderr(log)
-                .spawn();
-            self.restarted_nodes.insert(node, child.unwrap());
-        }
+        command.splice(..0, command_prefix.iter().map(|&word| word.to_owned()));
+        let log_path = self
+            .workspace
+            .get_path(&format!("zinc-flux-data/logs/node-{node}.log"));
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(log_path)
+            .unwrap();
+        let child = Command::new(&command[0])
+            .args(&command[1..])
+            .stdout(Stdio::null())
+            .stderr(log)
+            .spawn();
+        self.restarted_nodes.insert(node, child.unwrap());
     }
 
     /// Waits for a complete cut, checks it and all earlier ones with the independent checker, and

@@ -1,6 +1,7 @@
 //! Tests of the `zinc-flux` binary as real processes, through its command line and HTTP API only.
 
 mod commands;
+mod connection_limits;
 mod format_fixtures;
 mod harness;
 mod input_errors;

@@ -39,6 +39,7 @@ struct Disk {
     image: DiskImage,
     lock: Weak<()>,
     is_full: bool,
+    is_out_of_descriptors: bool,
     is_write_only: bool,
     remaining_sync_count: Option<u32>,
     /// The alignment below which writes fail, if it exceeds `SECTOR_BYTES`.
@@ -108,6 +109,11 @@ impl SimulatedFileSystem {
     /// Makes writes fail with `StorageFull` while `is_full` is set.
     pub fn set_full(&self, is_full: bool) {
         self.get_disk().is_full = is_full;
+    }
+
+    /// Makes `open_file` fail with `EMFILE` while `is_out_of_descriptors` is set.
+    pub fn set_out_of_descriptors(&self, is_out_of_descriptors: bool) {
+        self.get_disk().is_out_of_descriptors = is_out_of_descriptors;
     }
 
     /// Makes writes fail with `InvalidInput` unless they are aligned to `sector_bytes`.
@@ -218,6 +224,9 @@ impl FileSystem for SimulatedFileSystem {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        if self.get_disk().is_out_of_descriptors {
+            return Err(io::Error::from_raw_os_error(libc::EMFILE));
+        }
         let image = &mut self.get_disk().image;
         let inode_number = *image
             .names

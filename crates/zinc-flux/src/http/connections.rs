@@ -50,14 +50,15 @@ impl ConnectionTable {
         self.permits.available_permits() == 0
     }
 
-    /// Closes the oldest unauthenticated connection, if there is one.
-    pub async fn evict_connection(&self) {
-        let oldest = self.lock_unauthenticated().pop_first();
-        if let Some((_, task)) = oldest {
-            task.abort();
-            // The task holds its permit until the cancellation completes.
-            let _ = task.await;
-        }
+    /// Closes the oldest unauthenticated connection, and returns whether there was one.
+    pub async fn evict_connection(&self) -> bool {
+        let Some((_, task)) = self.lock_unauthenticated().pop_first() else {
+            return false;
+        };
+        task.abort();
+        // The task holds its permit until the cancellation completes.
+        let _ = task.await;
+        true
     }
 
     /// Runs `serve_connection` as a task, or drops it if the table is full.

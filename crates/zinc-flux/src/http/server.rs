@@ -3,6 +3,7 @@
 //! Invariant: a listener on an address other than loopback speaks only TLS.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -38,12 +39,24 @@ pub(crate) struct HttpServer {
 
 impl HttpServer {
     /// Serves the API of `node`, which must have an `[http]` table, on the non-blocking `listener`.
-    pub fn start(node: NodeHandle, listener: std::net::TcpListener) -> io::Result<Self> {
-        let config = node
+    /// Its connections hold at most `descriptor_count` descriptors.
+    pub fn start(
+        node: NodeHandle,
+        listener: std::net::TcpListener,
+        descriptor_count: u32,
+    ) -> io::Result<Self> {
+        let mut config = node
             .get_config()
             .http
             .clone()
             .expect("a listener implies an [http] table");
+        let max_connection_count = &mut config.limits.max_connection_count;
+        if descriptor_count < max_connection_count.get() {
+            tracing::warn!(
+                "the open file limit lowers max_connection_count from {max_connection_count} to {descriptor_count}"
+            );
+            *max_connection_count = NonZeroU32::new(descriptor_count).unwrap_or(NonZeroU32::MIN);
+        }
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
@@ -99,8 +112,11 @@ impl Acceptor {
             let (stream, address) = match listener.accept().await {
                 Ok(connection) => connection,
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept an HTTP connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    // The host may hold more than its share of the descriptors.
+                    if !connections.evict_connection().await {
+                        tracing::warn!(%error, "cannot accept an HTTP connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
                     continue;
                 }
             };

@@ -209,8 +209,8 @@ impl NodeLayout {
     fn build_config(&self, node_id: NodeId, template: &NodeConfig) -> NodeConfig {
         let listen_ip = match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         let scheme = if listen_ip.is_loopback() {
             "http"

@@ -59,6 +59,7 @@ impl Transport {
         hello: &Hello,
     ) -> Result<(), ConnectionError> {
         self.verify_hello(token, hello)?;
+        self.unauthenticated_tokens.remove(&token);
         let awaits_selection = hello.node_id < self.hello.node_id && hello.generation == 0;
         let connection = self.get_connection(token);
         let was_identified = connection.peer_id.replace(hello.node_id).is_some();
@@ -140,6 +141,9 @@ impl Transport {
         }
         let peer = self.peers.entry(peer_id).or_default();
         peer.dial_token.take_if(|dial_token| *dial_token == token);
+        if std::mem::take(&mut peer.has_logged_failure) {
+            tracing::info!(peer = peer_id.0, "connected to a peer again");
+        }
         (peer.failed_dial_count, peer.next_dial_time) = (0, now);
         let generation = self.connections[&token].generation;
         if peer

@@ -3,6 +3,7 @@
 //! Invariant: `Disconnected` is reported only on evidence that the peer's process is gone, because
 //! it starts elections. A connection that was idle or replaced closes unreported.
 
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,45 +17,56 @@ use super::connection::{Connection, Phase};
 use super::error::ConnectionError;
 use super::message::Control;
 use super::stream::{MessageStream, convert_would_block};
-use super::{Transport, TransportEvent};
+use super::{LISTENER_TOKEN, Transport, TransportEvent};
 use crate::certificates::get_server_name;
 use crate::poller::SocketEvent;
 
-/// At this many unauthenticated connections, each new one replaces the oldest.
-const MAX_UNAUTHENTICATED_COUNT: usize = 2048;
+/// The connections accepted per socket event, after which handshakes and the host make progress.
+const MAX_ACCEPT_COUNT: usize = 16;
 const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(1);
+/// The consecutive failures after which an unreachable peer is logged, and how often.
+const MIN_LOGGED_FAILURE_COUNT: u32 = 3;
+const PEER_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Transport {
     pub(super) fn accept_connections(&mut self, now: Duration) {
-        while let Some(result) = convert_would_block(self.listener.accept()).transpose() {
-            self.limit_unauthenticated_connections(now);
-            if let Err(error) =
-                result.and_then(|(socket, address)| self.add_connection(now, socket, address, None))
-            {
-                if self.acquire_warning_permit(now) {
-                    tracing::warn!(%error, "cannot accept a peer connection");
-                }
-                return self.schedule_sweep(now + ACCEPT_RETRY_DELAY);
+        if let Err(error) = self.accept_sockets(now) {
+            if self.acquire_warning_permit(now) {
+                tracing::warn!(%error, "cannot accept a peer connection");
             }
+            self.schedule_sweep(now + ACCEPT_RETRY_DELAY);
         }
     }
 
-    fn limit_unauthenticated_connections(&mut self, now: Duration) {
-        if self.connections.len() < MAX_UNAUTHENTICATED_COUNT {
-            return;
+    fn accept_sockets(&mut self, now: Duration) -> io::Result<()> {
+        for _ in 0..MAX_ACCEPT_COUNT {
+            match convert_would_block(self.listener.accept()) {
+                Ok(None) => return Ok(()),
+                Ok(Some((socket, address))) => {
+                    if self.unauthenticated_tokens.len() >= self.max_unauthenticated_count {
+                        self.evict_connection(now);
+                    }
+                    let token = self.add_connection(now, socket, address, None)?;
+                    self.unauthenticated_tokens.insert(token);
+                }
+                // The host may hold more than its share of the descriptors.
+                Err(_) if self.evict_connection(now) => {}
+                Err(error) => return Err(error),
+            }
         }
-        let connections = self
-            .connections
-            .iter()
-            .filter(|(_, connection)| connection.peer_id.is_none());
-        let tokens = connections.map(|(&token, _)| token);
-        if tokens.clone().count() >= MAX_UNAUTHENTICATED_COUNT
-            && let Some(oldest_token) = tokens.min()
-        {
-            self.close_connection(now, oldest_token, &ConnectionError::Timeout);
-        }
+        // Registering again queues another event for the waiting connections.
+        self.registry
+            .reregister(&mut self.listener, LISTENER_TOKEN, Interest::READABLE)
+    }
+
+    /// Closes the oldest unauthenticated connection, and returns whether there was one.
+    fn evict_connection(&mut self, now: Duration) -> bool {
+        let token = self.unauthenticated_tokens.first().copied();
+        token
+            .inspect(|&token| self.close_connection(now, token, &ConnectionError::Timeout))
+            .is_some()
     }
 
     /// Connects to `peer_id`, or schedules the attempt if it is not yet due.
@@ -67,8 +79,7 @@ impl Transport {
             .ok_or_else(|| io::Error::other("the peer's address is unknown"))
             .and_then(|address| self.connect_socket(now, peer_id, address));
         if let Err(error) = result {
-            tracing::debug!(peer = peer_id.0, address, %error, "cannot connect to a peer");
-            self.handle_dial_failure(now, peer_id, &error.into());
+            self.handle_dial_failure(now, peer_id, &address.unwrap_or_default(), &error.into());
         }
     }
 
@@ -182,6 +193,7 @@ impl Transport {
         let Some(mut connection) = self.connections.remove(&token) else {
             return;
         };
+        self.unauthenticated_tokens.remove(&token);
         if error.is_network_failure() {
             tracing::debug!(address = %connection.remote_address, %error, "closed a peer connection");
         } else {
@@ -204,7 +216,7 @@ impl Transport {
             .take_if(|dial_token| *dial_token == token)
             .is_some()
         {
-            self.handle_dial_failure(now, peer_id, error);
+            self.handle_dial_failure(now, peer_id, &connection.remote_address, error);
         }
     }
 
@@ -228,7 +240,13 @@ impl Transport {
         let _ = connection.stream.write_messages(&mut Vec::new(), || None);
     }
 
-    fn handle_dial_failure(&mut self, now: Duration, peer_id: NodeId, error: &ConnectionError) {
+    fn handle_dial_failure(
+        &mut self,
+        now: Duration,
+        peer_id: NodeId,
+        address: &dyn Display,
+        error: &ConnectionError,
+    ) {
         let peer = self.peers.entry(peer_id).or_default();
         if peer
             .active_token
@@ -237,6 +255,17 @@ impl Transport {
             return;
         }
         peer.handle_dial_failure(now, error, &mut self.random);
+        let failure_count = peer.failed_dial_count;
+        let is_warning_due =
+            failure_count >= MIN_LOGGED_FAILURE_COUNT && now >= peer.next_warning_time;
+        if is_warning_due
+            && !self.removed_nodes.contains(&peer_id)
+            && self.acquire_warning_permit(now)
+        {
+            tracing::warn!(peer = peer_id.0, %address, failure_count, %error, "cannot connect to a peer");
+            let peer = self.peers.entry(peer_id).or_default();
+            (peer.has_logged_failure, peer.next_warning_time) = (true, now + PEER_WARNING_INTERVAL);
+        }
         if matches!(error, ConnectionError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
         {
             self.report_disconnect(peer_id);

@@ -16,7 +16,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
@@ -70,6 +70,10 @@ pub(crate) struct Transport {
     /// Tokens are never reused, so a stale event cannot reach a newer connection.
     last_token: Token,
     connections: FxHashMap<Token, Box<Connection>>,
+    /// The accepted connections whose peer is not yet authenticated.
+    unauthenticated_tokens: BTreeSet<Token>,
+    /// At this many of them, each new one replaces the oldest.
+    max_unauthenticated_count: usize,
     peers: FxHashMap<NodeId, Peer>,
     /// The peers whose queues the next flush serves.
     dirty_peers: Vec<NodeId>,
@@ -97,6 +101,7 @@ impl Transport {
         node_id: NodeId,
         credentials: Credentials,
         listener: std::net::TcpListener,
+        max_unauthenticated_count: usize,
         registry: &Registry,
         packet_filter: Option<Box<dyn PacketFilter>>,
     ) -> io::Result<Self> {
@@ -119,6 +124,8 @@ impl Transport {
             listener,
             last_token: LISTENER_TOKEN,
             connections: FxHashMap::default(),
+            unauthenticated_tokens: BTreeSet::new(),
+            max_unauthenticated_count,
             peers: FxHashMap::default(),
             dirty_peers: Vec::new(),
             dirty_tokens: Vec::new(),

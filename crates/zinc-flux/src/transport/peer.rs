@@ -32,6 +32,9 @@ pub(super) struct Peer {
     pub failed_dial_count: u32,
     /// The length of `queue` when the latest connection attempt began.
     pub dial_packet_count: usize,
+    /// Whether a failure to connect was logged since the last connection, and when the next may be.
+    pub has_logged_failure: bool,
+    pub next_warning_time: Duration,
     pub queue: PacketQueue,
     resolver: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
 }

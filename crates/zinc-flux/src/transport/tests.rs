@@ -10,6 +10,7 @@ use crate::poller::Poller;
 use crate::{ClusterLayout, NodeConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_UNAUTHENTICATED_COUNT: usize = 32;
 
 struct Endpoint {
     transport: Transport,
@@ -69,6 +70,7 @@ impl Network {
             node_id,
             credentials,
             listener,
+            MAX_UNAUTHENTICATED_COUNT,
             poller.get_registry(),
             None,
         )
@@ -292,6 +294,40 @@ fn refuses_certificate_of_other_node() {
     let mut network = Network::new();
     network.add_endpoint(2, network.load_credentials(1));
     network.check_refusal();
+}
+
+#[test]
+fn refuses_wildcard_certificate() {
+    let mut network = Network::new();
+    let authority = crate::CertificateAuthority::generate().unwrap();
+    for (index, host) in [(0, "localhost"), (1, "*.zinc-flux.internal")] {
+        let certificate = authority.issue_certificate(NodeId(index), host).unwrap();
+        let tls = network.configs[index as usize].tls.as_ref().unwrap();
+        std::fs::write(&tls.ca_file, &authority.certificate_pem).unwrap();
+        std::fs::write(&tls.certificate_file, certificate.certificate_pem).unwrap();
+        std::fs::write(&tls.private_key_file, certificate.private_key_pem).unwrap();
+    }
+    assert!(Credentials::load(network.configs[1].tls.as_ref().unwrap(), NodeId(2)).is_err());
+    network.endpoints[0].transport.credentials = network.load_credentials(0);
+    network.add_endpoint(2, network.load_credentials(1));
+    network.check_refusal();
+
+    network.now += Duration::from_secs(3);
+    network.send_packet(0, 2, b"withheld");
+    network.wait_until(|network| network.get_metrics(0).refused_connection_count == 2);
+    assert!(!network.has_packet(2, 0, b"withheld"));
+}
+
+#[test]
+fn idle_connections_are_bounded_and_do_not_keep_a_peer_out() {
+    let mut network = Network::new();
+    let connect = |_| std::net::TcpStream::connect(&network.addresses[&NodeId(0)]).unwrap();
+    let _sockets = Vec::from_iter((0..3 * MAX_UNAUTHENTICATED_COUNT).map(connect));
+    network.deliver_packet(1, 0, b"first");
+    assert_eq!(
+        network.get_metrics(0).connection_count,
+        MAX_UNAUTHENTICATED_COUNT as u64
+    );
 }
 
 #[test]
