@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{Account, AccountId, AccountLookup, RegionId};
+use zinc_flux_ledger::{AccountId, AccountLookup, RegionId};
 use zinc_flux_replication::NodeId;
 
 use crate::context::Context;
-use crate::region::{RegionHost, RegionRequest, RegionResponse, get_group_id};
-use crate::request::{
-    Destination, ReplyTo, Request, RequestError, RequestId, RequestResult, Requester, Response,
+use crate::message::{
+    AccountLocation, AccountSearch, AccountSearchResult, AnyRequest, Destination, RegionRequest,
+    RegionResponse, RequestError, RequestId, RequestResult, Response, get_group_id,
 };
+use crate::region::RegionHost;
+use crate::request::{ReplyTo, Requester};
 
 /// A search spreads as a tree of this degree, so that no node connects to every other.
 const SEARCH_FAN_OUT: usize = 8;
@@ -25,33 +26,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HOP_COUNT: u32 = 1024;
 /// Lookups and searches beyond this count are refused with `Overloaded`.
 const MAX_TASK_COUNT: usize = 4096;
-
-/// Where an account is, and what it holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AccountLocation {
-    /// The region that holds the account, or the sender of its parcel.
-    pub region: RegionId,
-    /// The destination of the parcel, while the account is in transit.
-    pub in_transit_to: Option<RegionId>,
-    /// The account's balances and application state.
-    pub account: Account,
-}
-
-/// Asks a node, and through it `nodes`, which regions know an account.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AccountSearch {
-    account: AccountId,
-    nodes: Vec<NodeId>,
-}
-
-/// The merged answers to an [`AccountSearch`].
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct AccountSearchResult {
-    /// The best region to read first, and whether it has only a forwarding record.
-    candidate: Option<(bool, RegionId)>,
-    /// The regions whose leader confirmed, with a linearizable read, that it lacks the account.
-    excluded_regions: BTreeSet<RegionId>,
-}
 
 impl AccountSearchResult {
     fn add_candidate(&mut self, candidate: Option<(bool, RegionId)>) {
@@ -304,7 +278,7 @@ impl AccountLocator {
 }
 
 fn send_read(context: &mut Context, region: RegionId, account: AccountId) -> RequestId {
-    let request = Request::Region(region, RegionRequest::ReadAccount(account));
+    let request = AnyRequest::Region(region, RegionRequest::ReadAccount(account).into());
     let destination = Destination::Leader(get_group_id(region));
     context.send_request_as(Requester::AccountLookup, destination, request, READ_TIMEOUT)
 }
@@ -319,7 +293,7 @@ fn send_search(
         .len()
         .checked_ilog(SEARCH_FAN_OUT)
         .map_or(1, |depth| depth + 2);
-    let request = Request::SearchAccount(AccountSearch { account, nodes });
+    let request = AnyRequest::SearchAccount(AccountSearch { account, nodes });
     let timeout = SEARCH_TIMEOUT_PER_LEVEL * level_count;
     context.send_request_as(
         Requester::AccountLookup,

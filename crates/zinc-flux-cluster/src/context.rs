@@ -6,9 +6,12 @@ use serde::Serialize;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{NodeId, REPLICATION_CHANNEL, Replication};
 
+use crate::config::{CoreConfig, Now};
+use crate::error::PacketError;
+use crate::event::{HostEvent, HostEventKind};
+use crate::metrics::CoreMetrics;
 use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
-use crate::{CoreConfig, CoreMetrics, HostEvent, HostEventKind, Now, PacketError};
 
 /// The channel of a packet that carries link frames.
 pub const FRAME_CHANNEL: u8 = Channel::Frame as u8;

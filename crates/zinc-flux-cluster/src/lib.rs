@@ -10,27 +10,27 @@ mod context;
 pub mod control;
 mod error;
 mod event;
+mod local_regions;
+mod message;
 mod metrics;
 mod node;
 mod region;
 mod request;
 mod route;
 
-pub use account_lookup::{AccountLocation, AccountSearch, AccountSearchResult};
 pub use config::{CoreConfig, Now, Tuning};
 pub use context::FRAME_CHANNEL;
 pub use context::has_only_frames;
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
+pub use message::{
+    AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy,
+    MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
+    MAX_SNAPSHOT_PART_BYTES, ReconciliationReport, RegionRequest, RegionResponse, RegionStatus,
+    Request, RequestError, RequestId, RequestResult, Response,
+};
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;
-pub use region::{
-    CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy,
-    MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, ReconcileReply, ReconcileStep, ReconciliationReport, RegionCheckout,
-    RegionRequest, RegionResponse, RegionStatus, RegionTick, SealedRegionTick, TickError,
-};
-pub use request::{
-    MAX_PENDING_REQUEST_COUNT, Request, RequestError, RequestId, RequestResult, Response,
-};
+pub use region::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
+pub use request::MAX_PENDING_REQUEST_COUNT;
 pub use zinc_flux_replication::{GroupId, LogId, MAX_PACKET_BYTES, NodeId, RecoveryError};

@@ -15,7 +15,7 @@ use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::context::{Channel, Context};
-use crate::control::ClusterView;
+use crate::message::ClusterView;
 use crate::request::compute_backoff;
 
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);

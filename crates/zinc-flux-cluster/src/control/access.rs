@@ -11,10 +11,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{LogId, NodeId};
 
-use super::ClusterView;
-use super::protocol::PeerRequest;
-use crate::NodeCore;
 use crate::context::{Channel, Context};
+use crate::message::ClusterView;
+use crate::message::peer::PeerRequest;
 
 /// Peers are probed once the directory has been silent for longer than a report interval.
 const DIRECTORY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -56,6 +55,20 @@ pub(super) struct AccessMonitor {
 }
 
 impl AccessMonitor {
+    pub fn get_status(&self, view: &ClusterView, now: Duration) -> AccessStatus {
+        if self.removal_version > view.version {
+            AccessStatus::Removed
+        } else if now < self.confirmation_deadline || view.members.len() == 1 {
+            AccessStatus::Confirmed
+        } else {
+            AccessStatus::Unconfirmed
+        }
+    }
+
+    pub fn handle_removal_notice(&mut self, version: LogId) {
+        self.removal_version = version.max(self.removal_version);
+    }
+
     pub fn handle_directory_response(&mut self, now: Duration) {
         self.probe_start_time = now + DIRECTORY_SILENCE_TIMEOUT;
         self.confirmation_deadline = now + CONFIRMATION_TIMEOUT;
@@ -128,33 +141,4 @@ fn send_probe(context: &mut Context, view: &ClusterView, peer: NodeId, needs_rep
             needs_reply,
         },
     );
-}
-
-impl NodeCore {
-    /// Returns whether this node may act for its clients at the monotonic time `now`.
-    pub fn get_access_status(&self, now: Duration) -> AccessStatus {
-        let (monitor, view) = (&self.control.agent.access, self.get_cluster_view());
-        if monitor.removal_version > view.version || self.is_removed(self.context.config.node_id) {
-            AccessStatus::Removed
-        } else if now < monitor.confirmation_deadline || view.members.len() == 1 {
-            AccessStatus::Confirmed
-        } else {
-            AccessStatus::Unconfirmed
-        }
-    }
-
-    /// Returns the removed nodes in ascending order. A driver must refuse their connections.
-    pub fn get_removed_nodes(&self) -> &[NodeId] {
-        self.control.agent.get_removed_nodes()
-    }
-
-    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
-        self.get_removed_nodes().binary_search(&node).is_ok()
-    }
-
-    /// Records that a peer whose access version is `version` refused this node as removed.
-    pub fn handle_removal_notice(&mut self, version: LogId) {
-        let removal_version = &mut self.control.agent.access.removal_version;
-        *removal_version = version.max(*removal_version);
-    }
 }

@@ -13,17 +13,17 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::access::AccessMonitor;
 use super::executor::DirectiveExecutor;
-use super::protocol::{
-    ControlResult, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe, describe_group,
-};
+use super::protocol::{ControlResult, DIRECTORY_LEADER, describe_group};
 use super::replica::{can_vote, summarize_replica};
 use super::view_cache::{ViewCache, get_seed_nodes};
-use super::view_pages::{PageKey, ViewUpdate};
-use super::{ClusterView, ControlResponse, DIRECTORY_LEADER, NodeDescriptor};
 use crate::context::Context;
-use crate::region::RegionHost;
-use crate::request::Destination;
-use crate::{RegionRequest, Request, RequestError, RequestId};
+use crate::local_regions::LocalRegions;
+use crate::message::peer::{GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe};
+use crate::message::view_pages::{PageKey, ViewUpdate};
+use crate::message::{
+    AnyRequest, ClusterView, ControlResponse, Destination, NodeDescriptor, RegionPeerRequest,
+    RequestError, RequestId,
+};
 
 /// The time between two reports when nothing changes.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -103,7 +103,7 @@ impl Agent {
     }
 
     /// Makes a report due at once if it is long and soon due. Returns whether it did.
-    pub fn expedite_report(&mut self, context: &Context, regions: &RegionHost) -> bool {
+    pub fn expedite_report(&mut self, context: &Context, regions: &dyn LocalRegions) -> bool {
         let now = context.now.monotonic;
         let is_expedited = regions.count_replicas() >= MIN_LONG_REPORT_REPLICA_COUNT
             && self.pending_report.is_none()
@@ -119,10 +119,10 @@ impl Agent {
         self.next_report_time = context.now.monotonic;
     }
 
-    pub fn process(&mut self, context: &mut Context, regions: &mut RegionHost) {
+    pub fn process(&mut self, context: &mut Context, regions: &mut dyn LocalRegions) {
         if !self.has_started_regions && self.cache.view.is_running() {
             self.has_started_regions = true;
-            regions.set_world_running(true);
+            regions.start_world();
         }
         self.executor.start_handover(context, regions);
         if self.executor.poll_completion(context) {
@@ -133,7 +133,7 @@ impl Agent {
         }
     }
 
-    fn send_report(&mut self, context: &mut Context, regions: &RegionHost) {
+    fn send_report(&mut self, context: &mut Context, regions: &dyn LocalRegions) {
         let report = self.build_report(context, regions);
         self.add_missing_quantities(context, &report);
         let config = &context.config;
@@ -165,9 +165,9 @@ impl Agent {
                     .iter()
                     .cloned()
                     .zip(world.escrow_bounds.iter().copied());
-                let request = Request::Region(
+                let request = AnyRequest::Region(
                     RegionId(group.0),
-                    RegionRequest::AddQuantities(registry.collect()),
+                    RegionPeerRequest::AddQuantities(registry.collect()).into(),
                 );
                 context.send_request(Destination::Leader(*group), request, REPORT_INTERVAL);
             }
@@ -258,12 +258,12 @@ impl Agent {
         }
     }
 
-    pub fn build_report(&mut self, context: &Context, regions: &RegionHost) -> NodeReport {
+    pub fn build_report(&mut self, context: &Context, regions: &dyn LocalRegions) -> NodeReport {
         let mut report = NodeReport {
             view_version: self.cache.view.version,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             is_ready: self.check_readiness(context).is_empty(),
-            tick_latency: (regions.tick_latency.get_tail(context.now.monotonic))
+            tick_latency: (regions.get_tick_latency(context.now.monotonic))
                 .filter(|_| context.config.tuning.avoid_slow_nodes),
             ..NodeReport::default()
         };
@@ -280,10 +280,7 @@ impl Agent {
             };
             if replica.is_leader {
                 let region = RegionId(group.0);
-                let epoch = regions
-                    .get_state(region)
-                    .map_or(0, |state| state.get_epoch());
-                report.max_epoch = report.max_epoch.max(epoch);
+                report.max_epoch = report.max_epoch.max(regions.get_epoch(region));
                 report.led_groups.push(GroupReport {
                     group,
                     term: replica.term,

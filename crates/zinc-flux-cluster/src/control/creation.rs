@@ -11,18 +11,19 @@ use bytes::Bytes;
 use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
+use super::Control;
 use super::directory::DirectoryState;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
 use super::placement::REPLICA_COUNT;
-use super::protocol::{PeerRequest, format_nodes};
+use super::protocol::{DIRECTORY_LEADER, Outcome, format_nodes};
 use super::replica::summarize_replica;
 use super::view_cache::get_seed_nodes;
-use super::{
-    ClusterView, Control, ControlError, ControlRequest, ControlResponse, DIRECTORY_LEADER, Outcome,
-    WorldPlan,
-};
 use crate::context::Context;
-use crate::request::{Destination, ReplyTo};
+use crate::message::peer::PeerRequest;
+use crate::message::{
+    ClusterView, ControlError, ControlRequest, ControlResponse, Destination, WorldPlan,
+};
+use crate::request::ReplyTo;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -245,7 +246,7 @@ fn validate_snapshot(view: &ClusterView, region: RegionId, snapshot: &[u8]) -> R
     if definition.id != region {
         return Err(format!("holds region {}", definition.id));
     }
-    if state.get_applied_index() != 0 {
+    if state.get_applied_index() != 0 || state.get_epoch() != 0 {
         return Err("belongs to another world's log; call `reset_for_restore` first".to_owned());
     }
     if !view.get_quantities().starts_with(&definition.quantities) {

@@ -8,13 +8,13 @@ use std::time::Duration;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::GroupId;
 
-use super::ReplicaNodes;
 use super::handover_queue::HandoverQueue;
 use super::placement::is_same_node_set;
-use super::protocol::Directive;
 use super::replica::{log_refusal, summarize_replica};
 use crate::context::Context;
-use crate::region::RegionHost;
+use crate::local_regions::LocalRegions;
+use crate::message::ReplicaNodes;
+use crate::message::peer::Directive;
 
 const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -75,10 +75,10 @@ impl DirectiveExecutor {
     }
 
     /// Starts the next queued handover, if one is due.
-    pub fn start_handover(&mut self, context: &mut Context, regions: &mut RegionHost) {
+    pub fn start_handover(&mut self, context: &mut Context, regions: &mut dyn LocalRegions) {
         let sends_snapshots = !self.active_changes.is_empty();
         if let Some((group, successor)) = self.handovers.poll_handover(context, sends_snapshots) {
-            regions.begin_handover(context, RegionId(group.0), Some(successor));
+            regions.transfer_region(context, RegionId(group.0), successor);
         }
     }
 

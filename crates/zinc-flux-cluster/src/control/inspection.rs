@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use zinc_flux_replication::NodeId;
 
+use super::Control;
 use super::observations::Observations;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
-use super::protocol::{ControlResult, PeerRequest, PeerResponse, format_nodes};
+use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
 use super::view_cache::get_seed_nodes;
-use super::{Control, ControlResponse, DIRECTORY_LEADER, Outcome};
 use crate::context::Context;
+use crate::message::ControlResponse;
+use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);

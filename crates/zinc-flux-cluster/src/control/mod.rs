@@ -16,51 +16,31 @@ mod placement;
 mod protocol;
 mod recovery;
 mod replica;
-mod request;
-mod status;
-mod view;
 mod view_cache;
-mod view_pages;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_replication::{GroupEvent, GroupId, NodeId};
+use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
 
 use crate::context::Context;
-use crate::region::RegionHost;
-use crate::request::{Destination, ReplyTo};
-use crate::{NodeCore, RequestError, RequestId, RequestResult, Response};
+use crate::local_regions::LocalRegions;
+use crate::message::peer::{PeerRequest, PeerResponse};
+use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult, Response};
+pub use crate::message::{
+    AuditRecord, ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse,
+    CreationProgress, GroupOverview, Member, MemberState, NodeDescriptor, NodeOverview,
+    RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, TokenRecord, WorldPlan,
+    WorldSummary,
+};
+use crate::request::ReplyTo;
 pub use access::AccessStatus;
 use agent::Agent;
 use directory::Directory;
 use operation::{Continuation, Operations, SurveyPurpose, SurveyResult};
-use protocol::{PeerRequest, PeerResponse};
-pub use request::{
-    AuditRecord, ControlError, ControlRequest, ControlResponse, CreationProgress, RecoveryReport,
-    WorldPlan,
-};
-pub use status::{ClusterStatus, GroupOverview, NodeOverview, RegionOverview};
-pub use view::{
-    ClusterView, Member, MemberState, NodeDescriptor, RegionPlacement, ReplicaNodes, TokenRecord,
-    WorldSummary,
-};
-
-const DIRECTORY_LEADER: Destination = Destination::Leader(GroupId::DIRECTORY);
-
-/// The result of a handler. `Ok(None)` means that the handler has arranged a later response.
-type Outcome = Result<Option<ControlResponse>, ControlError>;
-
-fn send_outcome(context: &mut Context, reply_to: ReplyTo, outcome: Outcome) {
-    if let Err(error) = &outcome {
-        tracing::debug!(%error, origin = %reply_to.node, "refusing a control request");
-    }
-    if let Some(result) = outcome.transpose() {
-        context.send_control_response(reply_to, result.map_err(RequestError::Control));
-    }
-}
+use protocol::send_outcome;
 
 /// One node's part of the control plane.
 pub(crate) struct Control {
@@ -81,13 +61,17 @@ impl Control {
     }
 
     /// Runs the timers that are due.
-    pub(crate) fn process(&mut self, context: &mut Context, regions: &mut RegionHost) {
+    pub(crate) fn process(&mut self, context: &mut Context, regions: &mut dyn LocalRegions) {
         self.agent.process(context, regions);
         self.directory.process(context);
     }
 
     /// Uses an idle period for the next report. Returns whether `process` now has work.
-    pub(crate) fn expedite_report(&mut self, context: &Context, regions: &RegionHost) -> bool {
+    pub(crate) fn expedite_report(
+        &mut self,
+        context: &Context,
+        regions: &dyn LocalRegions,
+    ) -> bool {
         self.agent.expedite_report(context, regions)
     }
 
@@ -97,6 +81,26 @@ impl Control {
             .into_iter()
             .chain(self.directory.get_next_timeout())
             .min()
+    }
+
+    /// Returns this node's cached copy of the directory.
+    pub(crate) fn get_view(&self) -> &Arc<ClusterView> {
+        self.agent.get_view()
+    }
+
+    pub(crate) fn get_removed_nodes(&self) -> &[NodeId] {
+        self.agent.get_removed_nodes()
+    }
+
+    pub(crate) fn get_access_status(&self, node: NodeId, now: Duration) -> AccessStatus {
+        if self.get_removed_nodes().binary_search(&node).is_ok() {
+            return AccessStatus::Removed;
+        }
+        self.agent.access.get_status(self.get_view(), now)
+    }
+
+    pub(crate) fn handle_removal_notice(&mut self, version: LogId) {
+        self.agent.access.handle_removal_notice(version);
     }
 
     pub(crate) fn get_peer_address(&self, node: NodeId) -> Option<&str> {
@@ -150,28 +154,31 @@ impl Control {
     pub(crate) fn handle_request(
         &mut self,
         context: &mut Context,
-        regions: &mut RegionHost,
+        regions: &mut dyn LocalRegions,
         reply_to: ReplyTo,
-        request: ControlRequest,
+        request: AnyControlRequest,
     ) {
+        use AnyControlRequest::{Peer, Public};
         let outcome = match request {
-            ControlRequest::BeginWorld(plan) => self.begin_world(context, reply_to, plan),
-            ControlRequest::CreateRegion { region, snapshot } => {
+            Public(ControlRequest::BeginWorld(plan)) => self.begin_world(context, reply_to, plan),
+            Public(ControlRequest::CreateRegion { region, snapshot }) => {
                 self.begin_region(context, reply_to, region, snapshot)
             }
-            ControlRequest::GetView => Ok(Some(ControlResponse::View(Arc::clone(
+            Public(ControlRequest::GetView) => Ok(Some(ControlResponse::View(Arc::clone(
                 self.agent.get_view(),
             )))),
-            ControlRequest::GetStatus => self.begin_status(context, reply_to),
-            ControlRequest::CheckReadiness => Ok(Some(ControlResponse::Blockers(
+            Public(ControlRequest::GetStatus) => self.begin_status(context, reply_to),
+            Public(ControlRequest::CheckReadiness) => Ok(Some(ControlResponse::Blockers(
                 self.agent.check_readiness(context),
             ))),
-            ControlRequest::CheckRestart(node) => self.begin_restart_check(context, reply_to, node),
-            ControlRequest::RecoverGroup {
+            Public(ControlRequest::CheckRestart(node)) => {
+                self.begin_restart_check(context, reply_to, node)
+            }
+            Public(ControlRequest::RecoverGroup {
                 group,
                 is_dry_run,
                 requires_quorum,
-            } => {
+            }) => {
                 let options = recovery::RecoveryOptions {
                     group,
                     is_dry_run,
@@ -179,30 +186,30 @@ impl Control {
                 };
                 self.begin_recovery(context, reply_to, options)
             }
-            ControlRequest::Peer(PeerRequest::PushView(update)) => {
+            Peer(PeerRequest::PushView(update)) => {
                 self.agent
                     .handle_pushed_view(context, reply_to.node, &update);
                 Ok(Some(ControlResponse::Done))
             }
-            ControlRequest::Peer(PeerRequest::FetchView(version)) => {
+            Peer(PeerRequest::FetchView(version)) => {
                 self.agent.share_view(context, reply_to.node, version);
                 Ok(Some(ControlResponse::Done))
             }
-            ControlRequest::Peer(PeerRequest::GetReport) => Ok(Some(
+            Peer(PeerRequest::GetReport) => Ok(Some(
                 PeerResponse::Report(self.agent.build_report(context, regions)).into(),
             )),
-            ControlRequest::Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
+            Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
             )),
-            ControlRequest::Peer(PeerRequest::CreateDirectory { boot_id }) => {
+            Peer(PeerRequest::CreateDirectory { boot_id }) => {
                 self.create_directory(context, boot_id)
             }
-            ControlRequest::Peer(PeerRequest::WaiveRejoin {
+            Peer(PeerRequest::WaiveRejoin {
                 group,
                 boot_ids,
                 lost_nodes,
             }) => self.waive_rejoin(context, group, &boot_ids, &lost_nodes),
-            ControlRequest::Peer(PeerRequest::RestartGroup {
+            Peer(PeerRequest::RestartGroup {
                 group,
                 boot_id,
                 last_log_id,
@@ -276,12 +283,5 @@ impl Control {
             ),
         };
         send_outcome(context, reply_to, outcome);
-    }
-}
-
-impl NodeCore {
-    /// Returns this node's cached copy of the directory. A changed view is a new allocation.
-    pub fn get_cluster_view(&self) -> &Arc<ClusterView> {
-        self.control.agent.get_view()
     }
 }

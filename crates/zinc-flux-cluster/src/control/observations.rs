@@ -10,11 +10,12 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::placement::is_same_node_set;
-use super::protocol::{GroupReport, NodeReport, describe_group, format_nodes};
-use super::{
-    ClusterStatus, ClusterView, GroupOverview, NodeOverview, RegionOverview, ReplicaNodes,
+use super::protocol::{describe_group, format_nodes};
+use crate::message::peer::{GroupReport, NodeReport};
+use crate::message::{
+    ClusterStatus, ClusterView, GroupOverview, NodeOverview, RegionOverview, RegionStatus,
+    ReplicaNodes,
 };
-use crate::RegionStatus;
 
 /// A node is live for this long after a report.
 pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);

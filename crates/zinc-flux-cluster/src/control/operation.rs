@@ -12,12 +12,14 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
 
-use super::protocol::{ControlResult, PeerRequest, PeerResponse, ReplicaProbe};
+use super::protocol::ControlResult;
 use super::recovery::RecoveryOptions;
-use super::{ControlRequest, ControlResponse, RecoveryReport, WorldPlan};
-use crate::RequestId;
 use crate::context::Context;
-use crate::request::{Destination, ReplyTo};
+use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe};
+use crate::message::{
+    AnyControlRequest, ControlResponse, Destination, RecoveryReport, RequestId, WorldPlan,
+};
+use crate::request::ReplyTo;
 
 /// What to do with the result of one request.
 pub(super) enum Continuation {
@@ -74,7 +76,7 @@ impl Operations {
         &mut self,
         context: &mut Context,
         destination: Destination,
-        request: impl Into<ControlRequest>,
+        request: impl Into<AnyControlRequest>,
         timeout: Duration,
         continuation: Continuation,
     ) {

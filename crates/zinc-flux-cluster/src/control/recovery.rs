@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
+use super::Control;
 use super::creation::build_unreachable_error;
 use super::operation::{SurveyPurpose, SurveyResult};
 use super::placement::Topology;
-use super::protocol::{PeerRequest, PeerResponse, ReplicaSummary, describe_group, format_nodes};
+use super::protocol::{Outcome, describe_group, format_nodes};
 use super::replica::{holds_voter, summarize_replica};
-use super::{
-    ClusterView, Control, ControlError, ControlResponse, MemberState, Outcome, RecoveryReport,
-    ReplicaNodes,
-};
 use crate::context::Context;
+use crate::message::peer::{PeerRequest, PeerResponse, ReplicaSummary};
+use crate::message::{
+    ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes,
+};
 use crate::request::ReplyTo;
 
 /// Generous, because a recovery discards the entries of every node that misses it.

@@ -2,8 +2,8 @@
 
 use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus, ReplicaId};
 
-use super::protocol::ReplicaSummary;
 use crate::context::Context;
+use crate::message::peer::ReplicaSummary;
 
 pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<ReplicaSummary> {
     let status = context.replication.get_group_status(group)?;

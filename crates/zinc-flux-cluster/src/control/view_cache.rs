@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
-use super::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
-use super::{ClusterView, MemberState};
 use crate::context::Context;
+use crate::message::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
+use crate::message::{ClusterView, MemberState};
 
 pub(super) struct ViewCache {
     pub view: Arc<ClusterView>,

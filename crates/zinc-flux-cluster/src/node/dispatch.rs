@@ -7,8 +7,9 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupEvent, GroupId};
 
 use super::NodeCore;
+use crate::error::FatalError;
+use crate::message::{AnyRegionRequest, AnyRequest, RegionRequest, RequestId, RequestResult};
 use crate::request::{InboundRequest, Requester};
-use crate::{FatalError, RegionRequest, Request, RequestId, RequestResult};
 
 impl NodeCore {
     pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
@@ -106,17 +107,20 @@ impl NodeCore {
             return Ok(());
         }
         match request {
-            Request::Region(region, RegionRequest::ReconcileLink { peer, is_dry_run }) => {
+            AnyRequest::Region(
+                region,
+                AnyRegionRequest::Public(RegionRequest::ReconcileLink { peer, is_dry_run }),
+            ) => {
                 self.reconciler
                     .begin_reconciliation(context, reply_to, [region, peer], is_dry_run);
             }
-            Request::Region(region, request) => {
+            AnyRequest::Region(region, request) => {
                 regions.handle_request(context, reply_to, region, request)?
             }
-            Request::Control(request) => self
+            AnyRequest::Control(request) => self
                 .control
                 .handle_request(context, regions, reply_to, request),
-            Request::LocateAccount {
+            AnyRequest::LocateAccount {
                 account,
                 region_hint,
             } => {
@@ -124,7 +128,7 @@ impl NodeCore {
                 self.account_locator
                     .begin_lookup(context, reply_to, account, region_hint, nodes);
             }
-            Request::SearchAccount(search) => self
+            AnyRequest::SearchAccount(search) => self
                 .account_locator
                 .begin_search(context, regions, reply_to, search),
         }

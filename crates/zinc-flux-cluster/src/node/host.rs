@@ -4,14 +4,18 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::NodeCore;
-use crate::region::get_group_id;
-use crate::request::{Destination, Requester};
-use crate::{
-    CommitId, HostEvent, Now, RegionCheckout, RegionRequest, RegionStatus, RegionTick, Request,
-    RequestError, RequestId, RequestResult, SealedRegionTick, TickError,
+use crate::config::Now;
+use crate::event::{CommitId, HostEvent};
+use crate::local_regions::LocalRegions;
+use crate::message::{
+    Destination, RegionRequest, RegionStatus, Request, RequestError, RequestId, RequestResult,
+    get_group_id,
 };
+use crate::region::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
+use crate::request::Requester;
 
 const ACCOUNT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 /// A shutdown ends after this time even if a tick is open or a record cannot commit.
@@ -100,12 +104,14 @@ impl NodeCore {
                 Destination::Leader(get_group_id(*region)),
                 request.get_timeout(),
             ),
-            Request::Control(request) => (request.get_destination(), request.get_timeout()),
-            Request::LocateAccount { .. } | Request::SearchAccount(_) => {
-                (Destination::Local, ACCOUNT_LOOKUP_TIMEOUT)
-            }
+            Request::Control(request) if request.needs_directory() => (
+                Destination::Leader(GroupId::DIRECTORY),
+                request.get_timeout(),
+            ),
+            Request::Control(request) => (Destination::Local, request.get_timeout()),
+            Request::LocateAccount { .. } => (Destination::Local, ACCOUNT_LOOKUP_TIMEOUT),
         };
-        context.send_request_as(Requester::Driver, destination, request, timeout)
+        context.send_request_as(Requester::Driver, destination, request.into(), timeout)
     }
 
     /// Removes the next outcome of a submitted request.
@@ -130,7 +136,7 @@ impl NodeCore {
     }
 
     /// Returns the node that most likely leads `group`.
-    pub fn get_leader_hint(&self, group: crate::GroupId) -> Option<crate::NodeId> {
+    pub fn get_leader_hint(&self, group: GroupId) -> Option<NodeId> {
         self.context.routes.get_target(group)
     }
 

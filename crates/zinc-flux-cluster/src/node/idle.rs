@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use super::NodeCore;
-use crate::Now;
+use crate::config::Now;
 
 /// One call applies no further backlog after this long, so that new input waits briefly.
 const IDLE_SLICE_DURATION: Duration = Duration::from_millis(1);

@@ -6,6 +6,7 @@
 mod dispatch;
 mod host;
 mod idle;
+mod membership;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,11 +16,15 @@ use zinc_flux_replication::{NodeId, RecoveryError, Replication, ReplicationConfi
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
 use crate::account_lookup::AccountLocator;
+use crate::config::{CoreConfig, Now};
 use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
+use crate::error::{FatalError, PacketError};
+use crate::local_regions::LocalRegions;
+use crate::message::{RequestId, RequestResult};
+use crate::metrics::CoreMetrics;
 use crate::region::{Reconciler, RegionHost};
 use crate::request::OutboundRequests;
-use crate::{CoreConfig, CoreMetrics, FatalError, Now, PacketError, RequestId, RequestResult};
 
 /// A whole node, without I/O.
 ///

@@ -6,15 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, FeedPage, QuantityId, RegionState};
+use zinc_flux_ledger::{AccountId, QuantityId, RegionState};
 
 use super::leadership::Leadership;
 use super::reads::select_quantities;
-use super::{MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse};
 use crate::context::Context;
+use crate::message::{
+    ChangeCursor, ChangeSet, MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse, RequestError, Response,
+};
 use crate::request::ReplyTo;
-use crate::{RequestError, Response};
 
 /// The shortest time between two comparisons of one region's cells.
 const SCAN_INTERVAL: Duration = Duration::from_millis(30);
@@ -26,34 +26,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READER_COUNT: usize = 64;
 /// A reader that falls behind by more arrivals than this restarts from a snapshot.
 const MAX_ARRIVAL_COUNT: usize = 4096;
-
-/// A reader's position in a region's changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChangeCursor {
-    /// Identifies the tracker that issued the cursor. Any other answers with every cell.
-    pub tracker_id: u64,
-    /// The log index that the reader's cells reflect.
-    pub log_index: u64,
-    /// The sequence number of the last command that the reader has.
-    pub feed_sequence: u64,
-}
-
-/// The committed changes between two cursors.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChangeSet {
-    /// The cursor for the next read.
-    pub cursor: ChangeCursor,
-    /// The number of the latest committed tick.
-    pub tick: u64,
-    /// Whether `cells` lists every cell, as after the first read or a failover.
-    pub is_snapshot: bool,
-    /// For each quantity with changes, the index and current value of each changed cell.
-    pub cells: Vec<(QuantityId, Vec<(u32, u64)>)>,
-    /// The commands committed after the cursor.
-    pub commands: FeedPage,
-    /// The accounts that parcels delivered. It is empty when `is_snapshot` is true.
-    pub arrived_accounts: Vec<AccountId>,
-}
 
 struct Reader {
     reply_to: ReplyTo,

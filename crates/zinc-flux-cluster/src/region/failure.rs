@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::encode_value;
 
+use super::RegionHost;
 use super::leadership::Leadership;
-use super::{RegionHost, get_group_id};
 use crate::context::{Channel, Context};
+use crate::message::get_group_id;
 
 /// Node values with lower keys hold the history of the region with that ID.
 const NODE_VALUE_KEY_LIMIT: u32 = 1 << 28;

@@ -10,12 +10,14 @@ use bytes::{Buf, BufMut};
 use zinc_flux_ledger::{LinkId, RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::RegionHost;
 use super::leadership::Leadership;
 use super::prefetch::MAX_LINK_COUNT;
 use super::replica::Replica;
-use super::{RegionHost, get_group_id};
 use crate::context::{Channel, Context};
-use crate::{HostEventKind, PacketError};
+use crate::error::PacketError;
+use crate::event::HostEventKind;
+use crate::message::get_group_id;
 
 /// What precedes a frame on [`Channel::Frame`].
 struct FrameAddress {

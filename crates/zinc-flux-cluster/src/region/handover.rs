@@ -8,9 +8,10 @@ use std::time::Duration;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
 
+use super::RegionHost;
 use super::leadership::Leadership;
-use super::{RegionHost, get_group_id};
 use crate::context::Context;
+use crate::message::get_group_id;
 
 /// A leader whose successor has not taken over after this time resumes its ticks.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);

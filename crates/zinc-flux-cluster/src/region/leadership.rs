@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{
-    AppliedRecord, Arrival, CutMarker, DeferrableRecord, LedgerConfig, LinkExchange, RegionId,
-    RegionLeader, RegionState, TickRate,
+    AppliedRecord, Arrival, DeferrableRecord, LedgerConfig, LinkExchange, RegionId, RegionLeader,
+    RegionState, TickRate,
 };
 use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
@@ -18,10 +18,12 @@ use super::cut_pacing::MarkerGate;
 use super::handover::Handover;
 use super::reads::PendingRead;
 use super::writes::WriteQueue;
-use super::{ReconcileStep, RegionRequest, RegionResponse, get_group_id};
 use crate::context::Context;
+use crate::event::HostEventKind;
+use crate::message::{
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
+};
 use crate::request::ReplyTo;
-use crate::{HostEventKind, Response};
 
 /// [`Replication::propose`] or [`Replication::stage_entry`].
 type ProposeFunction = fn(&mut Replication, GroupId, Bytes) -> Result<LogId, GroupError>;
@@ -30,7 +32,7 @@ type ProposeFunction = fn(&mut Replication, GroupId, Bytes) -> Result<LogId, Gro
 pub(super) enum DeferredResponse {
     Ready(RegionResponse),
     /// The result of this read of the committed state.
-    Read(RegionRequest),
+    Read(AnyRegionRequest),
 }
 
 /// A record that is proposed and not yet committed.
@@ -110,25 +112,22 @@ impl Leadership {
         context: &mut Context,
         state: &RegionState,
         reply_to: ReplyTo,
-        request: RegionRequest,
+        request: AnyRegionRequest,
     ) {
+        use AnyRegionRequest::{Peer, Public};
         let result = match request {
-            RegionRequest::TakeCut {
-                epoch,
-                retains_state,
-            } if epoch > state.get_epoch() => {
-                self.marker_gate.observe_marker(CutMarker {
-                    epoch,
-                    retains_state,
-                });
+            Peer(RegionPeerRequest::TakeCut(marker)) if marker.epoch > state.get_epoch() => {
+                self.marker_gate.observe_marker(marker);
                 self.write_queue.push(reply_to, request)
             }
             // A committed cut never changes, so even a deposed leader may report it.
-            RegionRequest::TakeCut { .. }
-            | RegionRequest::ReadCutSnapshot { .. }
-            | RegionRequest::ReadCutSnapshotPart { .. }
-            | RegionRequest::SampleCells { .. }
-            | RegionRequest::GetStatus => {
+            Peer(RegionPeerRequest::TakeCut(_))
+            | Public(
+                RegionRequest::ReadCutSnapshot { .. }
+                | RegionRequest::ReadCutSnapshotPart { .. }
+                | RegionRequest::SampleCells { .. }
+                | RegionRequest::GetStatus,
+            ) => {
                 return self.send_response(
                     context,
                     state,
@@ -138,34 +137,36 @@ impl Leadership {
             }
             // Any other cursor needs a quorum: it may be from a later leader, and a deposed one
             // would rewind it, so that the reader gets commands twice.
-            RegionRequest::ReadChanges {
+            Public(RegionRequest::ReadChanges {
                 cursor: Some(cursor),
                 quantities,
-            } if self
+            }) if self
                 .change_tracker
                 .as_ref()
                 .is_some_and(|tracker| tracker.has_issued(cursor)) =>
             {
                 return self.add_change_reader(context, state, reply_to, Some(cursor), quantities);
             }
-            RegionRequest::ReadAccount(_)
-            | RegionRequest::ReadChanges { .. }
-            | RegionRequest::ReadCells { .. }
-            | RegionRequest::ReadState(_)
-            | RegionRequest::ReadFeed { .. }
-            | RegionRequest::Reconcile(
-                _,
-                ReconcileStep::Inspect
-                | ReconcileStep::PlanOutbound(_)
-                | ReconcileStep::ReadGeneration,
-            ) => self.begin_read(context, reply_to, request),
-            RegionRequest::ExecuteCommands(_)
-            | RegionRequest::SetTickRate(_)
-            | RegionRequest::ResumeTicks
-            | RegionRequest::AddQuantities(_)
-            | RegionRequest::ReconcileLink { .. }
-            | RegionRequest::ReconcileInGeneration(..)
-            | RegionRequest::Reconcile(..) => self.write_queue.push(reply_to, request),
+            Public(
+                RegionRequest::ReadAccount(_)
+                | RegionRequest::ReadChanges { .. }
+                | RegionRequest::ReadCells { .. }
+                | RegionRequest::ReadCut { .. }
+                | RegionRequest::ReadState(_)
+                | RegionRequest::ReadFeed { .. },
+            )
+            | Peer(RegionPeerRequest::InspectBorder(..)) => {
+                self.begin_read(context, reply_to, request)
+            }
+            Public(
+                RegionRequest::ExecuteCommands(_)
+                | RegionRequest::SetTickRate(_)
+                | RegionRequest::ResumeTicks
+                | RegionRequest::ReconcileLink { .. },
+            )
+            | Peer(RegionPeerRequest::AddQuantities(_) | RegionPeerRequest::ReconcileBorder(..)) => {
+                self.write_queue.push(reply_to, request)
+            }
         };
         if let Err(error) = result {
             context.respond(reply_to, Err(error));

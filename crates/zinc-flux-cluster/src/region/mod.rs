@@ -17,7 +17,6 @@ mod prefetch;
 mod reads;
 mod reconcile;
 mod replica;
-mod request;
 mod status;
 mod takeover;
 mod tick;
@@ -30,38 +29,29 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::{AccountId, AccountLookup, RegionId, RegionState};
-use zinc_flux_replication::{GroupEvent, GroupId};
+use zinc_flux_replication::GroupEvent;
 
 use self::backlog::BacklogQueue;
-pub use self::changes::{ChangeCursor, ChangeSet};
 use self::commit_latency::CommitLatency;
 use self::cuts::CutRetention;
 use self::failure::FailureHistory;
 use self::frame_clock::FrameClock;
 use self::frames::FrameRouter;
 pub(crate) use self::reconcile::Reconciler;
-pub use self::reconcile::{LinkDiscrepancy, ReconcileReply, ReconcileStep, ReconciliationReport};
 use self::replica::Replica;
-pub use self::request::{
-    CellRange, CellSample, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse,
-};
-pub use self::status::{DegradedLink, RegionStatus};
 use self::tick::Checkouts;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
-pub(crate) use self::tick_latency::MAX_FAST_TICK_PERIOD;
 use self::tick_latency::TickLatency;
 use crate::context::Context;
+use crate::error::FatalError;
+use crate::event::HostEventKind;
+use crate::message::{
+    AnyRegionRequest, MAX_FAST_TICK_PERIOD, RegionPeerRequest, RegionRequest, get_group_id,
+};
 use crate::request::ReplyTo;
-use crate::{FatalError, HostEventKind};
 
 /// Region timers wake the node only at multiples of this, so that many share one wake-up.
 const TIMER_RESOLUTION_US: u64 = 8000;
-
-/// Returns the Raft group that replicates `region`.
-pub(crate) fn get_group_id(region: RegionId) -> GroupId {
-    GroupId(region.0)
-}
 
 /// The replicas, with the list of those that have work.
 #[derive(Default)]
@@ -200,10 +190,13 @@ impl RegionHost {
         context: &mut Context,
         reply_to: ReplyTo,
         region: RegionId,
-        request: RegionRequest,
+        request: AnyRegionRequest,
     ) -> Result<(), FatalError> {
         // An audit reaches all regions at once. Its cut is read only after the marker is applied.
-        if !matches!(request, RegionRequest::TakeCut { .. }) {
+        if !matches!(
+            request,
+            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(_))
+        ) {
             self.apply_backlog(context, region)?;
         }
         match self.replicas.mark_dirty(region) {
@@ -213,7 +206,10 @@ impl RegionHost {
                 failures,
                 ..
             }) => {
-                if matches!(request, RegionRequest::ResumeTicks) {
+                if matches!(
+                    request,
+                    AnyRegionRequest::Public(RegionRequest::ResumeTicks)
+                ) {
                     failures.clear_failures(context, leadership);
                 }
                 leadership.handle_request(context, state, reply_to, request);
@@ -300,10 +296,6 @@ impl RegionHost {
             .by_region
             .get(&region)
             .map(|replica| &replica.state)
-    }
-
-    pub(crate) fn count_replicas(&self) -> usize {
-        self.replicas.by_region.len()
     }
 
     pub(crate) fn count_leaders(&self) -> usize {

@@ -6,9 +6,10 @@ use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_prefetch::prefetch_struct;
 
+use super::RegionHost;
 use super::replica::Replica;
-use super::{RegionHost, get_group_id};
 use crate::context::Context;
+use crate::message::get_group_id;
 
 /// Further regions would evict the first ones from the CPU cache before their use.
 const MAX_REGION_COUNT: usize = 64;

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use zinc_flux_ledger::{QuantityId, Refusal, RegionState};
 
 use super::leadership::{DeferredResponse, Leadership};
-use super::{
-    CellRange, CellSample, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse, get_group_id,
-};
-use crate::RequestError;
 use crate::context::Context;
+use crate::message::{
+    AnyRegionRequest, CellRange, CellSample, ControlError, MAX_FEED_PAGE_ENTRY_COUNT,
+    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest,
+    RegionResponse, RegionStatus, RequestError, get_group_id,
+};
 use crate::request::ReplyTo;
 
 /// Further reads of one region are refused with `Overloaded`.
@@ -30,7 +30,7 @@ impl Leadership {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        request: RegionRequest,
+        request: AnyRegionRequest,
     ) -> Result<(), RequestError> {
         if self.pending_reads.len() >= MAX_PENDING_READ_COUNT {
             return Err(RequestError::Overloaded);
@@ -61,9 +61,10 @@ impl Leadership {
     pub fn finish_reads(&mut self, context: &mut Context, state: &RegionState, token: u64) {
         while let Some(read) = self.pending_reads.pop_front_if(|read| read.token <= token) {
             match read.response {
-                DeferredResponse::Read(RegionRequest::ReadChanges { cursor, quantities }) => {
-                    self.add_change_reader(context, state, read.reply_to, cursor, quantities)
-                }
+                DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadChanges {
+                    cursor,
+                    quantities,
+                })) => self.add_change_reader(context, state, read.reply_to, cursor, quantities),
                 response => self.send_response(context, state, read.reply_to, response),
             }
         }
@@ -72,9 +73,21 @@ impl Leadership {
     pub fn evaluate_read(
         &self,
         state: &RegionState,
-        request: RegionRequest,
+        request: AnyRegionRequest,
     ) -> Result<RegionResponse, RequestError> {
-        let region = self.region;
+        let request = match request {
+            AnyRegionRequest::Public(request) => request,
+            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker)) => {
+                return read_cut(state, marker.epoch);
+            }
+            AnyRegionRequest::Peer(RegionPeerRequest::InspectBorder(peer, step)) => {
+                let reply = step.evaluate_read(&self.exchange, state, peer)?;
+                return Ok(RegionResponse::ReconcileReply(Box::new(reply)));
+            }
+            AnyRegionRequest::Peer(request) => {
+                return Err(RequestError::Invalid(format!("{request:?} is not a read")));
+            }
+        };
         Ok(match request {
             RegionRequest::ReadAccount(account) => {
                 RegionResponse::Account(state.find_account(account))
@@ -100,14 +113,9 @@ impl Leadership {
                 RegionResponse::Feed(state.read_feed(after_sequence, max_count))
             }
             RegionRequest::GetStatus => {
-                RegionResponse::Status(super::RegionStatus::new(state, Some(self)))
+                RegionResponse::Status(RegionStatus::new(state, Some(self)))
             }
-            RegionRequest::TakeCut { epoch, .. } => {
-                let cut = state
-                    .get_cut(epoch)
-                    .map_err(|_| RequestError::CutEvicted { region, epoch })?;
-                RegionResponse::Cut(Box::new(cut.report.clone()))
-            }
+            RegionRequest::ReadCut { epoch } => read_cut(state, epoch)?,
             RegionRequest::ReadCutSnapshot { epoch } => {
                 RegionResponse::Snapshot(get_cut_snapshot(state, epoch)?.clone())
             }
@@ -117,12 +125,19 @@ impl Leadership {
                 part.truncate(MAX_SNAPSHOT_PART_BYTES);
                 RegionResponse::Snapshot(part)
             }
-            RegionRequest::Reconcile(peer, step) => RegionResponse::ReconcileReply(Box::new(
-                step.evaluate_read(&self.exchange, state, peer)?,
-            )),
             request => unreachable!("{request:?} is not a read"),
         })
     }
+}
+
+fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestError> {
+    let region = state.get_id();
+    if !(1..=state.get_epoch()).contains(&epoch) {
+        let message = format!("no audit has epoch {epoch} in region {region}");
+        return Err(ControlError::NotFound(message).into());
+    }
+    let cut = (state.get_cut(epoch)).map_err(|_| RequestError::CutEvicted { region, epoch })?;
+    Ok(RegionResponse::Cut(Box::new(cut.report.clone())))
 }
 
 fn get_cut_snapshot(state: &RegionState, epoch: u64) -> Result<&Bytes, RequestError> {

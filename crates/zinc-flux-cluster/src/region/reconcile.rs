@@ -6,80 +6,22 @@
 //! steps of a paused or partitioned coordinator fail once another attempt has begun.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{
-    LinkExchange, LinkId, QuantityId, ReceiverState, Reconciliation, RegionId, RegionLeader,
-    RegionState,
+    LinkExchange, LinkId, QuantityId, Reconciliation, RegionId, RegionLeader, RegionState,
 };
 
 use super::leadership::DeferredResponse;
-use super::{RegionRequest, RegionResponse, get_group_id};
 use crate::context::Context;
-use crate::control::ControlError;
-use crate::request::{Destination, ReplyTo, Requester};
-use crate::{Request, RequestError, RequestId, RequestResult, Response};
+use crate::message::{
+    AnyRequest, ControlError, Destination, LinkDiscrepancy, ReconcileReply, ReconcileStep,
+    ReconciliationReport, RegionPeerRequest, RegionResponse, RequestError, RequestId,
+    RequestResult, Response, get_group_id,
+};
+use crate::request::{ReplyTo, Requester};
 
-/// What the reconciliation of one border changed or would change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReconciliationReport {
-    /// Whether either region had halted the border. If not, there is nothing to reconcile.
-    pub was_halted: bool,
-    /// Whether the border was resumed; false for a dry run.
-    pub is_applied: bool,
-    /// The differences that are logged as sources or sinks.
-    pub discrepancies: Vec<LinkDiscrepancy>,
-}
-
-/// Units of one quantity that a fault duplicated or lost on one link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkDiscrepancy {
-    /// The link's sender.
-    pub from: RegionId,
-    /// The link's receiver.
-    pub to: RegionId,
-    /// The affected quantity.
-    pub quantity: QuantityId,
-    /// Units that the receiver applied and the sender no longer records as sent.
-    pub source_total: u128,
-    /// Units that the receiver acknowledged and no longer holds.
-    pub sink_total: u128,
-}
-
-/// What the coordinator asks of one end of the border.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ReconcileStep {
-    /// Returns `Border`.
-    Inspect,
-    /// Halts the receiving end, so that its counters stop changing. Returns `Border`.
-    HaltInbound,
-    /// Compares the sending end with the receiver's counters. Returns `Plan`.
-    PlanOutbound(Box<ReceiverState>),
-    /// Like `PlanOutbound`, and logs the result.
-    ResumeOutbound(Box<ReceiverState>),
-    /// Resumes the receiving end. Returns `Resumed`.
-    ResumeInbound(Box<Reconciliation>),
-    /// Returns `Generation`.
-    ReadGeneration,
-}
-
-/// The result of a [`ReconcileStep`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the variants document their fields")]
-pub enum ReconcileReply {
-    /// The receiving end's `applied` counters, and which of this region's ends are halted.
-    Border {
-        applied: ReceiverState,
-        is_inbound_halted: bool,
-        is_outbound_halted: bool,
-    },
-    /// The discrepancies of the sending end.
-    Plan(Reconciliation),
-    /// The receiving end runs again.
-    Resumed,
-    /// The link's generation in this region.
-    Generation(u32),
-}
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn find_link(state: &RegionState, peer: RegionId) -> Result<LinkId, RequestError> {
     let describe = || {
@@ -118,17 +60,16 @@ impl ReconcileStep {
         })
     }
 
-    /// A coordinator of version 0.1 sends no `expected_generation`.
     pub(super) fn execute_write(
         self,
         leader: &mut RegionLeader,
         state: &RegionState,
         peer: RegionId,
-        expected_generation: Option<u32>,
+        expected_generation: u32,
     ) -> Result<DeferredResponse, RequestError> {
         let link = find_link(state, peer)?;
         let generation = (leader.get_link_generation(link)).map_err(RequestError::from_invalid)?;
-        if expected_generation.is_some_and(|expected| expected != generation) {
+        if expected_generation != generation {
             return Err(RequestError::Control(ControlError::Unavailable(format!(
                 "another reconciliation changed the link of region {} to region {peer}; retry",
                 state.get_id()
@@ -136,7 +77,8 @@ impl ReconcileStep {
         }
         let defer_reply =
             |reply| DeferredResponse::Ready(RegionResponse::ReconcileReply(Box::new(reply)));
-        let defer_read = |step| DeferredResponse::Read(RegionRequest::Reconcile(peer, step));
+        let defer_read =
+            |step| DeferredResponse::Read(RegionPeerRequest::InspectBorder(peer, step).into());
         let response = match self {
             Self::HaltInbound => leader
                 .begin_reconciliation(link)
@@ -217,14 +159,14 @@ impl ReconcileTask {
         Some((1 - sending_side, step))
     }
 
-    fn build_request(&mut self, side: usize, step: ReconcileStep) -> RegionRequest {
+    fn build_request(&mut self, side: usize, step: ReconcileStep) -> RegionPeerRequest {
         let peer = self.regions[1 - side];
         // Once the generation of `side` is known, every step is a write, which increments it.
         let Some(generation) = self.generations[side] else {
-            return RegionRequest::Reconcile(peer, step);
+            return RegionPeerRequest::InspectBorder(peer, step);
         };
         self.generations[side] = Some(generation.wrapping_add(1));
-        RegionRequest::ReconcileInGeneration(peer, step, generation)
+        RegionPeerRequest::ReconcileBorder(peer, step, generation)
     }
 
     fn record_discrepancies(&mut self, from: RegionId, to: RegionId, plan: &Reconciliation) {
@@ -305,16 +247,59 @@ impl Reconciler {
         step: ReconcileStep,
     ) {
         let (region, request) = (task.regions[side], task.build_request(side, step));
-        let (destination, timeout) = (
-            Destination::Leader(get_group_id(region)),
-            request.get_timeout(),
-        );
         let id = context.send_request_as(
             Requester::Reconciler,
-            destination,
-            Request::Region(region, request),
-            timeout,
+            Destination::Leader(get_group_id(region)),
+            AnyRequest::Region(region, request.into()),
+            STEP_TIMEOUT,
         );
         self.tasks.insert(id, (side, task));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_ledger::world::{CellLayout, GridLayout, Topology, WorldDefinition};
+    use zinc_flux_ledger::{LedgerConfig, QuantityDefinition, RegionContents, TickRate};
+
+    use super::*;
+
+    #[test]
+    fn repeated_halt_refuses_the_last_step_of_an_earlier_attempt() {
+        let grid = GridLayout {
+            topology: Topology::Grid,
+            column_count: 2,
+            row_count: 1,
+            cells: CellLayout::Rectangle {
+                width: 2,
+                height: 2,
+            },
+        };
+        let (quantities, tick_rate) = (
+            vec![QuantityDefinition::new("ore")],
+            TickRate::from_hz(60.0),
+        );
+        let world =
+            WorldDefinition::generate("pair", quantities, &grid, tick_rate.unwrap()).unwrap();
+        let definition = &world.get_region_definition(RegionId(0)).unwrap();
+        let mut state = RegionState::new(definition, RegionContents::default()).unwrap();
+        let mut leader = RegionLeader::new(&state, LedgerConfig::default());
+        // Returns whether the step was accepted, and whether the link is halted after it.
+        let mut commit_step = |step: ReconcileStep, generation| {
+            let result = step.execute_write(&mut leader, &state, RegionId(1), generation);
+            if let Some(record) = leader.take_record() {
+                state
+                    .apply_record(state.get_applied_index() + 1, &record)
+                    .unwrap();
+            }
+            let exchange = LinkExchange::new(&state, LedgerConfig::default(), 1);
+            let status = exchange.get_link_status(&state, LinkId(0));
+            (result.is_ok(), status.inbound_halt.is_some())
+        };
+        let resume = || ReconcileStep::ResumeInbound(Box::default());
+        assert_eq!(commit_step(ReconcileStep::HaltInbound, 0), (true, true));
+        assert_eq!(commit_step(ReconcileStep::HaltInbound, 1), (true, true));
+        assert_eq!(commit_step(resume(), 1), (false, true));
+        assert_eq!(commit_step(resume(), 2), (true, false));
     }
 }

@@ -9,15 +9,16 @@ use std::time::Duration;
 use zinc_flux_ledger::RegionState;
 use zinc_flux_replication::LogId;
 
+use super::NodeCondition;
 use super::backlog::Backlog;
 use super::cut_pacing::SnapshotPacer;
 use super::failure::FailureHistory;
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
 use super::takeover::TakeoverBudget;
-use super::{NodeCondition, get_group_id};
 use crate::context::Context;
-use crate::{CommitId, CommitOutcome, HostEventKind};
+use crate::event::{CommitId, CommitOutcome, HostEventKind};
+use crate::message::get_group_id;
 
 /// A tick is expected to commit within this time after it is due.
 const COMMIT_DELAY_MARGIN: Duration = Duration::from_millis(50);

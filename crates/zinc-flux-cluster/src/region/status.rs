@@ -1,52 +1,16 @@
-//! What operators and the directory see of one region.
+//! What the control plane sees of this node's regions.
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{
-    LinkStatus, Location, QuantityId, Refusal, RegionId, RegionState, TickRate,
-};
+use zinc_flux_ledger::{LinkStatus, Location, Refusal, RegionId, RegionState};
+
+use zinc_flux_replication::NodeId;
 
 use super::RegionHost;
 use super::leadership::Leadership;
-
-/// One replica's view of its region. It may lag, and it is small while the region is healthy.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RegionStatus {
-    /// Whether the reporting replica acts as the leader.
-    pub is_leader: bool,
-    /// The number of the latest committed tick.
-    pub tick: u64,
-    /// The committed tick rate.
-    pub tick_rate: TickRate,
-    /// The smoothed duration of one tick on the leader.
-    pub tick_cost: Duration,
-    /// The number of quantities in the region's registry.
-    pub quantity_count: u16,
-    /// The number of resident accounts.
-    pub account_count: u32,
-    /// The highest ratio of escrow to its bound, over all outbound links and quantities.
-    pub escrow_fraction: f32,
-    /// Whether repeated physics failures have paused the region's ticks.
-    pub is_paused: bool,
-    /// The borders that are throttled, halted or blocked.
-    pub degraded_links: Vec<DegradedLink>,
-}
-
-/// A border whose transfers are limited or stopped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DegradedLink {
-    /// The region on the other side.
-    pub peer: RegionId,
-    /// The quantities whose escrow bound refused outflow in the latest tick.
-    pub throttled_quantities: Vec<QuantityId>,
-    /// Whether the border is halted until an operator reconciles it.
-    pub is_halted: bool,
-    /// The cell and quantity that the inbound frame would overflow.
-    pub overflowing_cell: Option<(u32, QuantityId)>,
-    /// Why the inbound backlog stays in escrow, whether a cell or an account would overflow.
-    pub credit_refusal: Option<Refusal>,
-}
+use crate::context::Context;
+use crate::local_regions::LocalRegions;
+use crate::message::{DegradedLink, RegionStatus};
 
 impl RegionStatus {
     pub(super) fn new(state: &RegionState, leadership: Option<&Leadership>) -> Self {
@@ -91,12 +55,32 @@ impl DegradedLink {
     }
 }
 
-impl RegionHost {
-    pub(crate) fn get_status(&self, region: RegionId) -> Option<RegionStatus> {
+impl LocalRegions for RegionHost {
+    fn start_world(&mut self) {
+        self.set_world_running(true);
+    }
+
+    fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId) {
+        self.begin_handover(context, region, Some(successor));
+    }
+
+    fn count_replicas(&self) -> usize {
+        self.replicas.by_region.len()
+    }
+
+    fn get_status(&self, region: RegionId) -> Option<RegionStatus> {
         let replica = self.replicas.by_region.get(&region)?;
         Some(RegionStatus::new(
             &replica.state,
             replica.leadership.as_deref(),
         ))
+    }
+
+    fn get_epoch(&self, region: RegionId) -> u64 {
+        self.get_state(region).map_or(0, RegionState::get_epoch)
+    }
+
+    fn get_tick_latency(&self, now: Duration) -> Option<Duration> {
+        self.tick_latency.get_tail(now)
     }
 }

@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-/// Ticks with a longer period are not measured.
-pub(crate) const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// One sample in this many exceeds a window's tail.
 const TAIL_DIVISOR: u32 = 20;

@@ -6,13 +6,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zinc_flux_ledger::{CutMarker, RegionLeader, RegionState};
+use zinc_flux_ledger::{RegionLeader, RegionState};
 use zinc_flux_replication::Replication;
 
 use super::leadership::{DeferredResponse, Leadership};
-use super::{MAX_BATCH_COMMAND_COUNT, RegionRequest, RegionResponse};
-use crate::RequestError;
 use crate::context::Context;
+use crate::message::AnyRegionRequest::{Peer, Public};
+use crate::message::{
+    AnyRegionRequest, MAX_BATCH_COMMAND_COUNT, RegionPeerRequest, RegionRequest, RegionResponse,
+    RequestError,
+};
 use crate::request::ReplyTo;
 
 /// A write is refused with `Overloaded` while the region's queue holds this much.
@@ -30,14 +33,18 @@ const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
 /// The writes that wait for an open tick to end, or for earlier records to commit.
 #[derive(Default)]
 pub(super) struct WriteQueue {
-    requests: VecDeque<(ReplyTo, RegionRequest, usize)>,
+    requests: VecDeque<(ReplyTo, AnyRegionRequest, usize)>,
     byte_count: usize,
 }
 
 impl WriteQueue {
-    pub fn push(&mut self, reply_to: ReplyTo, request: RegionRequest) -> Result<(), RequestError> {
+    pub fn push(
+        &mut self,
+        reply_to: ReplyTo,
+        request: AnyRegionRequest,
+    ) -> Result<(), RequestError> {
         let commands = match &request {
-            RegionRequest::ExecuteCommands(commands) => commands.as_slice(),
+            Public(RegionRequest::ExecuteCommands(commands)) => commands.as_slice(),
             _ => &[],
         };
         if commands.len() > MAX_BATCH_COMMAND_COUNT {
@@ -55,7 +62,7 @@ impl WriteQueue {
         Ok(())
     }
 
-    fn pop(&mut self) -> Option<(ReplyTo, RegionRequest)> {
+    fn pop(&mut self) -> Option<(ReplyTo, AnyRegionRequest)> {
         let (reply_to, request, byte_count) = self.requests.pop_front()?;
         self.byte_count -= byte_count;
         Some((reply_to, request))
@@ -139,11 +146,11 @@ impl Leadership {
 fn execute_write(
     leader: &mut RegionLeader,
     state: &RegionState,
-    request: RegionRequest,
+    request: AnyRegionRequest,
     unix_time_ms: u64,
 ) -> Result<DeferredResponse, RequestError> {
     match request {
-        RegionRequest::ExecuteCommands(commands) => {
+        Public(RegionRequest::ExecuteCommands(commands)) => {
             let results = commands
                 .iter()
                 .map(|command| leader.execute_command(command, unix_time_ms));
@@ -151,24 +158,15 @@ fn execute_write(
                 results.collect(),
             )));
         }
-        RegionRequest::TakeCut {
-            epoch,
-            retains_state,
-        } => {
-            leader.append_marker(CutMarker {
-                epoch,
-                retains_state,
-            });
+        Peer(RegionPeerRequest::TakeCut(marker)) => {
+            leader.append_marker(marker);
             return Ok(DeferredResponse::Read(request));
         }
-        RegionRequest::Reconcile(peer, step) => {
-            return step.execute_write(leader, state, peer, None);
+        Peer(RegionPeerRequest::ReconcileBorder(peer, step, generation)) => {
+            return step.execute_write(leader, state, peer, generation);
         }
-        RegionRequest::ReconcileInGeneration(peer, step, generation) => {
-            return step.execute_write(leader, state, peer, Some(generation));
-        }
-        RegionRequest::SetTickRate(tick_rate) => leader.set_tick_rate(tick_rate),
-        RegionRequest::AddQuantities(entries) => {
+        Public(RegionRequest::SetTickRate(tick_rate)) => leader.set_tick_rate(tick_rate),
+        Peer(RegionPeerRequest::AddQuantities(entries)) => {
             let (registry, bounds): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
             for (index, bound) in bounds.into_iter().enumerate() {
                 leader

@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_replication::{GroupId, NodeId};
 
-use super::{Request, RequestError, RequestId, RequestMessage, RequestResult, Response};
+use super::RequestMessage;
 use crate::context::Context;
-use crate::control::ControlResponse;
-use crate::region::RegionResponse;
+use crate::message::{
+    AnyRequest, ControlResponse, RegionResponse, RequestError, RequestId, RequestResult, Response,
+};
 
 /// Requests beyond this many unanswered ones are refused with [`RequestError::Overloaded`].
 const MAX_IN_PROGRESS_COUNT: usize = 65_536;
@@ -31,7 +32,7 @@ pub(crate) struct InboundRequest {
     pub(crate) reply_to: ReplyTo,
     /// The group that this node must lead to serve the request.
     pub(crate) group: Option<GroupId>,
-    pub(crate) request: Request,
+    pub(crate) request: AnyRequest,
 }
 
 /// The dispatch queue and the state that suppresses duplicates.

@@ -8,11 +8,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
-use super::{
-    Destination, InboundRequest, ReplyTo, Request, RequestError, RequestId, RequestMessage,
-    RequestResult,
-};
+use super::{InboundRequest, ReplyTo, RequestMessage};
 use crate::context::Context;
+use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult};
 
 /// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
 pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
@@ -44,7 +42,7 @@ pub(crate) enum Requester {
 struct PendingRequest {
     requester: Requester,
     destination: Destination,
-    request: Request,
+    request: AnyRequest,
     command_bytes: usize,
     start_time: Duration,
     deadline: Duration,
@@ -164,7 +162,7 @@ impl Context {
     pub(crate) fn send_request(
         &mut self,
         destination: Destination,
-        request: Request,
+        request: AnyRequest,
         timeout: Duration,
     ) -> RequestId {
         self.send_request_as(Requester::Control, destination, request, timeout)
@@ -175,13 +173,13 @@ impl Context {
         &mut self,
         requester: Requester,
         destination: Destination,
-        request: Request,
+        request: AnyRequest,
         timeout: Duration,
     ) -> RequestId {
         let requests = &mut self.outbound_requests;
         let start_time = self.now.monotonic;
         let command_bytes = match &request {
-            Request::Region(_, request) => request.estimate_command_bytes(),
+            AnyRequest::Region(_, request) => request.estimate_command_bytes(),
             _ => 0,
         };
         let has_capacity = requests.pending.len() < MAX_PENDING_REQUEST_COUNT

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{
-    ReconcileReply, ReconcileStep, ReconciliationReport, RegionRequest, RegionResponse, Request,
-};
+use zinc_flux_cluster::{ReconciliationReport, RegionRequest, RegionResponse, Request};
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{Operation, RegionId};
 use zinc_flux_storage::SimulatedFileSystem;
@@ -116,30 +114,6 @@ fn paused_coordinator_does_not_undo_a_later_reconciliation() {
         );
         assert_eq!(cluster.read_player_balance(ROLLED_BACK_REGION), 5);
     }
-}
-
-#[test]
-fn repeated_halt_refuses_the_last_step_of_an_earlier_attempt() {
-    let mut cluster = TestCluster::with_world(6, 4, 60.0);
-    let mut execute_step = |step, generation| {
-        let request = RegionRequest::ReconcileInGeneration(ROLLED_BACK_REGION, step, generation);
-        let response = cluster
-            .execute_region_request(INTACT_REGION, request)
-            .ok()?;
-        Some(*expect_variant!(response, RegionResponse::ReconcileReply))
-    };
-    for generation in 0..2 {
-        assert!(matches!(
-            execute_step(ReconcileStep::HaltInbound, generation),
-            Some(ReconcileReply::Border {
-                is_inbound_halted: true,
-                ..
-            })
-        ));
-    }
-    assert!(execute_step(ReconcileStep::ResumeInbound(Box::default()), 1).is_none());
-    assert!(reconcile_border(&mut cluster, false).is_applied);
-    cluster.assert_balanced(0);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, RegionStatus, RegionTick, Request};
+use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::{RegionStatus, RegionTick, Request};
 use zinc_flux_ledger::{LinkId, QuantityDefinition, RegionId};
 
 use crate::harness::{ORE, TestCluster};
@@ -68,9 +69,14 @@ fn escrow_fraction_includes_the_latest_tick() {
 fn only_refused_quantities_are_throttled_after_an_acknowledgement() {
     let mut cluster = start_world(1, 2);
     cluster.is_ticking = false;
-    let registry = ["ore", "gems"].map(|name| (QuantityDefinition::new(name), BOUND));
-    let request = Request::Region(REGION, RegionRequest::AddQuantities(registry.into()));
-    cluster.execute_request(0, request).unwrap();
+    let request = ControlRequest::AddQuantity {
+        definition: QuantityDefinition::new("gems"),
+        escrow_bound: BOUND,
+    };
+    cluster
+        .execute_request(0, Request::Control(request))
+        .unwrap();
+    cluster.run_for(Duration::from_secs(1));
     commit_tick(&mut cluster, |tick| {
         tick.set_link_bound(LINK, ORE, BOUND).unwrap()
     });

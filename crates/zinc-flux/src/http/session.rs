@@ -1,7 +1,6 @@
 //! The server's shared state, and the authenticated caller of one request.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use axum::http::header::AUTHORIZATION;
@@ -35,8 +34,6 @@ pub(super) struct ServerState {
     pub response_bytes: Quota,
     pub streams: Quota,
     pub metrics: HttpMetrics,
-    /// The highest epoch that the directory is known to have audited.
-    pub audited_epoch: AtomicU64,
     bootstrap_token_hash: Option<[u8; 32]>,
     rate_limiter: RateLimiter,
     bulk_reads: Semaphore,
@@ -52,7 +49,6 @@ impl ServerState {
             response_bytes: Quota::new("max_buffered_bytes", limits.max_buffered_bytes),
             streams: Quota::new("max_stream_count", limits.max_stream_count),
             metrics: HttpMetrics::default(),
-            audited_epoch: AtomicU64::new(0),
             bootstrap_token_hash: config
                 .bootstrap_token
                 .as_deref()

@@ -6,16 +6,17 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::{AuditVerdict, CutAuditor, CutReport};
+use zinc_flux_ledger::{CutMarker, RegionId};
 use zinc_flux_replication::{GroupId, encode_value};
 
+use crate::config::Now;
 use crate::context::Context;
-use crate::control::{AuditRecord, ClusterView, ControlResponse};
-use crate::request::{Destination, ReplyTo};
-use crate::{
-    Now, RegionRequest, RegionResponse, Request, RequestError, RequestId, RequestResult, Response,
+use crate::message::{
+    AnyRequest, AuditRecord, ClusterView, ControlResponse, Destination, RegionPeerRequest,
+    RegionResponse, RequestError, RequestId, RequestResult, Response,
 };
+use crate::request::ReplyTo;
 
 /// A region that does not report within this time makes the audit incomplete.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -144,13 +145,13 @@ impl AuditCoordinator {
         let batch_length = region_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_LENGTH);
         let end = region_count.min(collection.requested_count + batch_length);
         for id in collection.requested_count as u32..end as u32 {
-            let request = RegionRequest::TakeCut {
+            let request = RegionPeerRequest::TakeCut(CutMarker {
                 epoch: collection.epoch,
                 retains_state: callers.retains_state,
-            };
+            });
             let request_id = context.send_request(
                 Destination::Leader(GroupId(id)),
-                Request::Region(RegionId(id), request),
+                AnyRequest::Region(RegionId(id), request.into()),
                 REPORT_TIMEOUT,
             );
             collection.pending_requests.insert(request_id, RegionId(id));

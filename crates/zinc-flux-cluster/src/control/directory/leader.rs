@@ -10,12 +10,14 @@ use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 use super::audit::AuditCoordinator;
 use super::scheduler::Scheduler;
 use super::state::{DirectoryCommand, DirectoryState};
-use crate::RequestError;
 use crate::context::Context;
 use crate::control::observations::Observations;
-use crate::control::protocol::{NodeReport, PeerRequest, PeerResponse};
-use crate::control::view_pages::ViewUpdate;
-use crate::control::{ClusterView, ControlRequest, NodeDescriptor, Outcome, send_outcome};
+use crate::control::protocol::{Outcome, send_outcome};
+use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
+use crate::message::view_pages::ViewUpdate;
+use crate::message::{
+    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, RequestError,
+};
 use crate::request::ReplyTo;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,7 +34,7 @@ pub(super) struct DirectoryLeader {
     pub audits: AuditCoordinator,
     pub scheduler: Scheduler,
     /// The requests that are answered when the entry with this ID is applied.
-    waiters: BTreeMap<LogId, (ReplyTo, ControlRequest)>,
+    waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
     next_round_time: Duration,
     round_count: u64,
     push_queue: BTreeSet<NodeId>,
@@ -105,10 +107,12 @@ impl DirectoryLeader {
     fn run_round(&mut self, context: &mut Context, view: &ClusterView) {
         let changes = self.scheduler.plan_changes(view, &self.observations);
         // A plan made before an operator's move is applied would overwrite that move.
-        let is_move_pending = self
-            .waiters
-            .values()
-            .any(|(_, request)| matches!(request, ControlRequest::MoveRegion { .. }));
+        let is_move_pending = self.waiters.values().any(|(_, request)| {
+            matches!(
+                request,
+                AnyControlRequest::Public(ControlRequest::MoveRegion { .. })
+            )
+        });
         if !changes.is_empty() && !is_move_pending {
             tracing::info!(group_count = changes.len(), "changing placement");
             propose_command(
@@ -206,7 +210,7 @@ impl DirectoryLeader {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        request: ControlRequest,
+        request: AnyControlRequest,
         command: &DirectoryCommand,
     ) {
         if let Some(log_id) = propose_command(context, command) {

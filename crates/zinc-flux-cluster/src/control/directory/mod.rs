@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use zinc_flux_replication::{GroupEvent, GroupId, encode_value};
 
-use super::{ControlRequest, send_outcome};
 use crate::context::Context;
+use crate::control::protocol::send_outcome;
+use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
-use crate::{RequestError, RequestId, RequestResult};
 use leader::DirectoryLeader;
 pub(super) use state::DirectoryState;
 
@@ -66,7 +66,7 @@ impl Directory {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        request: ControlRequest,
+        request: AnyControlRequest,
     ) {
         match &mut self.leader {
             Some(leader) => {

@@ -11,8 +11,8 @@ use zinc_flux_replication::{GroupId, NodeId};
 use super::slow_nodes::SlowNodes;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::placement::{Availability, Planner, REPLICA_COUNT, RegionLoad, Topology};
-use crate::control::protocol::Directive;
-use crate::control::{ClusterView, MemberState, ReplicaNodes};
+use crate::message::peer::Directive;
+use crate::message::{ClusterView, MemberState, ReplicaNodes};
 use crate::request::compute_backoff;
 
 /// The silence after which a node's replicas are replaced. An ordinary restart is shorter.

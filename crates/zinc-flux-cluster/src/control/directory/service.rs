@@ -11,10 +11,12 @@ use crate::context::Context;
 use crate::control::placement::{
     REPLICA_COUNT, Topology, choose_directory_nodes, form_replica_sets,
 };
-use crate::control::protocol::{PeerRequest, format_nodes};
-use crate::control::{
+use crate::control::protocol::{Outcome, format_nodes};
+use crate::message::AnyControlRequest::{self, Peer, Public};
+use crate::message::peer::PeerRequest;
+use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
-    MemberState, Outcome, ReplicaNodes, WorldPlan,
+    MemberState, ReplicaNodes, WorldPlan,
 };
 use crate::request::ReplyTo;
 
@@ -24,20 +26,18 @@ impl DirectoryLeader {
         context: &mut Context,
         state: &DirectoryState,
         reply_to: ReplyTo,
-        request: ControlRequest,
+        request: AnyControlRequest,
     ) -> Outcome {
         self.observations.now = context.now.monotonic;
         let view = &state.view;
         let command = match request {
-            ControlRequest::Peer(PeerRequest::SubmitReport(descriptor, report)) => {
+            Peer(PeerRequest::SubmitReport(descriptor, report)) => {
                 return self.handle_report(context, state, reply_to.node, *descriptor, report);
             }
-            ControlRequest::Peer(PeerRequest::PlaceWorld(ref plan))
-                if !state.check_plan(plan)? =>
-            {
+            Peer(PeerRequest::PlaceWorld(ref plan)) if !state.check_plan(plan)? => {
                 self.plan_world(context, view, plan)?
             }
-            ControlRequest::Audit { retains_state } => {
+            Public(ControlRequest::Audit { retains_state }) => {
                 view.require_running()?;
                 if retains_state {
                     self.scheduler.pause_balancing(context.now.monotonic);
@@ -45,19 +45,23 @@ impl DirectoryLeader {
                 self.audits.enqueue_caller(reply_to, retains_state);
                 return Ok(None);
             }
-            ControlRequest::GetWorldDefinition => DirectoryCommand::ConfirmLeadership,
-            ControlRequest::SetMemberState { node, state } => {
+            Public(ControlRequest::GetWorldDefinition) => DirectoryCommand::ConfirmLeadership,
+            Public(ControlRequest::SetMemberState { node, state }) => {
                 self.plan_member_state(view, node, state)?
             }
-            ControlRequest::MoveRegion { region, ref nodes } => {
+            Public(ControlRequest::MoveRegion { region, ref nodes }) => {
                 self.plan_move(view, GroupId(region.0), nodes)?
             }
-            ControlRequest::AddQuantity {
+            Public(ControlRequest::AddQuantity {
                 ref definition,
                 escrow_bound,
-            } => DirectoryCommand::AddQuantity(definition.clone(), escrow_bound),
-            ControlRequest::CreateToken(ref token) => DirectoryCommand::CreateToken(token.clone()),
-            ControlRequest::RevokeToken(ref name) => DirectoryCommand::RevokeToken(name.clone()),
+            }) => DirectoryCommand::AddQuantity(definition.clone(), escrow_bound),
+            Public(ControlRequest::CreateToken(ref token)) => {
+                DirectoryCommand::CreateToken(token.clone())
+            }
+            Public(ControlRequest::RevokeToken(ref name)) => {
+                DirectoryCommand::RevokeToken(name.clone())
+            }
             _ => return self.build_response(state, &request).map(Some),
         };
         self.propose_for_request(context, reply_to, request, &command);
@@ -68,15 +72,14 @@ impl DirectoryLeader {
     pub fn build_response(
         &self,
         state: &DirectoryState,
-        request: &ControlRequest,
+        request: &AnyControlRequest,
     ) -> Result<ControlResponse, ControlError> {
         let (view, observations) = (&state.view, &self.observations);
         let region_groups = view
             .iter_groups()
             .filter(|&(group, _)| group != GroupId::DIRECTORY);
         Ok(match request {
-            ControlRequest::GetCreationProgress
-            | ControlRequest::Peer(PeerRequest::PlaceWorld(_)) => {
+            Public(ControlRequest::GetCreationProgress) | Peer(PeerRequest::PlaceWorld(_)) => {
                 let is_running = view.is_running();
                 let missing_groups = region_groups.filter(|&(group, nodes)| {
                     !is_running && !observations.is_placed_on(group, nodes)
@@ -87,32 +90,32 @@ impl DirectoryLeader {
                     missing_regions,
                 })
             }
-            ControlRequest::Peer(PeerRequest::GetStatus) => {
+            Peer(PeerRequest::GetStatus) => {
                 let last_audit = state.audits.back().cloned();
                 ControlResponse::Status(Arc::new(ClusterStatus {
                     last_audit,
                     ..observations.build_status(view)
                 }))
             }
-            ControlRequest::GetWorldDefinition => {
+            Public(ControlRequest::GetWorldDefinition) => {
                 ControlResponse::WorldDefinition(Arc::new(state.build_definition()?))
             }
-            ControlRequest::ListAudits { max_count } => {
+            Public(ControlRequest::ListAudits { max_count }) => {
                 let first_index = state.audits.len().saturating_sub(*max_count as usize);
                 ControlResponse::Audits(state.audits.range(first_index..).cloned().collect())
             }
-            ControlRequest::SetMemberState { node, .. } => ControlResponse::Member {
+            Public(ControlRequest::SetMemberState { node, .. }) => ControlResponse::Member {
                 state: view.get_member(*node)?.state,
                 replica_count: self.count_replicas(view, *node),
             },
-            ControlRequest::MoveRegion { region, .. } => {
+            Public(ControlRequest::MoveRegion { region, .. }) => {
                 let nodes = view.get_group_nodes(GroupId(region.0))?;
                 ControlResponse::Move {
                     nodes: nodes.to_vec(),
                     is_complete: observations.is_settled_on(GroupId(region.0), nodes),
                 }
             }
-            ControlRequest::AddQuantity { definition, .. } => {
+            Public(ControlRequest::AddQuantity { definition, .. }) => {
                 let id = view
                     .get_quantities()
                     .iter()

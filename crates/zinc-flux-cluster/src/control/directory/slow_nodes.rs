@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use zinc_flux_replication::{GroupId, NodeId};
 
-use crate::control::ClusterView;
 use crate::control::observations::Observations;
 use crate::control::placement::Planner;
-use crate::region::MAX_FAST_TICK_PERIOD;
+use crate::message::{ClusterView, MAX_FAST_TICK_PERIOD};
 use crate::request::compute_backoff;
 
 /// A slow node's delay exceeds this multiple of the median node's.

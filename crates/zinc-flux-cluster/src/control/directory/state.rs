@@ -14,8 +14,8 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 use zinc_flux_storage::FORMAT_VERSION;
 
 use crate::control::placement::{REPLICA_COUNT, Topology};
-use crate::control::view_pages::PageKey;
-use crate::control::{
+use crate::message::view_pages::PageKey;
+use crate::message::{
     AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor, RegionPlacement,
     ReplicaNodes, TokenRecord, WorldPlan, WorldSummary,
 };

@@ -7,7 +7,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 
 use super::planner::NodeLoad;
 use super::{Planner, REPLICA_COUNT, rotate_to_leader};
-use crate::control::ReplicaNodes;
+use crate::message::ReplicaNodes;
 
 /// The smallest difference in tick load, in cores, that justifies a move. Below it, spreading fast
 /// regions costs more in wake-ups and syncs than it relieves.

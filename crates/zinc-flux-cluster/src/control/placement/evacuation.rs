@@ -9,7 +9,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 
 use super::balance::{MIN_RELATIVE_GAP, MIN_TICK_LOAD_GAP};
 use super::{Planner, REPLICA_COUNT, rotate_to_leader};
-use crate::control::ReplicaNodes;
+use crate::message::ReplicaNodes;
 
 /// The load in cores that a directory replica counts for, so that it loses a tie between idle nodes.
 const DIRECTORY_LOAD: f64 = 0.01;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use zinc_flux_replication::NodeId;
 
 use super::{REPLICA_COUNT, Topology, rotate_to_leader};
-use crate::control::ReplicaNodes;
+use crate::message::ReplicaNodes;
 
 /// Divides `nodes` into replica sets and returns each node's set, with that node first.
 ///

@@ -18,7 +18,7 @@ pub(super) use topology::Topology;
 
 use zinc_flux_replication::NodeId;
 
-use super::ReplicaNodes;
+use crate::message::ReplicaNodes;
 
 /// The number of replicas of each group in a world of several nodes.
 pub(super) const REPLICA_COUNT: usize = 3;

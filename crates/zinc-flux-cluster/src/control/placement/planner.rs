@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{REPLICA_COUNT, Topology, is_same_node_set, rotate_to_leader};
-use crate::control::{ClusterView, ReplicaNodes};
+use crate::message::{ClusterView, ReplicaNodes};
 
 /// What placement may do with a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

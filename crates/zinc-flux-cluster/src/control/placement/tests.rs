@@ -4,7 +4,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::GroupId;
 
 use super::*;
-use crate::control::{ClusterView, Member, MemberState, NodeDescriptor, RegionPlacement};
+use crate::message::{ClusterView, Member, MemberState, NodeDescriptor, RegionPlacement};
 
 /// A ring of regions, placed in consecutive blocks.
 struct Scenario {

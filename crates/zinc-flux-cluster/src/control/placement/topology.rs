@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_replication::NodeId;
 
 use super::REPLICA_COUNT;
-use crate::control::{Member, ReplicaNodes};
+use crate::message::{Member, ReplicaNodes};
 
 /// The indexes of a node's machine and rack. A machine without a rack is a rack of its own.
 #[derive(Clone, Copy)]

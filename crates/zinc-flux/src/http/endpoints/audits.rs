@@ -1,12 +1,9 @@
 //! Audits and the state of regions at their cuts.
 
 use std::io;
-use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
@@ -21,7 +18,7 @@ use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
 
-use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
+use super::{ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
 
 /// Takes and checks a cut. `retains_state` also needs the `admin` scope.
 #[utoipa::path(post, path = "/v1/audits", request_body = AuditRequest,
@@ -75,45 +72,13 @@ pub async fn get_region_cut(
     Extension(session): Extension<Session>,
     Path((region, epoch)): Path<(u32, u64)>,
 ) -> JsonResult<RegionCut> {
-    require_audited_epoch(&session, epoch).await?;
-    let request = RegionRequest::TakeCut {
-        epoch,
-        retains_state: false,
-    };
+    let request = RegionRequest::ReadCut { epoch };
     expect_response!(RegionResponse::Cut(report) = session.call_region(region, request).await?);
     Ok(Json(RegionCut {
         region,
         tick: report.tick,
         reasons: encode_reasons(session.get_registry(), &report.reason_totals),
     }))
-}
-
-const AUDIT_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
-const AUDIT_RECORD_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Only the directory allocates epochs: `TakeCut` with a later one would preempt future audits.
-async fn require_audited_epoch(session: &Session, epoch: u64) -> ApiResult<()> {
-    let audited_epoch = &session.server.audited_epoch;
-    // A deposed leader of the directory still lists its audits, without the latest.
-    let deadline = Instant::now() + AUDIT_RECORD_TIMEOUT;
-    while epoch > audited_epoch.load(Ordering::Relaxed) && Instant::now() < deadline {
-        let latest_epoch = fetch_audits(session, 1)
-            .await?
-            .pop()
-            .map_or(0, |audit| audit.epoch);
-        audited_epoch.fetch_max(latest_epoch, Ordering::Relaxed);
-        if epoch > latest_epoch {
-            tokio::time::sleep(AUDIT_RECORD_POLL_INTERVAL).await;
-        }
-    }
-    if (1..=audited_epoch.load(Ordering::Relaxed)).contains(&epoch) {
-        return Ok(());
-    }
-    Err(ApiError::new(
-        StatusCode::NOT_FOUND,
-        "not_found",
-        format!("no audit has epoch {epoch}"),
-    ))
 }
 
 /// Returns the region's encoded state at a recent audit with `retains_state`.

@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_replication::NodeId;
 
-use super::{AuditRecord, Member, ReplicaNodes, WorldSummary};
+use super::region_status::RegionStatus;
+use super::view::{Member, ReplicaNodes, WorldSummary};
 
 /// The state of the cluster. It lags by up to two seconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,5 +68,18 @@ pub struct RegionOverview {
     /// The regions that share a border with this one.
     pub neighbors: SmallVec<[RegionId; 6]>,
     /// What the most recent leader reported: tick, rate, and throttled or halted links.
-    pub status: Option<crate::RegionStatus>,
+    pub status: Option<RegionStatus>,
+}
+
+/// One audit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    /// When the cut began, by the directory leader's clock.
+    pub unix_time_ms: u64,
+    /// How long the collection of the reports took.
+    pub duration_ms: u64,
+    /// The quantity names, indexed like [`AuditResult::quantities`].
+    pub quantity_names: Vec<String>,
+    /// The totals and the verdict.
+    pub result: AuditResult,
 }

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zinc_flux_ledger::world::GridLayout;
+use zinc_flux_ledger::world::{GridLayout, WorldDefinition};
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
-use super::ControlError;
+use super::error::ControlError;
 use super::view_pages::PageKey;
 
 /// The nodes of one group, preferred leader first.
@@ -33,8 +33,8 @@ pub struct ClusterView {
     /// The HTTP tokens.
     pub tokens: Vec<TokenRecord>,
     /// The last versions of recent directory terms.
-    pub(super) term_ends: Vec<LogId>,
-    pub(super) page_versions: BTreeMap<PageKey, LogId>,
+    pub(crate) term_ends: Vec<LogId>,
+    pub(crate) page_versions: BTreeMap<PageKey, LogId>,
 }
 
 /// The world definition without its region graph.
@@ -54,6 +54,19 @@ pub struct WorldSummary {
     pub grid: Option<GridLayout>,
     /// Bytes for hosts, such as a terrain seed.
     pub host_parameters: Bytes,
+}
+
+/// What a world is created from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorldPlan {
+    /// The world.
+    pub definition: WorldDefinition,
+    /// The number of nodes that must have joined before regions are placed.
+    pub node_count: u32,
+    /// Each region's first leader, indexed by region ID. If empty, nodes get consecutive blocks.
+    pub initial_leaders: Vec<NodeId>,
+    /// A checksum of the input. An interrupted creation resumes only with the same value.
+    pub input_checksum: u64,
 }
 
 /// What a node declares about itself.
@@ -130,7 +143,7 @@ impl ClusterView {
     }
 
     /// Returns the intended replicas of every group, the directory's first.
-    pub(super) fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ReplicaNodes)> {
+    pub(crate) fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ReplicaNodes)> {
         let regions = (0..)
             .map(GroupId)
             .zip(self.regions.iter().map(|region| &region.nodes));
@@ -146,7 +159,7 @@ impl ClusterView {
             .map(|region| &region.nodes)
     }
 
-    pub(super) fn get_group_nodes(&self, group: GroupId) -> Result<&ReplicaNodes, ControlError> {
+    pub(crate) fn get_group_nodes(&self, group: GroupId) -> Result<&ReplicaNodes, ControlError> {
         let region_count = self.regions.len();
         self.find_group_nodes(group).ok_or_else(|| {
             ControlError::NotFound(format!(
@@ -155,14 +168,14 @@ impl ClusterView {
         })
     }
 
-    pub(super) fn get_member(&self, node: NodeId) -> Result<&Member, ControlError> {
+    pub(crate) fn get_member(&self, node: NodeId) -> Result<&Member, ControlError> {
         let member = self.members.get(&node);
         member.ok_or_else(|| {
             ControlError::NotFound(format!("node {node} is not a member of the cluster"))
         })
     }
 
-    pub(super) fn require_running(&self) -> Result<(), ControlError> {
+    pub(crate) fn require_running(&self) -> Result<(), ControlError> {
         if self.is_running() {
             return Ok(());
         }

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_ledger::world::WorldDefinition;
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
-use super::protocol::{PeerRequest, PeerResponse};
-use super::{ClusterStatus, ClusterView, MemberState, TokenRecord};
-use crate::request::Destination;
+use super::peer::{PeerRequest, PeerResponse};
+use super::status::{AuditRecord, ClusterStatus};
+use super::view::{ClusterView, MemberState, TokenRecord, WorldPlan};
 
 /// A request about the cluster. Each variant names its [`ControlResponse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,26 +83,48 @@ pub enum ControlRequest {
     CreateToken(TokenRecord),
     /// Deletes the token with this name, if there is one. Returns `Done`.
     RevokeToken(String),
-    /// A message between nodes.
-    #[doc(hidden)]
+}
+
+/// Anything that the control plane serves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum AnyControlRequest {
+    Public(ControlRequest),
     Peer(PeerRequest),
 }
 
+impl From<ControlRequest> for AnyControlRequest {
+    fn from(request: ControlRequest) -> Self {
+        Self::Public(request)
+    }
+}
+
+impl From<PeerRequest> for AnyControlRequest {
+    fn from(request: PeerRequest) -> Self {
+        Self::Peer(request)
+    }
+}
+
+impl From<PeerResponse> for ControlResponse {
+    fn from(response: PeerResponse) -> Self {
+        Self::Peer(response)
+    }
+}
+
 impl ControlRequest {
-    /// Returns the node that handles the request.
-    pub(crate) fn get_destination(&self) -> Destination {
-        match self {
+    /// Returns whether the directory's leader serves the request, and not the receiving node.
+    pub(crate) fn needs_directory(&self) -> bool {
+        matches!(
+            self,
             Self::GetCreationProgress
-            | Self::GetWorldDefinition
-            | Self::Audit { .. }
-            | Self::ListAudits { .. }
-            | Self::SetMemberState { .. }
-            | Self::MoveRegion { .. }
-            | Self::AddQuantity { .. }
-            | Self::CreateToken(_)
-            | Self::RevokeToken(_) => Destination::Leader(GroupId::DIRECTORY),
-            _ => Destination::Local,
-        }
+                | Self::GetWorldDefinition
+                | Self::Audit { .. }
+                | Self::ListAudits { .. }
+                | Self::SetMemberState { .. }
+                | Self::MoveRegion { .. }
+                | Self::AddQuantity { .. }
+                | Self::CreateToken(_)
+                | Self::RevokeToken(_)
+        )
     }
 
     /// Returns how long a caller should wait for the response.
@@ -165,36 +186,6 @@ pub enum ControlResponse {
     Peer(PeerResponse),
 }
 
-/// Why a [`ControlRequest`] had no effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum ControlError {
-    /// A parameter is invalid.
-    #[error("{0}")]
-    Invalid(String),
-    /// A named node or region does not exist.
-    #[error("{0}")]
-    NotFound(String),
-    /// The cluster's state forbids the request.
-    #[error("{0}")]
-    Conflict(String),
-    /// The request may succeed later, for example when more nodes have started.
-    #[error("{0}")]
-    Unavailable(String),
-}
-
-/// What a world is created from.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WorldPlan {
-    /// The world.
-    pub definition: WorldDefinition,
-    /// The number of nodes that must have joined before regions are placed.
-    pub node_count: u32,
-    /// Each region's first leader, indexed by region ID. If empty, nodes get consecutive blocks.
-    pub initial_leaders: Vec<NodeId>,
-    /// A checksum of the input. An interrupted creation resumes only with the same value.
-    pub input_checksum: u64,
-}
-
 /// The state of a world's creation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreationProgress {
@@ -202,19 +193,6 @@ pub struct CreationProgress {
     pub is_running: bool,
     /// The regions that are not yet known to have all their replicas.
     pub missing_regions: Vec<RegionId>,
-}
-
-/// One audit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuditRecord {
-    /// When the cut began, by the directory leader's clock.
-    pub unix_time_ms: u64,
-    /// How long the collection of the reports took.
-    pub duration_ms: u64,
-    /// The quantity names, indexed like [`AuditResult::quantities`].
-    pub quantity_names: Vec<String>,
-    /// The totals and the verdict.
-    pub result: AuditResult,
 }
 
 /// What the recovery of a group keeps and risks.

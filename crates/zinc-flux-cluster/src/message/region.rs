@@ -8,13 +8,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, Command, CommandError, CommandReply, FeedPage, Operation,
+    AccountId, AccountLookup, Command, CommandError, CommandReply, CutMarker, FeedPage, Operation,
     QuantityDefinition, QuantityId, RegionId, StateEntry, TickRate,
 };
 
-use super::{
-    ChangeCursor, ChangeSet, ReconcileReply, ReconcileStep, ReconciliationReport, RegionStatus,
-};
+use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
+use super::region_status::RegionStatus;
 
 /// The most commands in one [`RegionRequest::ExecuteCommands`].
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -26,6 +25,16 @@ pub const MAX_SNAPSHOT_PART_BYTES: usize = 512 << 10;
 pub const MAX_FEED_PAGE_ENTRY_COUNT: u32 = 1024;
 
 /// A request to one region. Each variant names its [`RegionResponse`].
+///
+/// Only the directory registers quantities and allocates epochs, so a host can ask for neither:
+///
+/// ```compile_fail,E0599
+/// zinc_flux_cluster::RegionRequest::AddQuantities(Vec::new());
+/// ```
+///
+/// ```compile_fail,E0599
+/// zinc_flux_cluster::RegionRequest::TakeCut { epoch: u64::MAX, retains_state: false };
+/// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RegionRequest {
     /// Executes each command in order, each atomically. Returns `Commands` after the commit.
@@ -72,9 +81,6 @@ pub enum RegionRequest {
     SetTickRate(TickRate),
     /// Lets a region tick again after repeated physics failures paused it. Returns `Committed`.
     ResumeTicks,
-    /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
-    /// the quantities that the region lacks. Returns `Committed`.
-    AddQuantities(Vec<(QuantityDefinition, u64)>),
     /// Resumes the halted links of the border with `peer`. Returns `Reconciliation`.
     ReconcileLink {
         /// The region on the other side of the border.
@@ -82,15 +88,10 @@ pub enum RegionRequest {
         /// Whether to return the report without changing anything.
         is_dry_run: bool,
     },
-    /// One step of `ReconcileLink` on the border with the given region. Returns `ReconcileReply`.
-    #[doc(hidden)]
-    Reconcile(RegionId, ReconcileStep),
-    /// Appends a cut marker unless the region has reached `epoch`. Returns `Cut`.
-    TakeCut {
+    /// Returns `Cut`: the region's totals at the cut of an audit.
+    ReadCut {
         /// The epoch of the cut.
         epoch: u64,
-        /// Whether the region retains its full state for `ReadCutSnapshot`.
-        retains_state: bool,
     },
     /// Returns `Snapshot`: the region's encoded state at a cut that retains it.
     ReadCutSnapshot {
@@ -105,9 +106,40 @@ pub enum RegionRequest {
         /// The index of the first byte.
         offset: usize,
     },
-    /// Like `Reconcile` with a step that writes, but fails unless the link has the given generation.
-    #[doc(hidden)]
-    ReconcileInGeneration(RegionId, ReconcileStep, u32),
+}
+
+/// A request that only the control plane or a coordinator may send to a region.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RegionPeerRequest {
+    /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
+    /// the quantities that the region lacks. Returns `Committed`.
+    AddQuantities(Vec<(QuantityDefinition, u64)>),
+    /// Appends the marker unless the region has reached its epoch. Returns `Cut`.
+    TakeCut(CutMarker),
+    /// A step of `ReconcileLink` that reads the border with the given region. Returns
+    /// `ReconcileReply`.
+    InspectBorder(RegionId, ReconcileStep),
+    /// A step of `ReconcileLink` that writes. It fails unless the link has the given generation.
+    ReconcileBorder(RegionId, ReconcileStep, u32),
+}
+
+/// Anything that a region's leader serves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum AnyRegionRequest {
+    Public(RegionRequest),
+    Peer(RegionPeerRequest),
+}
+
+impl From<RegionRequest> for AnyRegionRequest {
+    fn from(request: RegionRequest) -> Self {
+        Self::Public(request)
+    }
+}
+
+impl From<RegionPeerRequest> for AnyRegionRequest {
+    fn from(request: RegionPeerRequest) -> Self {
+        Self::Peer(request)
+    }
 }
 
 fn estimate_size(command: &Command) -> usize {
@@ -118,15 +150,19 @@ fn estimate_size(command: &Command) -> usize {
     size_of::<Command>() + size_of_val(command.operations.as_slice()) + value_sizes.sum::<usize>()
 }
 
-impl RegionRequest {
+impl AnyRegionRequest {
     /// Returns roughly the memory that the request's commands occupy; 0 if it has none.
     pub(crate) fn estimate_command_bytes(&self) -> usize {
         match self {
-            Self::ExecuteCommands(commands) => commands.iter().map(estimate_size).sum(),
+            Self::Public(RegionRequest::ExecuteCommands(commands)) => {
+                commands.iter().map(estimate_size).sum()
+            }
             _ => 0,
         }
     }
+}
 
+impl RegionRequest {
     /// Returns how long the origin waits for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
@@ -188,4 +224,32 @@ pub struct CellSample {
     pub width: u32,
     /// The samples of each requested quantity, in row-major order.
     pub columns: Vec<(QuantityId, Vec<u64>)>,
+}
+
+/// A reader's position in a region's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeCursor {
+    /// Identifies the tracker that issued the cursor. Any other answers with every cell.
+    pub tracker_id: u64,
+    /// The log index that the reader's cells reflect.
+    pub log_index: u64,
+    /// The sequence number of the last command that the reader has.
+    pub feed_sequence: u64,
+}
+
+/// The committed changes between two cursors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeSet {
+    /// The cursor for the next read.
+    pub cursor: ChangeCursor,
+    /// The number of the latest committed tick.
+    pub tick: u64,
+    /// Whether `cells` lists every cell, as after the first read or a failover.
+    pub is_snapshot: bool,
+    /// For each quantity with changes, the index and current value of each changed cell.
+    pub cells: Vec<(QuantityId, Vec<(u32, u64)>)>,
+    /// The commands committed after the cursor.
+    pub commands: FeedPage,
+    /// The accounts that parcels delivered. It is empty when `is_snapshot` is true.
+    pub arrived_accounts: Vec<AccountId>,
 }

@@ -19,13 +19,13 @@ const REGIONS_PER_PAGE: u32 = 4;
 const RETAINED_TERM_COUNT: usize = 16;
 
 /// The keys of the node values that hold view pages.
-pub(super) const PAGE_VALUE_KEYS: Range<u32> = 1 << 28..4 << 28;
+pub(crate) const PAGE_VALUE_KEYS: Range<u32> = 1 << 28..4 << 28;
 /// The key of the node value that holds [`ClusterView::encode_manifest`].
-pub(super) const MANIFEST_VALUE_KEY: u32 = PAGE_VALUE_KEYS.end;
+pub(crate) const MANIFEST_VALUE_KEY: u32 = PAGE_VALUE_KEYS.end;
 
 /// The identity of a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum PageKey {
+pub(crate) enum PageKey {
     Header,
     World,
     Tokens,
@@ -34,16 +34,16 @@ pub(super) enum PageKey {
 }
 
 impl PageKey {
-    pub(super) fn for_member(node: NodeId) -> Self {
+    pub(crate) fn for_member(node: NodeId) -> Self {
         Self::Members(node.0 / MEMBERS_PER_PAGE)
     }
 
-    pub(super) fn for_region(region: RegionId) -> Self {
+    pub(crate) fn for_region(region: RegionId) -> Self {
         Self::Regions(region.0 / REGIONS_PER_PAGE)
     }
 
     /// Returns the key under which a node stores the page in its write-ahead log.
-    pub(super) fn to_node_value_key(self) -> u32 {
+    pub(crate) fn to_node_value_key(self) -> u32 {
         let (kind, page_index) = match self {
             Self::Header => (1, 0),
             Self::World => (1, 1),
@@ -57,7 +57,7 @@ impl PageKey {
 
 /// One encoded page, as nodes exchange and store it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct ViewPage {
+pub(crate) struct ViewPage {
     pub key: PageKey,
     pub version: LogId,
     contents: Bytes,
@@ -66,8 +66,8 @@ pub(super) struct ViewPage {
 /// The pages that changed after `base_version`, in ascending order of key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ViewUpdate {
-    pub(super) base_version: LogId,
-    pub(super) pages: Vec<ViewPage>,
+    pub(crate) base_version: LogId,
+    pub(crate) pages: Vec<ViewPage>,
 }
 
 impl ClusterView {
@@ -80,7 +80,7 @@ impl ClusterView {
     }
 
     /// Records that the directory log entry `version` changed the page `key`.
-    pub(super) fn mark_changed(&mut self, key: PageKey, version: LogId) {
+    pub(crate) fn mark_changed(&mut self, key: PageKey, version: LogId) {
         if version.term != self.version.term {
             self.term_ends.insert(0, self.version);
             self.term_ends.truncate(RETAINED_TERM_COUNT);
@@ -91,7 +91,7 @@ impl ClusterView {
     }
 
     /// Returns the pages that bring a view at `base_version` up to this one.
-    pub(super) fn encode_update(&self, base_version: LogId) -> ViewUpdate {
+    pub(crate) fn encode_update(&self, base_version: LogId) -> ViewUpdate {
         // A directory without a world may have one replica and be lost, so nodes do not cache it.
         if base_version >= self.version || self.world.is_none() {
             return ViewUpdate::default();
@@ -114,7 +114,7 @@ impl ClusterView {
     }
 
     /// Returns a summary that differs from that of any copy with a missing or an older page.
-    pub(super) fn encode_manifest(&self) -> Bytes {
+    pub(crate) fn encode_manifest(&self) -> Bytes {
         let versions = self.page_versions.values();
         let version_sum: u128 = versions
             .map(|version| (u128::from(version.term) << 64) + u128::from(version.index))
@@ -140,7 +140,7 @@ impl ClusterView {
     }
 
     /// Applies one page. The pages of an update must be applied in ascending order of key.
-    pub(super) fn apply_page(&mut self, page: &ViewPage) -> postcard::Result<()> {
+    pub(crate) fn apply_page(&mut self, page: &ViewPage) -> postcard::Result<()> {
         let contents = &page.contents;
         match page.key {
             PageKey::Header => {

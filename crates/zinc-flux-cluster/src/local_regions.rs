@@ -1,0 +1,23 @@
+//! What the control plane needs from a node's regions, so that neither imports the other.
+
+use std::time::Duration;
+
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::NodeId;
+
+use crate::context::Context;
+use crate::message::RegionStatus;
+
+/// The region replicas of this node.
+pub(crate) trait LocalRegions {
+    /// Lets the regions tick, because the world's creation is complete.
+    fn start_world(&mut self);
+    /// Hands `region` over to `successor`, if this node leads it.
+    fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId);
+    fn count_replicas(&self) -> usize;
+    fn get_status(&self, region: RegionId) -> Option<RegionStatus>;
+    /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.
+    fn get_epoch(&self, region: RegionId) -> u64;
+    /// Returns the tail of the time from a fast tick's due time to its commit.
+    fn get_tick_latency(&self, now: Duration) -> Option<Duration>;
+}

@@ -1,0 +1,68 @@
+//! Why a request fails.
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::RegionId;
+
+/// Why a request has no response.
+///
+/// After `Timeout` or `Overloaded` the outcome of a command is unknown: retry with the same key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// No response arrived before the request's timeout.
+    #[error("the request timed out; its outcome is unknown")]
+    Timeout,
+    /// A bounded queue is full.
+    #[error("the request queue is full; retry later")]
+    Overloaded,
+    /// The node does not lead the group. The origin retries, so a submitter never sees this.
+    #[error("this node is not the leader")]
+    NotLeader,
+    /// The world has no such region.
+    #[error("region {0} does not exist")]
+    UnknownRegion(RegionId),
+    /// A parameter is invalid. The request had no effect.
+    #[error("{0}")]
+    Invalid(String),
+    /// The region no longer retains the cut, or retains it without its full state.
+    #[error("region {region} does not retain the cut of epoch {epoch}")]
+    CutEvicted {
+        /// The region that was asked.
+        region: RegionId,
+        /// The requested epoch.
+        epoch: u64,
+    },
+    /// The control plane refused or failed.
+    #[error(transparent)]
+    Control(#[from] ControlError),
+}
+
+impl RequestError {
+    /// Returns whether the same request to the same node may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Timeout | Self::Overloaded | Self::Control(ControlError::Unavailable(_))
+        )
+    }
+
+    pub(crate) fn from_invalid(cause: impl std::error::Error) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+}
+
+/// Why a control request had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ControlError {
+    /// A parameter is invalid.
+    #[error("{0}")]
+    Invalid(String),
+    /// A named node or region does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// The cluster's state forbids the request.
+    #[error("{0}")]
+    Conflict(String),
+    /// The request may succeed later, for example when more nodes have started.
+    #[error("{0}")]
+    Unavailable(String),
+}

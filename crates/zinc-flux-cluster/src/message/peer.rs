@@ -1,0 +1,118 @@
+//! Control messages between nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
+
+use super::region_status::RegionStatus;
+use super::view::{NodeDescriptor, ReplicaNodes, WorldPlan};
+use super::view_pages::ViewUpdate;
+
+/// A request from one node to another. Each variant names its response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// To the directory: joins the cluster and reports. Returns `Directives`.
+    SubmitReport(Box<NodeDescriptor>, NodeReport),
+    /// To the directory: places a new world. Returns `ControlResponse::Creation`.
+    PlaceWorld(Arc<WorldPlan>),
+    /// To the directory. Returns `ControlResponse::Status`.
+    GetStatus,
+    /// Updates the node's view and requests a report.
+    PushView(ViewUpdate),
+    /// Asks for a `PushView` of the changes after the given version.
+    FetchView(LogId),
+    /// Returns `Report`.
+    GetReport,
+    /// Returns `Probe`.
+    ProbeReplica(GroupId),
+    /// Creates the directory's first replica. `boot_id` names the probed process, so that a delayed
+    /// message cannot create a second directory on a disk that was emptied since.
+    CreateDirectory { boot_id: u64 },
+    /// Lets the local replica rejoin without `lost_nodes`. Returns `Probe`.
+    WaiveRejoin {
+        group: GroupId,
+        boot_ids: Vec<u64>,
+        lost_nodes: Vec<NodeId>,
+    },
+    /// Restarts `group` from the local replica alone and grows it to `nodes`. Returns `Probe`.
+    RestartGroup {
+        group: GroupId,
+        boot_id: u64,
+        last_log_id: LogId,
+        nodes: ReplicaNodes,
+    },
+}
+
+/// The result of a request between nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerResponse {
+    Directives(ViewUpdate, Vec<Directive>),
+    Report(NodeReport),
+    Probe(ReplicaProbe),
+}
+
+/// A node's periodic summary. Its size depends only on the node's own groups.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub(crate) view_version: LogId,
+    /// The highest audit epoch of the regions that the node leads.
+    pub(crate) max_epoch: u64,
+    /// False while the node shuts down or its disk is slow.
+    pub(crate) accepts_leadership: bool,
+    pub(crate) is_ready: bool,
+    pub(crate) replica_count: u32,
+    /// In ascending order, the groups whose replica on this node is missing or cannot vote yet.
+    pub(crate) lagging_groups: Vec<GroupId>,
+    pub(crate) led_groups: Vec<GroupReport>,
+    /// The tail of the time from a fast tick's due time to its commit, if the node runs such ticks.
+    pub(crate) tick_latency: Option<Duration>,
+}
+
+/// A leader's summary of its group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct GroupReport {
+    pub group: GroupId,
+    pub term: u64,
+    pub voter_nodes: ReplicaNodes,
+    pub is_reconfiguring: bool,
+    /// Whether the replica leads, and every voter is reachable and replicating.
+    pub reaches_all_voters: bool,
+    /// `None` for the directory.
+    pub status: Option<RegionStatus>,
+}
+
+/// The next step towards a group's intended placement, for its leader to execute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Directive {
+    /// The nodes always include the leader, which leaves a group only after a transfer.
+    SetNodes(GroupId, ReplicaNodes),
+    TransferLeadership(GroupId, NodeId),
+}
+
+/// What a node holds of one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaProbe {
+    pub(crate) boot_id: u64,
+    /// Whether the node has a replica of any group or a view of a world.
+    pub(crate) has_world: bool,
+    pub(crate) replica: Option<ReplicaSummary>,
+}
+
+/// The Raft state of one replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaSummary {
+    pub is_leader: bool,
+    /// Whether the replica is a voter that has finished its rejoin.
+    pub can_vote: bool,
+    pub id: ReplicaId,
+    pub voter_sets: Vec<Vec<NodeId>>,
+    pub voter_replicas: Vec<(NodeId, ReplicaId)>,
+    pub is_reconfiguring: bool,
+    /// Whether the replica leads, and every voter is reachable and replicating.
+    pub reaches_all_voters: bool,
+    pub term: u64,
+    pub last_log_id: LogId,
+    pub voter_nodes: ReplicaNodes,
+}

@@ -1,0 +1,47 @@
+//! What operators and the directory see of one region.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::{QuantityId, Refusal, RegionId, TickRate};
+
+/// A region is fast if its tick period is at most this.
+pub(crate) const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
+
+/// One replica's view of its region. It may lag, and it is small while the region is healthy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RegionStatus {
+    /// Whether the reporting replica acts as the leader.
+    pub is_leader: bool,
+    /// The number of the latest committed tick.
+    pub tick: u64,
+    /// The committed tick rate.
+    pub tick_rate: TickRate,
+    /// The smoothed duration of one tick on the leader.
+    pub tick_cost: Duration,
+    /// The number of quantities in the region's registry.
+    pub quantity_count: u16,
+    /// The number of resident accounts.
+    pub account_count: u32,
+    /// The highest ratio of escrow to its bound, over all outbound links and quantities.
+    pub escrow_fraction: f32,
+    /// Whether repeated physics failures have paused the region's ticks.
+    pub is_paused: bool,
+    /// The borders that are throttled, halted or blocked.
+    pub degraded_links: Vec<DegradedLink>,
+}
+
+/// A border whose transfers are limited or stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DegradedLink {
+    /// The region on the other side.
+    pub peer: RegionId,
+    /// The quantities whose escrow bound refused outflow in the latest tick.
+    pub throttled_quantities: Vec<QuantityId>,
+    /// Whether the border is halted until an operator reconciles it.
+    pub is_halted: bool,
+    /// The cell and quantity that the inbound frame would overflow.
+    pub overflowing_cell: Option<(u32, QuantityId)>,
+    /// Why the inbound backlog stays in escrow, whether a cell or an account would overflow.
+    pub credit_refusal: Option<Refusal>,
+}

@@ -1,0 +1,37 @@
+//! What a driver needs to know about the cluster's members and this node's access.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zinc_flux_replication::{LogId, NodeId};
+
+use super::NodeCore;
+use crate::control::AccessStatus;
+use crate::message::ClusterView;
+
+impl NodeCore {
+    /// Returns this node's cached copy of the directory. A changed view is a new allocation.
+    pub fn get_cluster_view(&self) -> &Arc<ClusterView> {
+        self.control.get_view()
+    }
+
+    /// Returns whether this node may act for its clients at the monotonic time `now`.
+    pub fn get_access_status(&self, now: Duration) -> AccessStatus {
+        self.control
+            .get_access_status(self.context.config.node_id, now)
+    }
+
+    /// Returns the removed nodes in ascending order. A driver must refuse their connections.
+    pub fn get_removed_nodes(&self) -> &[NodeId] {
+        self.control.get_removed_nodes()
+    }
+
+    pub(super) fn is_removed(&self, node: NodeId) -> bool {
+        self.get_removed_nodes().binary_search(&node).is_ok()
+    }
+
+    /// Records that a peer whose access version is `version` refused this node as removed.
+    pub fn handle_removal_notice(&mut self, version: LogId) {
+        self.control.handle_removal_notice(version);
+    }
+}
