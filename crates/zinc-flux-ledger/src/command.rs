@@ -249,7 +249,9 @@ pub enum CommandError {
     },
     #[error("key {key} was already used with different operations")]
     KeyReused { key: CommandKey },
-    #[error("key {key} is not above the retention watermark {watermark}; its outcome is unknown")]
+    #[error(
+        "key {key} is in the expired range that ends at watermark {watermark}; its outcome is unknown"
+    )]
     KeyExpired {
         key: CommandKey,
         watermark: CommandKey,
@@ -260,12 +262,14 @@ pub enum CommandError {
         ahead_ms: u64,
         max_clock_skew_ms: u64,
     },
+    #[error("the results of recent commands fill their limit of {max_bytes} bytes; retry later")]
+    KeyTableFull { max_bytes: usize },
 }
 
 /// One committed command in a region's feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedEntry {
-    /// The position in the region's feed: consecutive, from 1.
+    /// The position in the region's feed: consecutive, from 1, except for a [`SkippedRange`].
     pub sequence: u64,
     /// The leader's wall clock at execution.
     pub unix_time_ms: u64,
@@ -286,6 +290,18 @@ pub struct FeedPage {
     /// recent that applied a source or a sink remain, so a reader that asked for them missed entries.
     pub first_retained_sequence: u64,
     /// The sequence number of the newest committed command, or 0.
+    pub last_sequence: u64,
+    /// The skipped ranges that end at or after the requested position, in ascending order.
+    pub skipped_ranges: Vec<SkippedRange>,
+}
+
+/// Sequence numbers that a feed skipped after a restore or a lossy recovery. A reader whose position
+/// is in the range has seen commands that were discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedRange {
+    /// The first skipped number. Every earlier command is part of the region's history.
+    pub first_sequence: u64,
+    /// The last skipped number.
     pub last_sequence: u64,
 }
 

@@ -38,7 +38,8 @@ pub use exchange::{
 pub use ids::*;
 pub use leader::RegionLeader;
 pub use state::{
-    AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, LinkCounters,
-    LoggedColumn, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
+    AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, HistoryContext,
+    LinkCounters, LoggedColumn, ReceiverState, ReconcileError, Reconciliation, RecordError,
+    RegionState,
 };
 pub use tick::{Flux, OpenTick, SealedTick, SendSummary};

@@ -53,14 +53,21 @@ pub const MAX_PARCEL_COUNT: usize = 1024;
 /// Bytes of unacknowledged parcels on a link. A single larger parcel travels alone.
 pub const MAX_PARCEL_BYTES: usize = 1 << 20;
 
-/// Idempotency keys that a region retains. Beyond it, the smallest key is evicted.
-pub const MAX_KEY_COUNT: usize = 1 << 18;
-/// Bytes of refusals and outputs that a region retains with its keys.
-pub const MAX_OUTCOME_BYTES: usize = 16 << 20;
-/// A key is evicted when the region's newest key is dated this much later.
+/// A region retains each idempotency key for at least this long after its command.
+pub const MIN_KEY_RETENTION_MS: u64 = 10_000;
+/// A region retains a key for this long, unless it exceeds one of the next two limits.
 pub const KEY_RETENTION_MS: u64 = 600_000;
+/// Idempotency keys that a region retains beyond [`MIN_KEY_RETENTION_MS`].
+pub const MAX_KEY_COUNT: usize = 1 << 18;
+/// Bytes of keys and their results that a region retains beyond [`MIN_KEY_RETENTION_MS`].
+pub const MAX_OUTCOME_BYTES: usize = 16 << 20;
 /// Idempotency keys that a region retains regardless of their age.
 pub const MIN_KEY_COUNT: usize = 4096;
+/// Bytes of retained keys and results, without read values, from which a region refuses new keys.
+/// A command without a refusal or an output takes 17 bytes.
+pub const MAX_KEY_TABLE_BYTES: usize = 128 << 20;
+/// Bytes of retained values of `Get` operations, from which a region refuses further ones.
+pub const MAX_READ_RESULT_BYTES: usize = 64 << 20;
 
 /// Bytes of the most recent commands in a region's feed.
 pub const MAX_FEED_BYTES: usize = 2 << 20;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{
     DecodeError, PackedVector, Reader, check_field, write_index, write_integer, write_value,
 };
-use crate::state::{LaneShape, Parcel};
+use crate::state::{KeyClock, LaneShape, NumberSkip, Parcel};
 use crate::{
     CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
     ReceiverState, RegionState, TickRate,
@@ -162,6 +162,8 @@ pub(crate) enum Event {
         link: LinkId,
         parcel_totals: Vec<u128>,
     },
+    KeyClock(KeyClock),
+    SkipNumbers(NumberSkip),
 }
 
 impl<'a> Entry<'a> {

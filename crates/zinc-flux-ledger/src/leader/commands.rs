@@ -13,10 +13,32 @@ use crate::{Command, CommandError, CommandOutcome, CommandReply};
 
 impl RegionLeader {
     /// Executes `command` unless its key is known, in which case it returns the first result.
+    /// `unix_time_ms` dates its entry in the feed.
     ///
     /// The result reflects uncommitted state, also for a duplicate or an error. It may leave the
     /// region only after the open record and all earlier ones have committed.
     pub fn execute_command(
+        &mut self,
+        command: &Command,
+        unix_time_ms: u64,
+    ) -> Result<CommandReply, CommandError> {
+        self.log_key_clock();
+        self.execute_and_log(command, unix_time_ms)
+    }
+
+    /// Like [`execute_command`](Self::execute_command), for an open tick.
+    pub(crate) fn execute_tick_command(
+        &mut self,
+        command: &Command,
+        unix_time_ms: u64,
+    ) -> Result<CommandReply, CommandError> {
+        if let Some(clock) = &mut self.clock {
+            clock.has_tick_command = true;
+        }
+        self.execute_and_log(command, unix_time_ms)
+    }
+
+    fn execute_and_log(
         &mut self,
         command: &Command,
         unix_time_ms: u64,
@@ -26,7 +48,8 @@ impl RegionLeader {
         if let Some(reply) = self.logged.keys.find_reply(key, fingerprint)? {
             return Ok(reply);
         }
-        let ahead_ms = key.get_unix_time_ms().saturating_sub(unix_time_ms);
+        let present_ms = self.clock.map_or(unix_time_ms, |clock| clock.unix_time_ms);
+        let ahead_ms = key.get_unix_time_ms().saturating_sub(present_ms);
         let max_clock_skew_ms =
             u64::try_from(self.config.max_clock_skew.as_millis()).unwrap_or(u64::MAX);
         if ahead_ms > max_clock_skew_ms {
@@ -36,6 +59,7 @@ impl RegionLeader {
                 max_clock_skew_ms,
             });
         }
+        self.logged.keys.check_capacity(command)?;
 
         let size = self.count_write_bytes();
         if size > MAX_RECORD_WRITE_BYTES {
@@ -72,9 +96,9 @@ impl RegionLeader {
             }
         }
         let tick = self.logged.tick;
-        self.logged.keys.insert(key, fingerprint, tick, &outcome);
+        let undo = self.logged.keys.insert(key, fingerprint, tick, &outcome);
         self.logged.command_count += 1;
-        self.undo_log.push(Undo::Command(key));
+        self.undo_log.push(Undo::Command(undo));
         let feed_entry = (
             self.logged.command_count,
             unix_time_ms,

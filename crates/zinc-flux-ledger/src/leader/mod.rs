@@ -10,6 +10,7 @@ mod checkpoint;
 mod commands;
 mod escrow;
 mod inbound;
+mod key_clock;
 mod prefetch;
 
 use bytes::Bytes;
@@ -93,6 +94,8 @@ pub struct RegionLeader {
     pub(crate) spare_output: Vec<u8>,
     sealed_records: RecordArena,
     pub(crate) undo_log: Vec<Undo>,
+    /// `None` until the first [`set_time`](Self::set_time).
+    clock: Option<key_clock::LeaderClock>,
 }
 
 impl RegionLeader {
@@ -101,6 +104,7 @@ impl RegionLeader {
         let mut logged = state.clone();
         logged.feed = Default::default();
         logged.cuts = Default::default();
+        logged.keys.convert_format_1();
         let mut border_line_cells: Vec<u32> = state
             .links
             .iter()
@@ -121,6 +125,7 @@ impl RegionLeader {
             spare_output: Vec::new(),
             sealed_records: RecordArena::default(),
             undo_log: Vec::new(),
+            clock: None,
         }
     }
 
@@ -167,7 +172,6 @@ impl RegionLeader {
 
     pub(crate) fn seal_record(&mut self) -> Bytes {
         self.checkpoint_wrapped_fields();
-        self.logged.keys.evict_keys();
         self.undo_log.clear();
         self.exempt_record_bytes = 0;
         self.is_record_deferrable = true;

@@ -13,8 +13,8 @@ use crate::codec::{DecodeError, PackedVector, Reader, Update, check_field};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Entry, Event, LaneWrite, ReasonWrite, Sign};
 use crate::{
-    AccountId, CommandKey, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId,
-    ReconcileError, Refusal, RegionId,
+    AccountId, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId, ReconcileError,
+    Refusal, RegionId,
 };
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
@@ -57,8 +57,6 @@ pub enum RecordError {
     },
     #[error("the state refuses a logged write: {0}")]
     Refused(#[from] Refusal),
-    #[error("the record executes key {key} a second time")]
-    RepeatedKey { key: CommandKey },
     #[error("the state refuses a logged reconciliation: {0}")]
     Reconciliation(#[from] ReconcileError),
 }
@@ -141,9 +139,13 @@ impl RegionState {
         record: &[u8],
     ) -> Result<AppliedRecord, RecordError> {
         let mut summary = AppliedRecord::default();
-        apply_entries(self, Reader::open_versioned(record)?, &mut summary)?;
+        let reader = Reader::open_versioned(record)?;
+        if reader.get_version() > 1 {
+            self.keys.convert_format_1();
+        }
+        apply_entries(self, reader, &mut summary)?;
         self.columns.check_balance(&self.links)?;
-        self.keys.evict_keys();
+        self.keys.end_format_1_record();
         self.applied_index = index;
         Ok(summary)
     }
@@ -230,12 +232,7 @@ impl RegionState {
         bytes: &[u8],
     ) -> Result<(), RecordError> {
         let key = entry.command.key;
-        if !self
-            .keys
-            .insert(key, fingerprint, entry.tick, &entry.outcome)
-        {
-            return Err(RecordError::RepeatedKey { key });
-        }
+        (self.keys).apply_result(key, fingerprint, entry.tick, &entry.outcome);
         if matches!(entry.outcome, CommandOutcome::Applied { .. }) {
             let mut execution = Execution::for_replica(self);
             execution
@@ -258,14 +255,18 @@ impl RegionState {
             check_field(index < link_count, "link", index).map(|()| index)
         };
         let check_bound = |bound| check_field(bound <= MAX_ESCROW_BOUND, "bound", bound as usize);
-        summary.has_configuration_change |=
-            !matches!(event, Event::Marker(_) | Event::Arrival { .. });
+        summary.has_configuration_change |= !matches!(
+            event,
+            Event::Marker(_) | Event::Arrival { .. } | Event::KeyClock(_) | Event::SkipNumbers(_)
+        );
         match event {
             Event::Marker(marker) => {
                 self.take_cut(marker);
                 self.columns.check_balance(&self.links)?;
                 summary.marker = Some(marker);
             }
+            Event::KeyClock(clock) => self.keys.advance_clock(clock),
+            Event::SkipNumbers(skip) => self.skip_numbers(skip),
             Event::SetTickRate(tick_rate) => self.tick_rate = tick_rate,
             Event::SetBound {
                 link,

@@ -49,8 +49,13 @@ impl Feed {
         FeedPage {
             entries: entries.collect(),
             first_retained_sequence: self.recent.get_first_sequence().unwrap_or(1),
-            last_sequence: self.recent.get_last_sequence().unwrap_or(0),
+            last_sequence: self.get_last_sequence(),
+            skipped_ranges: Vec::new(),
         }
+    }
+
+    pub fn get_last_sequence(&self) -> u64 {
+        self.recent.get_last_sequence().unwrap_or(0)
     }
 
     /// Returns the size that counts against the limits, which exceeds that of the encoding.

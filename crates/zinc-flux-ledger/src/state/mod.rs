@@ -11,7 +11,7 @@ mod departures;
 mod execution;
 mod feed;
 mod feed_queue;
-mod key_rows;
+mod history;
 mod keys;
 mod link;
 mod logged_column;
@@ -29,6 +29,9 @@ use columns::Columns;
 pub(crate) use columns::{find_wrap_bit, sum_values};
 pub use cut::{Cut, CutError, CutMarker};
 pub(crate) use execution::Execution;
+pub use history::HistoryContext;
+pub(crate) use history::NumberSkip;
+pub(crate) use keys::KeyClock;
 pub use link::{Direction, HaltCause, LinkCounters};
 pub(crate) use link::{LaneShape, Link, Parcel};
 pub use logged_column::LoggedColumn;
@@ -75,8 +78,10 @@ pub struct RegionState {
     pub(crate) initial_totals: Vec<u128>,
     pub(crate) reasons: BTreeMap<String, BTreeMap<QuantityId, ReasonTotals>>,
     pub(crate) keys: keys::KeyTable,
+    /// The greatest sequence number of the feed that was assigned or skipped.
     pub(crate) command_count: u64,
     pub(crate) feed: feed::Feed,
+    pub(crate) history: history::History,
     pub(crate) cuts: VecDeque<Cut>,
     omits_cut_snapshots: bool,
 }
@@ -219,13 +224,25 @@ impl RegionState {
         &self.application_state
     }
 
-    /// Returns the number of committed commands, which is the feed's latest sequence number.
+    /// Returns the sequence number of the feed's latest entry. It is the number of committed
+    /// commands, unless a restore or a lossy recovery has skipped some numbers.
     pub fn get_command_count(&self) -> u64 {
-        self.command_count
+        self.feed.get_last_sequence()
     }
 
     /// Returns up to `max_entry_count` retained commands above `after_sequence`.
     pub fn read_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {
-        self.feed.read_page(after_sequence, max_entry_count)
+        let skipped_ranges = (self.history.skipped_ranges.iter())
+            .filter(|range| range.last_sequence >= after_sequence);
+        FeedPage {
+            skipped_ranges: skipped_ranges.copied().collect(),
+            ..self.feed.read_page(after_sequence, max_entry_count)
+        }
+    }
+
+    /// Returns the first and the last date of the next range of expired keys that ends at or after
+    /// `unix_time_ms`. There is one only after an error of most of the replicas' clocks.
+    pub fn find_expired_dates(&self, unix_time_ms: u64) -> Option<[u64; 2]> {
+        self.keys.find_expired_dates(unix_time_ms)
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::execution::measure_state;
-use super::key_rows::KeyRows;
+use super::keys::KeyTable;
 use super::link::measure_parcel;
 use super::parallel::map_columns;
 use super::{Columns, Link, RegionState};
@@ -62,6 +62,7 @@ impl RegionState {
             keys: Default::default(),
             command_count: 0,
             feed: Default::default(),
+            history: Default::default(),
             cuts: Default::default(),
             omits_cut_snapshots: false,
         };
@@ -110,7 +111,7 @@ impl RegionState {
     pub fn encode_snapshot(&self) -> Vec<u8> {
         // Growing the buffer would touch more than twice its final size in new pages.
         let column_bytes = self.quantities.len() * self.cell_count as usize * 4;
-        let command_bytes = self.feed.measure_bytes() + self.keys.results.measure_row_bytes();
+        let command_bytes = self.feed.measure_bytes() + self.keys.measure_bytes();
         let mut snapshot = Vec::with_capacity(column_bytes + command_bytes);
         snapshot.push(FORMAT_VERSION);
         write_value(&self.id, &mut snapshot);
@@ -131,10 +132,10 @@ impl RegionState {
         write_value(&self.keys, &mut snapshot);
         write_value(&self.command_count, &mut snapshot);
         write_value(&self.feed, &mut snapshot);
+        write_value(&self.history, &mut snapshot);
         for column in self.list_columns() {
             column.encode_values(&mut snapshot);
         }
-        self.keys.results.encode_rows(&mut snapshot);
         snapshot.shrink_to_fit();
         snapshot
     }
@@ -160,9 +161,13 @@ impl RegionState {
             state_version: reader.read_value()?,
             initial_totals: reader.read_value()?,
             reasons: reader.read_value()?,
-            keys: reader.read_value()?,
+            keys: KeyTable::begin_decoding(&mut reader)?,
             command_count: reader.read_value()?,
             feed: reader.read_value()?,
+            history: match reader.get_version() {
+                1 => Default::default(),
+                _ => reader.read_value()?,
+            },
             columns: Columns::default(),
             state_bytes: 0,
             balance_count: 0,
@@ -173,7 +178,7 @@ impl RegionState {
         let columns = (state.quantities.iter())
             .map(|_| PackedVector::read(&mut reader, state.cell_count as usize))
             .collect::<Result<Vec<_>, _>>()?;
-        state.keys.results = KeyRows::decode_rows(&mut reader)?;
+        state.keys.finish_decoding(&mut reader)?;
         reader.check_end()?;
         let decode_column = |index: usize| columns[index].to_vec();
         for column in map_columns(columns.len(), state.cell_count as usize, decode_column) {
@@ -188,6 +193,7 @@ impl RegionState {
         self.applied_index = 0;
         self.marker = CutMarker::default();
         self.cuts.clear();
+        self.history.is_restored = true;
     }
 
     /// Checks that the region stays within the size limits with `quantity_count` quantities.
@@ -258,7 +264,6 @@ impl RegionState {
                 .map(|parcel| measure_parcel(&parcel.account))
                 .sum();
         }
-        self.keys.recount_bytes();
     }
 }
 

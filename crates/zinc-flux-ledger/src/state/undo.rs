@@ -5,11 +5,12 @@
 //! that replace a value leave an [`Undo`], and those are reverted newest first.
 
 use super::RegionState;
+use super::keys::KeyUndo;
 use super::link::adjust_total;
 use super::parcel::ArrivalUndo;
 use crate::codec::{Reader, Update};
 use crate::record::{Entry, LaneWrite, ReasonWrite, Sign};
-use crate::{AccountId, CommandKey, QuantityId, StateEntry};
+use crate::{AccountId, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
@@ -41,7 +42,7 @@ pub(crate) enum Undo {
         link: usize,
     },
     Arrival(Box<ArrivalUndo>),
-    Command(CommandKey),
+    Command(KeyUndo),
     Bounds {
         link: usize,
         quantity: usize,
@@ -102,8 +103,8 @@ impl RegionState {
             }
             Undo::Carry { link } => self.revert_carry(link),
             Undo::Arrival(undo) => self.revert_arrival(*undo),
-            Undo::Command(key) => {
-                self.keys.remove(key);
+            Undo::Command(undo) => {
+                self.keys.revert_insertion(undo);
                 self.command_count -= 1;
             }
             Undo::Bounds {

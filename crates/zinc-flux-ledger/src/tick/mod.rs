@@ -102,7 +102,7 @@ impl OpenTick {
         command: &Command,
         unix_time_ms: u64,
     ) -> Result<CommandReply, CommandError> {
-        self.leader.execute_command(command, unix_time_ms)
+        self.leader.execute_tick_command(command, unix_time_ms)
     }
 
     /// Changes the tick rate, from the next tick on.

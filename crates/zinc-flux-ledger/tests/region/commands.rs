@@ -172,63 +172,6 @@ fn invalid_commands_are_not_stored() {
     );
 }
 
-/// Executes `command_count` commands with keys `key_interval_ms` apart, and checks that the first
-/// has expired, also after failover, while the last is retained.
-#[track_caller]
-fn check_eviction(
-    mut region: Region,
-    command_count: usize,
-    key_interval_ms: u64,
-    operation: &Operation,
-) {
-    let build_numbered = |number: usize| Command {
-        key: CommandKey::new(number as u64 * key_interval_ms, number as u128),
-        ..build_command(0, std::slice::from_ref(operation))
-    };
-    for number in 0..command_count {
-        region
-            .get_leader()
-            .execute_command(&build_numbered(number), UNIX_TIME_MS)
-            .unwrap();
-    }
-    region.commit_all();
-    for _ in 0..2 {
-        let result = execute_and_commit(&mut region, &build_numbered(0));
-        assert!(
-            matches!(result, Err(CommandError::KeyExpired { .. })),
-            "{result:?}"
-        );
-        assert!(
-            execute_and_commit(&mut region, &build_numbered(command_count - 1))
-                .unwrap()
-                .is_duplicate
-        );
-        region.fail_over();
-    }
-}
-
-#[test]
-fn keys_are_evicted_by_count_age_and_outcome_size() {
-    let source = create_ore(Location::Cell(0), 1);
-    check_eviction(create_region(), MAX_KEY_COUNT + 1, 0, &source);
-    check_eviction(
-        create_region(),
-        MIN_KEY_COUNT + 1,
-        KEY_RETENTION_MS,
-        &source,
-    );
-    let mut region = create_region();
-    region
-        .commit_command(&[put_entry("map", &vec![1; MAX_STATE_VALUE_BYTES], None)])
-        .unwrap();
-    check_eviction(
-        region,
-        MAX_OUTCOME_BYTES / MAX_STATE_VALUE_BYTES + 1,
-        0,
-        &get_entry("map"),
-    );
-}
-
 #[test]
 fn versions_are_not_reused_after_a_delete() {
     let mut region = create_region();

@@ -6,6 +6,8 @@ mod cuts;
 mod decoders;
 mod deferred_records;
 mod harness;
+mod history;
+mod keys;
 mod links;
 mod parcels;
 mod random_schedules;

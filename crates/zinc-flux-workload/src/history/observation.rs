@@ -290,7 +290,7 @@ impl ReplyOutcome {
         match result.as_ref().map(|reply| &reply.outcome) {
             Ok(CommandOutcome::Applied { .. }) => Some(Self::Applied),
             Ok(CommandOutcome::Refused { .. }) => Some(Self::Refused),
-            Err(CommandError::KeyInFuture { .. }) => None,
+            Err(CommandError::KeyInFuture { .. } | CommandError::KeyTableFull { .. }) => None,
             Err(_) => Some(Self::Unknown),
         }
     }

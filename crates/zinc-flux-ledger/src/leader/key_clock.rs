@@ -1,0 +1,57 @@
+//! Logs the passing of time, by which idempotency keys age.
+//!
+//! Invariant: a reading is never logged inside a tick, so a rollback never has to restore evicted keys.
+
+use std::time::Duration;
+
+use super::RegionLeader;
+use crate::record::Event;
+use crate::state::KeyClock;
+
+/// The shortest time between two logged readings.
+const READING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The clocks of a leader, as of its latest [`RegionLeader::set_time`].
+#[derive(Clone, Copy)]
+pub(super) struct LeaderClock {
+    monotonic_time: Duration,
+    pub unix_time_ms: u64,
+    /// The monotonic time up to which intervals are logged.
+    logged_time: Duration,
+    /// Whether a tick has executed a command since the latest logged reading.
+    pub has_tick_command: bool,
+}
+
+impl RegionLeader {
+    /// Sets the time that ages keys and limits their dates. Call it before commands and ticks.
+    /// `unix_time_ms` is the median of the replicas' wall clocks.
+    #[inline]
+    pub fn set_time(&mut self, monotonic_time: Duration, unix_time_ms: u64) {
+        let clock = self.clock.get_or_insert(LeaderClock {
+            monotonic_time,
+            unix_time_ms,
+            logged_time: monotonic_time,
+            has_tick_command: false,
+        });
+        (clock.monotonic_time, clock.unix_time_ms) = (monotonic_time, unix_time_ms);
+        if clock.has_tick_command || self.logged.keys.is_above_target() {
+            self.log_key_clock();
+        }
+    }
+
+    /// Appends a reading if one is due.
+    pub(super) fn log_key_clock(&mut self) {
+        let Some(clock) = &mut self.clock else {
+            return;
+        };
+        let interval = clock.monotonic_time.saturating_sub(clock.logged_time);
+        if interval >= READING_INTERVAL {
+            (clock.logged_time, clock.has_tick_command) = (clock.monotonic_time, false);
+            let reading = KeyClock {
+                interval_ms: interval.as_millis() as u64,
+                unix_time_ms: clock.unix_time_ms,
+            };
+            self.append_event(&Event::KeyClock(reading));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeps feed positions and state versions unique when a part of a region's history is discarded.
+//!
+//! Invariant: the first leader after a restore or a lossy recovery skips the numbers that the
+//! discarded history may have used, before it executes a command. See `journal/restore.md`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Event;
+use crate::{RegionLeader, RegionState, SkippedRange};
+
+/// Older skipped ranges look like evicted entries to a reader of the feed.
+const MAX_SKIPPED_RANGE_COUNT: usize = 16;
+/// Separates two skips at the same reading of the wall clock.
+const CLOCK_JITTER: u64 = 1 << 20;
+/// The distance, and the width of the random range, of a skip while the wall clock is behind.
+const FALLBACK_DISTANCE: u64 = 1 << 32;
+
+/// What a new leader knows about commits that its log may lack.
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryContext {
+    /// The number of lossy recoveries of the region's replica group.
+    pub recovery_count: u64,
+    /// Whether the region has one replica, so that an old disk is undetectable.
+    pub is_unreplicated: bool,
+    /// The time since the Unix epoch.
+    pub unix_time: Duration,
+    /// Fresh random bits.
+    pub random_bits: u64,
+}
+
+impl HistoryContext {
+    /// Returns a number above `last_number` that no discarded history has used.
+    ///
+    /// No counter advances by one per microsecond, so the wall clock exceeds every used number and
+    /// orders successive restores. If it is wrong, the random part makes a collision improbable.
+    /// Results stay below 2^53, which every JSON parser reads exactly.
+    fn choose_number(&self, last_number: u64) -> u64 {
+        let unix_time_us = self.unix_time.as_micros() as u64;
+        if unix_time_us > last_number.saturating_add(1) {
+            unix_time_us.saturating_add(self.random_bits % CLOCK_JITTER)
+        } else {
+            last_number.saturating_add(FALLBACK_DISTANCE + self.random_bits % FALLBACK_DISTANCE)
+        }
+    }
+}
+
+/// A logged advance of a region's counters.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct NumberSkip {
+    recovery_count: u64,
+    last_sequence: u64,
+    state_version: u64,
+}
+
+/// The discontinuities in a region's history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// Whether the state comes from a backup and has not skipped its numbers yet.
+    pub is_restored: bool,
+    /// The number of lossy recoveries for which numbers were skipped.
+    recovery_count: u64,
+    pub skipped_ranges: Vec<SkippedRange>,
+}
+
+impl RegionState {
+    pub(super) fn skip_numbers(&mut self, skip: NumberSkip) {
+        let history = &mut self.history;
+        (history.is_restored, history.recovery_count) = (false, skip.recovery_count);
+        self.state_version = self.state_version.max(skip.state_version);
+        if skip.last_sequence <= self.command_count {
+            return;
+        }
+        let ranges = &mut history.skipped_ranges;
+        let adjacent_range = ranges.pop_if(|range| range.last_sequence == self.command_count);
+        ranges.push(SkippedRange {
+            first_sequence: adjacent_range
+                .map_or(self.command_count + 1, |range| range.first_sequence),
+            last_sequence: skip.last_sequence,
+        });
+        ranges.drain(..ranges.len().saturating_sub(MAX_SKIPPED_RANGE_COUNT));
+        self.command_count = skip.last_sequence;
+    }
+}
+
+impl RegionLeader {
+    /// Skips the numbers that a discarded history may have used. Call it before any other write.
+    pub fn continue_history(&mut self, context: HistoryContext) {
+        let state = &self.logged;
+        let last_sequence = if state.history.is_restored
+            || state.history.recovery_count != context.recovery_count
+        {
+            context.choose_number(state.command_count)
+        } else if context.is_unreplicated && state.applied_index > 0 {
+            // A skip of positions at every restart would report a loss to each reader of the feed.
+            state.command_count
+        } else {
+            return;
+        };
+        self.append_event(&Event::SkipNumbers(NumberSkip {
+            recovery_count: context.recovery_count,
+            last_sequence,
+            state_version: context.choose_number(state.state_version),
+        }));
+    }
+}

@@ -1,0 +1,244 @@
+//! The results of the commands whose keys are dated within one interval, in order of execution.
+//!
+//! Invariant: `rows` consists of exactly `key_count` whole rows. A replica only appends to it; the
+//! hash index is built by lookups, which only a leader makes.
+
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec::{DecodeError, Reader, check_field, write_integer, write_value};
+use crate::{CommandKey, CommandOutcome, OperationOutput};
+
+/// A row omits the leading bytes of its key, which equal the bucket's ID.
+const ID_BYTES: usize = 5;
+const SUFFIX_BYTES: usize = 16 - ID_BYTES;
+const SUFFIX_BITS: usize = 8 * SUFFIX_BYTES;
+
+/// The date of a bucket's keys, in units of 256 ms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct BucketId(u64);
+
+impl BucketId {
+    pub fn from_key(key: CommandKey) -> Self {
+        Self((key.0 >> SUFFIX_BITS) as u64)
+    }
+
+    /// Returns the bucket of the keys that are dated `unix_time_ms`.
+    pub fn from_time(unix_time_ms: u64) -> Self {
+        Self(unix_time_ms >> 8)
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        self.0 << 8
+    }
+}
+
+fn get_suffix(key: CommandKey) -> [u8; SUFFIX_BYTES] {
+    *(key.0.to_be_bytes().last_chunk()).expect("SUFFIX_BYTES is below 16")
+}
+
+/// What a retry needs of a command.
+pub(super) struct StoredResult<Outcome> {
+    /// A hash of the operations, which detects a key that is reused with another body.
+    pub fingerprint: u32,
+    pub tick: u64,
+    pub outcome: Outcome,
+}
+
+/// Reads the key suffix, the fingerprint, the tick and the encoded outcome, which is empty for an
+/// applied command without outputs.
+fn read_row<'a>(
+    reader: &mut Reader<'a>,
+    first_tick: u64,
+) -> Result<(&'a [u8], StoredResult<&'a [u8]>), DecodeError> {
+    let suffix = reader.read_bytes(SUFFIX_BYTES as u64)?;
+    let fingerprint = u32::from_le_bytes(reader.read_value()?);
+    let tick = first_tick.wrapping_add(reader.read_integer()?);
+    let outcome_length = reader.read_integer()?;
+    let result = StoredResult {
+        fingerprint,
+        tick,
+        outcome: reader.read_bytes(outcome_length)?,
+    };
+    Ok((suffix, result))
+}
+
+/// The amounts that count against the key table's limits.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Usage {
+    pub key_count: usize,
+    pub byte_count: usize,
+    /// The part of `byte_count` that holds the values of `Get` operations.
+    pub read_byte_count: usize,
+}
+
+impl std::ops::AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.key_count += other.key_count;
+        self.byte_count += other.byte_count;
+        self.read_byte_count += other.read_byte_count;
+    }
+}
+
+impl std::ops::SubAssign for Usage {
+    fn sub_assign(&mut self, other: Self) {
+        self.key_count -= other.key_count;
+        self.byte_count -= other.byte_count;
+        self.read_byte_count -= other.read_byte_count;
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Bucket {
+    /// The table's elapsed time at its first maintenance after the latest insertion.
+    pub insertion_time_ms: Option<u64>,
+    pub usage: Usage,
+    first_tick: u64,
+    /// Clones share the rows until one of them writes.
+    #[serde(
+        serialize_with = "serialize_rows",
+        deserialize_with = "deserialize_rows"
+    )]
+    rows: Arc<Vec<u8>>,
+    /// The offsets of the rows in `rows[..indexed_bytes]`.
+    #[serde(skip)]
+    index: HashTable<u32>,
+    #[serde(skip)]
+    indexed_bytes: usize,
+}
+
+fn serialize_rows<S: Serializer>(rows: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(rows)
+}
+
+fn deserialize_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Vec<u8>>, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(|rows| Arc::new(rows.to_vec()))
+}
+
+impl Bucket {
+    pub fn new(first_tick: u64) -> Self {
+        Self {
+            insertion_time_ms: None,
+            usage: Usage::default(),
+            first_tick,
+            rows: Arc::default(),
+            index: HashTable::new(),
+            indexed_bytes: 0,
+        }
+    }
+
+    /// Iterates over the offset and the key suffix of each row from `start_offset` on.
+    fn list_rows(rows: &[u8], start_offset: usize) -> impl Iterator<Item = (usize, &[u8])> {
+        let mut reader = Reader::new(&rows[start_offset..]);
+        std::iter::from_fn(move || {
+            let (suffix, _) = read_row(&mut reader, 0).ok()?;
+            Some((suffix.as_ptr().addr() - rows.as_ptr().addr(), suffix))
+        })
+    }
+
+    /// Returns the result of `key`. Its outcome is `None` if the stored bytes are damaged.
+    pub fn find_result(&mut self, key: CommandKey) -> Option<StoredResult<Option<CommandOutcome>>> {
+        let rows = self.rows.as_slice();
+        let get_stored_suffix = |&offset: &u32| &rows[offset as usize..][..SUFFIX_BYTES];
+        let hash_row = |offset: &u32| xxh3_64(get_stored_suffix(offset));
+        (self.index).reserve(self.usage.key_count - self.index.len(), hash_row);
+        for (offset, suffix) in Self::list_rows(rows, self.indexed_bytes) {
+            (self.index).insert_unique(xxh3_64(suffix), offset as u32, hash_row);
+        }
+        self.indexed_bytes = rows.len();
+
+        let suffix = get_suffix(key);
+        let is_match = |offset: &u32| get_stored_suffix(offset) == suffix;
+        let offset = *self.index.find(xxh3_64(&suffix), is_match)? as usize;
+        let (_, result) = read_row(&mut Reader::new(&rows[offset..]), self.first_tick).ok()?;
+        Some(StoredResult {
+            fingerprint: result.fingerprint,
+            tick: result.tick,
+            outcome: match result.outcome {
+                [] => Some(CommandOutcome::Applied {
+                    outputs: Vec::new(),
+                }),
+                bytes => postcard::from_bytes(bytes).ok(),
+            },
+        })
+    }
+
+    /// Appends a row, and returns what it adds to `usage`.
+    pub fn push_row(&mut self, key: CommandKey, result: StoredResult<&CommandOutcome>) -> Usage {
+        let rows = Arc::make_mut(&mut self.rows);
+        let start_offset = rows.len();
+        rows.extend_from_slice(&get_suffix(key));
+        rows.extend_from_slice(&result.fingerprint.to_le_bytes());
+        write_integer(result.tick.wrapping_sub(self.first_tick), rows);
+        let mut outcome_bytes = Vec::new();
+        if !matches!(result.outcome, CommandOutcome::Applied { outputs } if outputs.is_empty()) {
+            write_value(result.outcome, &mut outcome_bytes);
+        }
+        write_integer(outcome_bytes.len() as u64, rows);
+        rows.extend_from_slice(&outcome_bytes);
+        let usage = Usage {
+            key_count: 1,
+            byte_count: rows.len() - start_offset,
+            read_byte_count: count_read_bytes(result.outcome),
+        };
+        self.usage += usage;
+        usage
+    }
+
+    /// Removes the last row, for which `push_row` returned `usage`.
+    pub fn pop_row(&mut self, usage: Usage) {
+        self.usage -= usage;
+        Arc::make_mut(&mut self.rows).truncate(self.usage.byte_count);
+        if self.indexed_bytes > self.usage.byte_count {
+            (self.index, self.indexed_bytes) = Default::default();
+        }
+    }
+
+    /// Frees the index and the spare capacity, which most buckets never need again.
+    pub fn release_memory(&mut self) {
+        (self.index, self.indexed_bytes) = Default::default();
+        if let Some(rows) = Arc::get_mut(&mut self.rows) {
+            rows.shrink_to_fit();
+        }
+    }
+
+    /// Returns the smallest and the greatest key.
+    pub fn find_key_range(&self, id: BucketId) -> Option<(CommandKey, CommandKey)> {
+        let keys = Self::list_rows(&self.rows, 0).map(|(_, suffix)| {
+            let mut bytes = (u128::from(id.0) << SUFFIX_BITS).to_be_bytes();
+            bytes[ID_BYTES..].copy_from_slice(suffix);
+            CommandKey(u128::from_be_bytes(bytes))
+        });
+        (keys.map(|key| (key, key)))
+            .reduce(|(first, last), (key, _)| (first.min(key), last.max(key)))
+    }
+
+    /// Checks the invariant of a decoded bucket.
+    pub fn check_rows(&self) -> Result<(), DecodeError> {
+        let (mut reader, mut row_count) = (Reader::new(&self.rows), 0);
+        while !reader.is_empty() {
+            read_row(&mut reader, 0)?;
+            row_count += 1;
+        }
+        let is_valid = row_count == self.usage.key_count
+            && self.rows.len() == self.usage.byte_count
+            && self.usage.read_byte_count <= self.usage.byte_count;
+        check_field(is_valid, "key count or size", self.usage.key_count)
+    }
+}
+
+fn count_read_bytes(outcome: &CommandOutcome) -> usize {
+    let CommandOutcome::Applied { outputs } = outcome else {
+        return 0;
+    };
+    let lengths = outputs.iter().map(|output| match output {
+        OperationOutput::Read {
+            entry: Some(entry), ..
+        } => entry.value.len(),
+        _ => 0,
+    });
+    lengths.sum()
+}

@@ -1,0 +1,307 @@
+//! The results of executed commands, by idempotency key.
+//!
+//! Invariant: every executed key is either in the table or expired, so no key is executed twice.
+//! Keys are evicted only by a logged [`KeyClock`], so all replicas evict identically. See
+//! `journal/keys-and-clocks.md`.
+
+mod bucket;
+mod expired;
+mod format_1;
+
+use std::collections::BTreeMap;
+
+use bucket::{Bucket, BucketId, StoredResult, Usage};
+use expired::ExpiredKeys;
+use format_1::Format1Keys;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{DecodeError, Reader, check_field};
+use crate::limits::{
+    KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_KEY_TABLE_BYTES, MAX_OUTCOME_BYTES, MAX_READ_RESULT_BYTES,
+    MIN_KEY_COUNT, MIN_KEY_RETENTION_MS,
+};
+use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply, Operation};
+
+/// The promised retention, with slack for the drift of monotonic clocks and the transit of a retry.
+const MIN_AGE_MS: u64 = MIN_KEY_RETENTION_MS + 2000;
+/// A key that is dated further ahead was accepted while most of the replicas' clocks were wrong.
+const MAX_PLAUSIBLE_LEAD_MS: u64 = 120_000;
+/// `trusted_time_ms` recovers this fraction, inverted, of the elapsed time when it lags.
+const CATCH_UP_DIVISOR: u64 = 16;
+
+/// A logged reading of the leader's clocks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct KeyClock {
+    /// Monotonic time since the previous reading, or since the leadership began if that is less.
+    pub interval_ms: u64,
+    /// The median of the replicas' wall clocks.
+    pub unix_time_ms: u64,
+}
+
+/// What an insertion changed.
+pub(crate) struct KeyUndo {
+    bucket_id: BucketId,
+    usage: Usage,
+    insertion_time_ms: Option<u64>,
+    was_undated: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyTable {
+    buckets: BTreeMap<BucketId, Bucket>,
+    expired_keys: ExpiredKeys,
+    /// The sum of the logged intervals. It never exceeds the real time that has passed.
+    elapsed_ms: u64,
+    /// The wall clock without its forward steps.
+    trusted_time_ms: Option<u64>,
+    /// While it is present, it holds every key.
+    format_1_keys: Option<Box<Format1Keys>>,
+    /// The buckets without an `insertion_time_ms`.
+    #[serde(skip)]
+    undated_buckets: Vec<BucketId>,
+    #[serde(skip)]
+    usage: Usage,
+}
+
+/// Returns whether a table retains keys only for `MIN_AGE_MS`.
+fn is_above_target(usage: Usage) -> bool {
+    usage.key_count > MAX_KEY_COUNT || usage.byte_count > MAX_OUTCOME_BYTES
+}
+
+impl KeyTable {
+    /// Returns whether the table should shrink, even if no further command arrives.
+    pub fn is_above_target(&self) -> bool {
+        is_above_target(self.usage)
+    }
+
+    /// Returns the stored reply, or `None` if `key` may be executed.
+    pub fn find_reply(
+        &mut self,
+        key: CommandKey,
+        fingerprint: u64,
+    ) -> Result<Option<CommandReply>, CommandError> {
+        let bucket = self.buckets.get_mut(&BucketId::from_key(key));
+        let Some(result) = bucket.and_then(|bucket| bucket.find_result(key)) else {
+            return match self.expired_keys.find_next_range(key) {
+                Some((first, watermark)) if first <= key => {
+                    Err(CommandError::KeyExpired { key, watermark })
+                }
+                _ => Ok(None),
+            };
+        };
+        if result.fingerprint != fingerprint as u32 {
+            return Err(CommandError::KeyReused { key });
+        }
+        let watermark = key;
+        Ok(Some(CommandReply {
+            outcome: (result.outcome).ok_or(CommandError::KeyExpired { key, watermark })?,
+            tick: result.tick,
+            is_duplicate: true,
+        }))
+    }
+
+    /// Checks that the table can store the result of `command`. Large reads block only other reads.
+    pub fn check_capacity(&self, command: &Command) -> Result<(), CommandError> {
+        let is_read = |operation: &Operation| matches!(operation, Operation::Get { .. });
+        let max_bytes = if self.usage.byte_count - self.usage.read_byte_count >= MAX_KEY_TABLE_BYTES
+        {
+            MAX_KEY_TABLE_BYTES
+        } else if self.usage.read_byte_count >= MAX_READ_RESULT_BYTES
+            && command.operations.iter().any(is_read)
+        {
+            MAX_READ_RESULT_BYTES
+        } else {
+            return Ok(());
+        };
+        Err(CommandError::KeyTableFull { max_bytes })
+    }
+
+    /// Stores the result of a new key.
+    pub fn insert(
+        &mut self,
+        key: CommandKey,
+        fingerprint: u64,
+        tick: u64,
+        outcome: &CommandOutcome,
+    ) -> KeyUndo {
+        let bucket_id = BucketId::from_key(key);
+        let bucket = (self.buckets.entry(bucket_id)).or_insert_with(|| Bucket::new(tick));
+        let insertion_time_ms = bucket.insertion_time_ms.take();
+        let was_undated = insertion_time_ms.is_none() && bucket.usage.key_count > 0;
+        if !was_undated {
+            self.undated_buckets.push(bucket_id);
+        }
+        let result = StoredResult {
+            fingerprint: fingerprint as u32,
+            tick,
+            outcome,
+        };
+        let usage = bucket.push_row(key, result);
+        self.usage += usage;
+        KeyUndo {
+            bucket_id,
+            usage,
+            insertion_time_ms,
+            was_undated,
+        }
+    }
+
+    /// Reverts the latest [`insert`](Self::insert).
+    pub fn revert_insertion(&mut self, undo: KeyUndo) {
+        let bucket =
+            (self.buckets.get_mut(&undo.bucket_id)).expect("no key is evicted after a savepoint");
+        bucket.pop_row(undo.usage);
+        bucket.insertion_time_ms = undo.insertion_time_ms;
+        self.usage -= undo.usage;
+        if bucket.usage.key_count == 0 {
+            self.buckets.remove(&undo.bucket_id);
+        }
+        if !undo.was_undated {
+            self.undated_buckets.pop();
+        }
+    }
+
+    /// Ages the keys, and evicts those that the table need not retain.
+    pub fn advance_clock(&mut self, clock: KeyClock) {
+        self.elapsed_ms = self.elapsed_ms.saturating_add(clock.interval_ms);
+        let max_step_ms = (clock.interval_ms).saturating_add(clock.interval_ms / CATCH_UP_DIVISOR);
+        // The first reading may be wrong already, which an earlier key then reveals.
+        let first_date_ms = self.buckets.keys().next().map(BucketId::get_time_ms);
+        self.trusted_time_ms = (self.trusted_time_ms.or(first_date_ms))
+            .map(|time_ms| time_ms.saturating_add(max_step_ms).min(clock.unix_time_ms));
+        for bucket_id in self.undated_buckets.drain(..) {
+            if let Some(bucket) = self.buckets.get_mut(&bucket_id) {
+                bucket.insertion_time_ms = Some(self.elapsed_ms);
+                bucket.release_memory();
+            }
+        }
+        for bucket_id in self.select_evicted_buckets(clock.unix_time_ms) {
+            if let Some(bucket) = self.buckets.remove(&bucket_id)
+                && let Some((first, last)) = bucket.find_key_range(bucket_id)
+            {
+                self.usage -= bucket.usage;
+                self.expired_keys.insert_range(first, last);
+            }
+        }
+        let past_time_ms = self.get_trusted_time_ms().saturating_sub(MIN_AGE_MS);
+        (self.expired_keys).merge_ranges(past_time_ms, clock.unix_time_ms);
+    }
+
+    fn get_trusted_time_ms(&self) -> u64 {
+        self.trusted_time_ms.unwrap_or(0)
+    }
+
+    /// An evicted key expires its neighbors too. Keys with a date that a correct client may still
+    /// use are therefore never selected, and those far in the future only as a last resort.
+    fn select_evicted_buckets(&self, unix_time_ms: u64) -> Vec<BucketId> {
+        let has_age = |bucket: &Bucket, age_ms| {
+            (bucket.insertion_time_ms)
+                .is_some_and(|time_ms| self.elapsed_ms.saturating_sub(time_ms) >= age_ms)
+        };
+        let past_end = BucketId::from_time(unix_time_ms.saturating_sub(MIN_AGE_MS));
+        let retained_start =
+            BucketId::from_time(self.get_trusted_time_ms().saturating_sub(KEY_RETENTION_MS));
+        let (mut usage, mut bucket_ids) = (self.usage, Vec::new());
+        for (&bucket_id, bucket) in self.buckets.range(..past_end) {
+            let min_age_ms = if is_above_target(usage) {
+                MIN_AGE_MS
+            } else if bucket_id < retained_start
+                && usage.key_count - bucket.usage.key_count >= MIN_KEY_COUNT
+            {
+                KEY_RETENTION_MS
+            } else {
+                break;
+            };
+            if has_age(bucket, min_age_ms) {
+                usage -= bucket.usage;
+                bucket_ids.push(bucket_id);
+            }
+        }
+        let future_start = BucketId::from_time(unix_time_ms.saturating_add(MAX_PLAUSIBLE_LEAD_MS));
+        for (&bucket_id, bucket) in self.buckets.range(future_start..) {
+            if usage.byte_count <= MAX_READ_RESULT_BYTES / 2 {
+                break;
+            }
+            if has_age(bucket, MIN_AGE_MS) {
+                usage -= bucket.usage;
+                bucket_ids.push(bucket_id);
+            }
+        }
+        bucket_ids
+    }
+
+    pub fn find_expired_dates(&self, unix_time_ms: u64) -> Option<[u64; 2]> {
+        let range = (self.expired_keys).find_next_range(CommandKey::new(unix_time_ms, 0))?;
+        Some([range.0, range.1].map(CommandKey::get_unix_time_ms))
+    }
+
+    /// Returns roughly the size of the table's encoding.
+    pub fn measure_bytes(&self) -> usize {
+        self.usage.byte_count + self.buckets.len() * size_of::<Usage>()
+    }
+
+    /// Reads the part of a snapshot that precedes the columns.
+    pub fn begin_decoding(reader: &mut Reader) -> Result<Self, DecodeError> {
+        if reader.get_version() > 1 {
+            return reader.read_value();
+        }
+        Ok(Self {
+            format_1_keys: Some(Box::new(Format1Keys::read_header(reader)?)),
+            ..Self::default()
+        })
+    }
+
+    /// Reads the part that follows the columns, validates the table, and recomputes its totals.
+    pub fn finish_decoding(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
+        if let Some(keys) = (self.format_1_keys.as_mut()).filter(|_| reader.get_version() == 1) {
+            keys.read_rows(reader)?;
+        }
+        check_field(self.expired_keys.is_sorted(), "expired key order", 0)?;
+        for (&bucket_id, bucket) in &self.buckets {
+            bucket.check_rows()?;
+            self.usage += bucket.usage;
+            if bucket.insertion_time_ms.is_none() {
+                self.undated_buckets.push(bucket_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the result of a command that a replica applies.
+    pub fn apply_result(
+        &mut self,
+        key: CommandKey,
+        fingerprint: u64,
+        tick: u64,
+        outcome: &CommandOutcome,
+    ) {
+        match &mut self.format_1_keys {
+            Some(keys) => keys.insert(key, (fingerprint, tick), outcome),
+            None => drop(self.insert(key, fingerprint, tick, outcome)),
+        }
+    }
+
+    /// Evicts as format 1 does at the end of each record. It does nothing to a converted table.
+    pub fn end_format_1_record(&mut self) {
+        if let Some(keys) = &mut self.format_1_keys {
+            keys.evict_keys();
+        }
+    }
+
+    /// Converts a table of format 1. Its keys count as just inserted.
+    #[inline]
+    pub fn convert_format_1(&mut self) {
+        let Some(keys) = self.format_1_keys.take() else {
+            return;
+        };
+        let outputs = Vec::new();
+        let plain_outcome = CommandOutcome::Applied { outputs };
+        for (key, (fingerprint, tick)) in keys.results {
+            let outcome = keys.outcomes.get(&key).unwrap_or(&plain_outcome);
+            self.insert(key, fingerprint, tick, outcome);
+        }
+        if let Some(watermark) = keys.watermark {
+            self.expired_keys.insert_range(CommandKey(0), watermark);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Feed positions and state versions after a part of the history is discarded.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+
+const CONTEXT: HistoryContext = HistoryContext {
+    recovery_count: 0,
+    is_unreplicated: false,
+    unix_time: Duration::from_millis(UNIX_TIME_MS),
+    random_bits: 0,
+};
+
+fn create_backup() -> RegionState {
+    let mut region = World::create_pair().regions.swap_remove(0);
+    write_entries(&mut region, 0..1);
+    region.state
+}
+
+fn continue_from(state: &RegionState, is_restore: bool, context: HistoryContext) -> Region {
+    let mut state = state.clone();
+    if is_restore {
+        state.reset_for_restore();
+    }
+    let state = RegionState::decode_snapshot(&state.encode_snapshot()).unwrap();
+    let mut region = Region::new(state, LedgerConfig::default());
+    region.get_leader().continue_history(context);
+    region.commit_all();
+    region
+}
+
+/// Returns the feed position and the version of each write.
+fn write_entries(region: &mut Region, key_numbers: std::ops::Range<u64>) -> Vec<[u64; 2]> {
+    let write_entry = |number| {
+        let command = build_command(number, &[put_entry("sword", b"iron", None)]);
+        let reply = region.get_leader().execute_command(&command, UNIX_TIME_MS);
+        region.commit_all();
+        match reply.unwrap().outcome {
+            CommandOutcome::Applied { outputs } => match outputs[..] {
+                [OperationOutput::Written { version, .. }] => {
+                    [region.state.get_command_count(), version]
+                }
+                _ => panic!("unexpected outputs {outputs:?}"),
+            },
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        }
+    };
+    key_numbers.map(write_entry).collect()
+}
+
+#[test]
+fn restores_of_one_backup_never_share_a_number_whatever_the_clock() {
+    let backup = create_backup();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut used_numbers = [BTreeSet::from_iter(1..=10), BTreeSet::from_iter(1..=10)];
+    for unix_time in [
+        CONTEXT.unix_time,
+        CONTEXT.unix_time,
+        Duration::ZERO,
+        Duration::ZERO,
+    ] {
+        let context = HistoryContext {
+            unix_time,
+            random_bits: random.u64(..),
+            ..CONTEXT
+        };
+        for numbers in write_entries(&mut continue_from(&backup, true, context), 1..13) {
+            for (used, number) in used_numbers.iter_mut().zip(numbers) {
+                assert!(number < 1 << 53 && used.insert(number), "number {number}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_feed_names_the_skipped_range_and_known_keys_stay_known() {
+    let mut region = continue_from(&create_backup(), true, CONTEXT);
+    region = continue_from(&region.state, true, CONTEXT);
+    let numbers = write_entries(&mut region, 0..3);
+    assert_eq!(numbers[0], [1, 1], "the key of the backup is a duplicate");
+    let page = region.state.read_feed(10, 100);
+    let sequences: Vec<_> = page.entries.iter().map(|entry| entry.sequence).collect();
+    assert_eq!(sequences, [numbers[1][0], numbers[1][0] + 1]);
+    let expected_range = SkippedRange {
+        first_sequence: 2,
+        last_sequence: sequences[0] - 1,
+    };
+    assert_eq!(page.skipped_ranges, [expected_range]);
+    assert_eq!(region.state.read_feed(sequences[0], 1).skipped_ranges, []);
+}
+
+#[test]
+fn only_a_possible_loss_skips_numbers() {
+    let recovered = HistoryContext {
+        recovery_count: 1,
+        ..CONTEXT
+    };
+    let unreplicated = HistoryContext {
+        is_unreplicated: true,
+        ..CONTEXT
+    };
+    let list_skips = |state: &RegionState, context, key_number| {
+        let previous = write_entries(&mut Region::new(state.clone(), Default::default()), 9..10)[0];
+        let mut region = continue_from(state, false, context);
+        let next = write_entries(&mut region, key_number..key_number + 1)[0];
+        (
+            [0, 1].map(|index| next[index] > previous[index]),
+            region.state,
+        )
+    };
+    let state = create_backup();
+    assert_eq!(list_skips(&state, CONTEXT, 1).0, [false, false]);
+    assert_eq!(list_skips(&state, unreplicated, 1).0, [false, true]);
+    let (skips, state) = list_skips(&state, recovered, 1);
+    assert_eq!(skips, [true, true]);
+    assert_eq!(list_skips(&state, recovered, 2).0, [false, false]);
+}
+
+#[test]
+fn a_version_of_another_region_is_not_reused_after_a_restore() {
+    let mut world = World::create_pair();
+    write_entries(&mut world.regions[0], 0..5);
+    (world.regions[0].commit_command(&[carry_player(1)])).unwrap();
+    let backups: Vec<_> = world
+        .regions
+        .iter()
+        .map(|region| region.state.clone())
+        .collect();
+    world.drain_escrow();
+    let [_, discarded_version] = write_entries(&mut world.regions[1], 0..1)[0];
+
+    for (region, backup) in world.regions.iter_mut().zip(&backups) {
+        *region = continue_from(backup, true, CONTEXT);
+    }
+    world.drain_escrow();
+    write_entries(&mut world.regions[1], 1..2);
+    let stale_write = put_entry("sword", b"gold", Some(discarded_version));
+    let result = world.regions[1].commit_command(&[stale_write]);
+    assert!(matches!(result, Err(Refusal::VersionMismatch { .. })));
+}

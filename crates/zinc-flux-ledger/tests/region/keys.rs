@@ -1,0 +1,242 @@
+//! The retention of idempotency keys under load and with wrong clocks.
+
+use std::time::Duration;
+
+use zinc_flux_ledger::limits::*;
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+
+const SECOND_MS: u64 = 1000;
+const DAY_MS: u64 = 86_400_000;
+
+/// A region, the true time, and the error of its replicas' clocks.
+struct TimedRegion {
+    region: Region,
+    elapsed_ms: u64,
+    clock_error_ms: u64,
+    key_count: u128,
+}
+
+impl TimedRegion {
+    fn new() -> Self {
+        let mut region = World::create_pair().regions.swap_remove(0);
+        let value = vec![1; MAX_STATE_VALUE_BYTES];
+        (region.commit_command(&[put_entry("map", &value, None)])).unwrap();
+        Self {
+            region,
+            elapsed_ms: 0,
+            clock_error_ms: 0,
+            key_count: 0,
+        }
+    }
+
+    /// Returns a command of a client whose clock is `ahead_ms` ahead of the true time.
+    fn create_command(&mut self, ahead_ms: u64, operation: &Operation) -> Command {
+        self.key_count += 1;
+        let random_bits = self.key_count.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 3;
+        Command {
+            key: CommandKey::new(UNIX_TIME_MS + self.elapsed_ms + ahead_ms, random_bits),
+            ..build_command(0, std::slice::from_ref(operation))
+        }
+    }
+
+    fn execute_command(&mut self, command: &Command) -> Result<CommandReply, CommandError> {
+        let unix_time_ms = UNIX_TIME_MS + self.elapsed_ms + self.clock_error_ms;
+        let leader = self.region.get_leader();
+        leader.set_time(Duration::from_millis(self.elapsed_ms), unix_time_ms);
+        leader.execute_command(command, unix_time_ms)
+    }
+
+    /// Executes a new command every `interval_us` for `duration_ms`, and returns the first.
+    #[track_caller]
+    fn run_load(
+        &mut self,
+        duration_ms: u64,
+        interval_us: u64,
+        ahead_ms: u64,
+        operation: &Operation,
+    ) -> Command {
+        let (start_ms, mut first_command) = (self.elapsed_ms, None);
+        for offset_us in (0..duration_ms * 1000).step_by(interval_us as usize) {
+            self.elapsed_ms = start_ms + offset_us / 1000;
+            let command = self.create_command(ahead_ms, operation);
+            assert!(!self.execute_command(&command).unwrap().is_duplicate);
+            first_command.get_or_insert(command);
+            if self.key_count.is_multiple_of(100) {
+                self.region.commit_all();
+            }
+        }
+        self.region.commit_all();
+        first_command.unwrap()
+    }
+
+    #[track_caller]
+    fn assert_retained(&mut self, command: &Command) {
+        assert!(self.execute_command(command).unwrap().is_duplicate);
+    }
+
+    #[track_caller]
+    fn assert_expired(&mut self, command: &Command) {
+        for _ in 0..2 {
+            let result = self.execute_command(command);
+            assert!(
+                matches!(result, Err(CommandError::KeyExpired { .. })),
+                "{result:?}"
+            );
+            self.region.commit_all();
+            self.region.fail_over();
+        }
+    }
+}
+
+fn read_map() -> Operation {
+    Operation::Get {
+        account: Some(PLAYER),
+        key: "map".to_owned(),
+        expected_version: None,
+    }
+}
+
+fn write_nothing() -> Operation {
+    Operation::RequireAccount { account: PLAYER }
+}
+
+#[test]
+fn a_moderate_load_retains_keys_for_ten_minutes() {
+    let mut timed = TimedRegion::new();
+    let command = timed.run_load(KEY_RETENTION_MS, 100_000, 0, &write_nothing());
+    timed.assert_retained(&command);
+    timed.run_load(5 * SECOND_MS, 100_000, 0, &write_nothing());
+    timed.assert_expired(&command);
+}
+
+#[test]
+fn an_idle_region_retains_its_last_keys() {
+    let mut timed = TimedRegion::new();
+    let command = timed.run_load(DAY_MS, 30_000_000, 0, &write_nothing());
+    timed.assert_retained(&command);
+}
+
+#[test]
+fn a_high_load_retains_keys_for_ten_seconds_in_17_bytes_each() {
+    const INTERVAL_US: u64 = 25;
+    let mut timed = TimedRegion::new();
+    let command = timed.run_load(MIN_KEY_RETENTION_MS, INTERVAL_US, 0, &write_nothing());
+    timed.region.fail_over();
+    timed.assert_retained(&command);
+    timed.run_load(5 * SECOND_MS, INTERVAL_US, 0, &write_nothing());
+    timed.assert_expired(&command);
+
+    const MAX_AGE_S: usize = 15;
+    let max_key_count = MAX_AGE_S * 1_000_000 / INTERVAL_US as usize;
+    let snapshot_bytes = timed.region.state.encode_snapshot().len();
+    assert!(snapshot_bytes < MAX_FEED_BYTES + 17 * max_key_count);
+    const { assert!(MAX_AGE_S * 400_000 * 17 < MAX_KEY_TABLE_BYTES) };
+}
+
+#[test]
+fn a_full_table_refuses_new_reads_instead_of_evicting_young_keys() {
+    let mut timed = TimedRegion::new();
+    let read_count = (MAX_READ_RESULT_BYTES / MAX_STATE_VALUE_BYTES) as u64;
+    let first_read = timed.run_load(read_count, 1000, 0, &read_map());
+    let late_read = timed.create_command(0, &read_map());
+    timed.run_load(
+        MIN_KEY_RETENTION_MS - read_count,
+        100_000,
+        0,
+        &write_nothing(),
+    );
+    let max_bytes = MAX_READ_RESULT_BYTES;
+    let expected_error = CommandError::KeyTableFull { max_bytes };
+    assert_eq!(timed.execute_command(&late_read), Err(expected_error));
+    timed.assert_retained(&first_read);
+
+    timed.run_load(5 * SECOND_MS, 100_000, 0, &write_nothing());
+    timed.run_load(1, 1000, 0, &read_map());
+    timed.assert_expired(&first_read);
+}
+
+#[test]
+fn a_backdated_key_is_as_young_as_its_command() {
+    let mut timed = TimedRegion::new();
+    timed.run_load(300, 1000, 0, &read_map());
+    let backdated = Command {
+        key: CommandKey::new(UNIX_TIME_MS - DAY_MS, 0),
+        ..timed.create_command(0, &write_nothing())
+    };
+    timed.execute_command(&backdated).unwrap();
+    timed.run_load(MIN_KEY_RETENTION_MS, 100_000, 0, &write_nothing());
+    timed.assert_retained(&backdated);
+    timed.run_load(5 * SECOND_MS, 100_000, 0, &write_nothing());
+    timed.assert_expired(&backdated);
+}
+
+#[test]
+fn a_client_that_is_ahead_expires_no_new_key() {
+    let mut timed = TimedRegion::new();
+    let first_read = timed.run_load(300, 1000, 30 * SECOND_MS, &read_map());
+    timed.run_load(50 * SECOND_MS, 2000, 0, &write_nothing());
+    timed.assert_expired(&first_read);
+}
+
+#[test]
+fn an_error_of_every_clock_leaves_no_trace_at_a_moderate_load() {
+    for correct_duration_ms in [1, 2 * KEY_RETENTION_MS] {
+        for error_ms in [DAY_MS, 2 * KEY_RETENTION_MS] {
+            let mut timed = TimedRegion::new();
+            timed.run_load(correct_duration_ms, 100_000, 0, &write_nothing());
+            timed.clock_error_ms = error_ms;
+            let wrong_command =
+                timed.run_load(720 * SECOND_MS, 144_000, error_ms, &write_nothing());
+            timed.clock_error_ms = 0;
+            timed.assert_retained(&wrong_command);
+            timed.run_load(SECOND_MS, 100_000, 0, &write_nothing());
+            let unix_time_ms = UNIX_TIME_MS + timed.elapsed_ms;
+            assert_eq!(timed.region.state.find_expired_dates(unix_time_ms), None);
+        }
+    }
+}
+
+#[test]
+fn an_error_of_every_clock_at_a_high_load_expires_only_its_own_dates() {
+    let mut timed = TimedRegion::new();
+    timed.run_load(SECOND_MS, 100_000, 0, &write_nothing());
+    timed.clock_error_ms = DAY_MS;
+    let wrong_read = timed.run_load(30 * SECOND_MS, 25_000, DAY_MS, &read_map());
+    timed.clock_error_ms = 0;
+    timed.run_load(60 * SECOND_MS, 100_000, 0, &write_nothing());
+    timed.assert_expired(&wrong_read);
+    let dates = (timed.region.state).find_expired_dates(UNIX_TIME_MS + timed.elapsed_ms);
+    assert_eq!(dates.unwrap()[0], wrong_read.key.get_unix_time_ms());
+
+    timed.elapsed_ms = DAY_MS;
+    timed.run_load(800, 1000, 0, &write_nothing());
+    timed.elapsed_ms = DAY_MS + 31 * SECOND_MS;
+    timed.run_load(SECOND_MS, 1000, 0, &write_nothing());
+    timed.assert_expired(&wrong_read);
+}
+
+#[test]
+fn a_rolled_back_tick_leaves_no_key_and_commands_in_ticks_age() {
+    let mut timed = TimedRegion::new();
+    let commands = [(); 3].map(|()| timed.create_command(0, &read_map()));
+    timed.execute_command(&commands[0]).unwrap();
+    timed.region.run_and_roll_back_tick(|tick| {
+        for command in [&commands[1], &commands[2], &commands[1]] {
+            tick.execute_command(command, UNIX_TIME_MS).unwrap();
+        }
+    });
+    timed.assert_retained(&commands[0]);
+    assert!(!timed.execute_command(&commands[1]).unwrap().is_duplicate);
+
+    for _ in 0..2 * MIN_KEY_COUNT {
+        timed.elapsed_ms += 100;
+        let command = timed.create_command(0, &write_nothing());
+        let unix_time_ms = UNIX_TIME_MS + timed.elapsed_ms;
+        let leader = timed.region.get_leader();
+        leader.set_time(Duration::from_millis(timed.elapsed_ms), unix_time_ms);
+        (timed.region).commit_tick(|tick| tick.execute_command(&command, unix_time_ms).unwrap());
+    }
+    timed.assert_expired(&commands[0]);
+}
