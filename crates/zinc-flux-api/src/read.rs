@@ -75,7 +75,7 @@ pub struct FeedQuery {
 /// One committed command.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FeedEntry {
-    /// The position in the region's feed: consecutive, from 1.
+    /// The position in the region's feed: consecutive, from 1, except for `skipped_ranges`.
     pub sequence: u64,
     /// The leader's wall clock at the execution.
     pub unix_time_ms: u64,
@@ -103,6 +103,40 @@ pub struct FeedPage {
     pub first_retained_sequence: u64,
     /// The sequence number of the newest committed command, or 0.
     pub last_sequence: u64,
+    /// The skipped ranges that end at or after the requested position, in ascending order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_ranges: Vec<SkippedRange>,
+}
+
+/// Sequence numbers that a feed skipped after a restore or a lossy recovery. A reader whose position
+/// is in the range has seen commands that were discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SkippedRange {
+    /// The first skipped number. Every earlier command is part of the region's history.
+    pub first_sequence: u64,
+    /// The last skipped number.
+    pub last_sequence: u64,
+}
+
+impl FeedPage {
+    /// Returns the first discarded sequence number, if the command at `sequence` was discarded.
+    /// `sequence` is the position at which the page was requested.
+    pub fn find_discarded_start(&self, sequence: u64) -> Option<u64> {
+        let mut ranges = self.skipped_ranges.iter();
+        match ranges.find(|range| (range.first_sequence..=range.last_sequence).contains(&sequence))
+        {
+            Some(range) => Some(range.first_sequence),
+            None => (sequence > self.last_sequence).then(|| self.last_sequence + 1),
+        }
+    }
+
+    /// Returns the sequence number that follows `sequence` if no entry was evicted.
+    pub fn find_next_sequence(&self, sequence: u64) -> u64 {
+        let next_sequence = sequence.saturating_add(1);
+        (self.skipped_ranges.iter())
+            .find(|range| (range.first_sequence..=range.last_sequence).contains(&next_sequence))
+            .map_or(next_sequence, |range| range.last_sequence.saturating_add(1))
+    }
 }
 
 /// Selects a stream of changes.

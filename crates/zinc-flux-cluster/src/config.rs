@@ -16,6 +16,12 @@ pub struct Now {
     pub unix: Duration,
 }
 
+impl Now {
+    pub(crate) fn get_unix_time_ms(self) -> u64 {
+        self.unix.as_millis() as u64
+    }
+}
+
 /// The identity and settings of one node process.
 #[derive(Clone, Debug)]
 pub struct CoreConfig {

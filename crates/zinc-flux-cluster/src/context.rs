@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{NodeId, REPLICATION_CHANNEL, Replication};
+use zinc_flux_replication::{NodeId, Outbox, REPLICATION_CHANNEL, Replication};
 
+use crate::clocks::PeerClocks;
 use crate::config::{CoreConfig, Now};
 use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
@@ -26,6 +27,7 @@ pub(crate) enum Channel {
     Route,
     PhysicsFailure,
     Access,
+    Clock,
 }
 
 impl TryFrom<u8> for Channel {
@@ -39,6 +41,7 @@ impl TryFrom<u8> for Channel {
             Self::Route,
             Self::PhysicsFailure,
             Self::Access,
+            Self::Clock,
         ]
         .into_iter()
         .find(|&candidate| candidate as u8 == channel)
@@ -50,6 +53,7 @@ impl TryFrom<u8> for Channel {
 pub(crate) struct Context {
     pub(crate) config: CoreConfig,
     pub(crate) now: Now,
+    pub(crate) peer_clocks: PeerClocks,
     pub(crate) random: fastrand::Rng,
     pub(crate) replication: Replication,
     pub(crate) routes: RouteTable,
@@ -84,6 +88,19 @@ impl Context {
                 byte_count = packet.len() - start;
             });
         byte_count
+    }
+
+    /// Appends a reading of the wall clock to a replication `packet` for `peer`, if one is due.
+    pub(crate) fn append_clock_reading(&mut self, peer: NodeId, packet: &mut Vec<u8>) {
+        if packet.first() == Some(&REPLICATION_CHANNEL)
+            && let Some(unix_time_ms) = self.peer_clocks.take_due_reading(self.now, peer)
+        {
+            let mut outbox = Outbox::default();
+            outbox.push(peer, Channel::Clock as u8, |payload| {
+                postcard::to_io(&unix_time_ms, payload).expect("an integer has a size");
+            });
+            packet.extend(outbox.pop().into_iter().flat_map(|(_, message)| message));
+        }
     }
 
     pub(crate) fn emit_event(&mut self, region: RegionId, kind: HostEventKind) {

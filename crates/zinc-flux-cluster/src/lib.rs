@@ -5,6 +5,7 @@
 //! and in the deterministic simulator.
 
 mod account_lookup;
+mod clocks;
 mod config;
 mod context;
 pub mod control;

@@ -49,3 +49,14 @@ pub struct LogId {
     /// The position of the entry in the log.
     pub index: u64,
 }
+
+impl LogId {
+    /// A forced configuration skips this many terms, so that it outranks whatever a lost replica holds.
+    pub const FORCED_TERM_INCREMENT: u64 = 1 << 20;
+
+    /// Returns how often a group has been restarted from one replica before `term`, each time
+    /// possibly without some committed entries.
+    pub fn count_lossy_recoveries(term: u64) -> u64 {
+        term / Self::FORCED_TERM_INCREMENT
+    }
+}

@@ -1,11 +1,12 @@
 """Requests whose documented status does not depend on timing."""
 
 import base64
+import time
 from functools import partial
 
 from ..history import JsonObject
 from .clients import Workload
-from .session import Session, generate_key, retry_request
+from .session import PROGRESS_TIMEOUT_S, Session, generate_key, retry_request
 
 RETAINED_RESULT_BYTES = 16 << 20
 VALUE_BYTES = 64 << 10
@@ -66,4 +67,10 @@ def evict_keys(session: Session, region: int, state_key: str) -> dict[str, str]:
     for operation, header in zip(operations, headers, strict=True):
         body = {"operations": [operation]}
         retry_request(partial(session.send_request, f"/v1/regions/{region}/commands", body, header))
+    # A retry gets its result until the key is at least 10 s old.
+    body = {"operations": operations[:1]}
+    retry = partial(session.send_request, f"/v1/regions/{region}/commands", body, headers[0])
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+    while retry_request(retry).status == 200 and time.monotonic() < deadline:
+        time.sleep(0.5)
     return headers[0]

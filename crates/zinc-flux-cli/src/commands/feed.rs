@@ -1,6 +1,6 @@
 //! `feed`.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 use crate::arguments::FeedArguments;
 use crate::connection::POLL_INTERVAL;
@@ -11,11 +11,18 @@ pub async fn print_feed(arguments: &FeedArguments) -> Result<()> {
     let (mut sequence, mut end_sequence) = (arguments.after, None);
     loop {
         let page = client.read_feed(arguments.region, sequence).await?;
+        if let Some(first_sequence) = page.find_discarded_start(sequence) {
+            bail!(
+                "command {sequence} is not in the history of region {}: a restore or a recovery has discarded any commands from {first_sequence} on; continue with --after {}",
+                arguments.region,
+                first_sequence - 1
+            );
+        }
         for entry in &page.entries {
-            if entry.sequence > sequence + 1 {
+            let expected_sequence = page.find_next_sequence(sequence);
+            if entry.sequence > expected_sequence {
                 eprintln!(
-                    "warning: commands {} to {} are no longer retained",
-                    sequence + 1,
+                    "warning: commands {expected_sequence} to {} are no longer retained",
                     entry.sequence - 1
                 );
             }

@@ -194,9 +194,10 @@ impl Summary<'_> {
             } else {
                 end_sequence.min(page.last_sequence)
             };
+            let first_sequence = page.find_next_sequence(0);
             for entry in page.entries {
                 // Later gaps are only commands without a source or sink.
-                let follows_gap = entry.sequence > sequence + 1 && sequence == 0;
+                let follows_gap = entry.sequence > first_sequence && sequence == 0;
                 sequence = entry.sequence;
                 if entry.unix_time_ms >= start_time_ms {
                     is_complete &= !follows_gap;

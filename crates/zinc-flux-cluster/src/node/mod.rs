@@ -63,6 +63,7 @@ impl NodeCore {
             outbound_requests: OutboundRequests::new(&mut random),
             config,
             now,
+            peer_clocks: Default::default(),
             random,
             routes: Default::default(),
             inbound_requests: Default::default(),
@@ -108,6 +109,10 @@ impl NodeCore {
                 Channel::Request => context.handle_request_message(from, payload)?,
                 Channel::Route => context.handle_route_message(from, payload)?,
                 Channel::PhysicsFailure => self.regions.handle_failure_message(context, payload)?,
+                Channel::Clock => {
+                    let unix_time_ms = postcard::from_bytes(payload)?;
+                    (context.peer_clocks).record_reading(context.now, from, unix_time_ms);
+                }
                 Channel::Access => {
                     // A probe starts no further probe, so two idle nodes fall silent.
                     self.control.handle_access_message(context, from, payload)?;
@@ -176,7 +181,9 @@ impl NodeCore {
 
     /// Removes the next packet to send.
     pub fn poll_transmit(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        self.context.replication.poll_transmit()
+        let (peer, mut packet) = self.context.replication.poll_transmit()?;
+        self.context.append_clock_reading(peer, &mut packet);
+        Some((peer, packet))
     }
 
     /// Offers the memory of a sent packet for later ones.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{
-    AppliedRecord, Arrival, DeferrableRecord, LedgerConfig, LinkExchange, RegionId, RegionLeader,
-    RegionState, TickRate,
+    AppliedRecord, Arrival, DeferrableRecord, HistoryContext, LedgerConfig, LinkExchange, RegionId,
+    RegionLeader, RegionState, TickRate,
 };
 use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
@@ -18,8 +18,10 @@ use super::cut_pacing::MarkerGate;
 use super::handover::Handover;
 use super::reads::PendingRead;
 use super::writes::WriteQueue;
+use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::event::HostEventKind;
+use crate::message::RequestError;
 use crate::message::{
     AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
 };
@@ -31,6 +33,8 @@ type ProposeFunction = fn(&mut Replication, GroupId, Bytes) -> Result<LogId, Gro
 /// What is sent once a record commits.
 pub(super) enum DeferredResponse {
     Ready(RegionResponse),
+    /// An error, which may depend on uncommitted records like any other response.
+    Failed(RequestError),
     /// The result of this read of the committed state.
     Read(AnyRegionRequest),
 }
@@ -59,6 +63,7 @@ pub(super) struct Leadership {
     pub pause_deadline: Option<Duration>,
     pub handover: Option<Handover>,
     pub marker_gate: MarkerGate,
+    pub clock: GroupClock,
     pub write_queue: WriteQueue,
     /// The responses that wait for the open record.
     pub open_responses: Vec<(ReplyTo, DeferredResponse)>,
@@ -83,10 +88,21 @@ impl Leadership {
             clock_rate: context.config.clock_rate,
             ..LedgerConfig::default()
         };
+        let mut clock = GroupClock::new(get_group_id(state.get_id()));
+        let unix_time_ms =
+            clock.compute_median_ms(context.now, &context.peer_clocks, &context.replication);
+        let mut leader = Box::new(RegionLeader::new(state, config));
+        leader.continue_history(HistoryContext {
+            recovery_count: LogId::count_lossy_recoveries(term),
+            is_unreplicated: context.config.seed_peers.is_empty(),
+            unix_time: Duration::from_millis(unix_time_ms),
+            random_bits: context.random.u64(..),
+        });
+        leader.set_time(context.now.monotonic, unix_time_ms);
         Self {
             region: state.get_id(),
             term,
-            leader: Some(Box::new(RegionLeader::new(state, config))),
+            leader: Some(leader),
             has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
             host_tick_rate: None,
@@ -95,6 +111,7 @@ impl Leadership {
             pause_deadline: None,
             handover: None,
             marker_gate: MarkerGate::new(state),
+            clock,
             write_queue: WriteQueue::default(),
             open_responses: Vec::new(),
             fold_deadline: None,
@@ -297,6 +314,7 @@ impl Leadership {
     ) {
         let result = match response {
             DeferredResponse::Ready(response) => Ok(response),
+            DeferredResponse::Failed(error) => Err(error),
             DeferredResponse::Read(request) => self.evaluate_read(state, request),
         };
         context.respond(reply_to, result.map(Response::Region));

@@ -104,13 +104,15 @@ impl Leadership {
         let Some(leader) = &mut self.leader else {
             return 0;
         };
+        let unix_time_ms =
+            (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
+        leader.set_time(context.now.monotonic, unix_time_ms);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
             && let Some((reply_to, request)) = self.write_queue.pop()
         {
-            match execute_write(leader, state, request, context.now.unix.as_millis() as u64) {
-                Ok(response) => self.open_responses.push((reply_to, response)),
-                Err(error) => context.respond(reply_to, Err(error)),
-            }
+            let response = execute_write(leader, state, request, unix_time_ms);
+            (self.open_responses)
+                .push((reply_to, response.unwrap_or_else(DeferredResponse::Failed)));
         }
         leader.get_open_record_bytes()
     }

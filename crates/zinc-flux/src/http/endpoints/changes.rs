@@ -13,7 +13,9 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
-use zinc_flux_api::{AccountKey, Amount, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery};
+use zinc_flux_api::{
+    AccountKey, Amount, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery, SkippedRange,
+};
 use zinc_flux_cluster::{
     self as cluster, ChangeCursor, MAX_FEED_PAGE_ENTRY_COUNT, RegionRequest, RegionResponse,
 };
@@ -155,6 +157,12 @@ fn encode_page(registry: Registry<'_>, page: &ledger::FeedPage) -> ApiResult<Fee
             .collect::<ApiResult<_>>()?,
         first_retained_sequence: page.first_retained_sequence,
         last_sequence: page.last_sequence,
+        skipped_ranges: (page.skipped_ranges.iter())
+            .map(|range| SkippedRange {
+                first_sequence: range.first_sequence,
+                last_sequence: range.last_sequence,
+            })
+            .collect(),
     })
 }
 

@@ -1,7 +1,9 @@
 //! The wire format and the status codes of commands.
 
 use zinc_flux::CommandKey;
-use zinc_flux::limits::{KEY_RETENTION_MS, MIN_KEY_COUNT};
+use zinc_flux::limits::{
+    KEY_RETENTION_MS, MAX_OUTCOME_BYTES, MAX_STATE_VALUE_BYTES, MIN_KEY_RETENTION_MS,
+};
 use zinc_flux_client::ClientError;
 use zinc_flux_client::api::Command;
 
@@ -104,14 +106,24 @@ async fn never_executes_an_expired_or_future_key() {
         "max_clock_skew",
     );
 
+    let start_time = Instant::now();
     let key = CommandKey::new(now_ms - 2 * KEY_RETENTION_MS, 1);
     assert_eq!(cluster.post_command(key, mine.clone()).await.0, 200);
-    let commands = (0..2 * MIN_KEY_COUNT).map(|_| {
-        cluster
-            .client
-            .execute_operations(0, parse_operations([build_mine(7, 1)]))
-    });
-    futures_util::future::try_join_all(commands).await.unwrap();
+    let value = "AAAA".repeat(MAX_STATE_VALUE_BYTES / 3);
+    let put = json!([{"type": "put", "key": "map", "value": value}]);
+    assert_eq!(
+        cluster.post_command(generate_command_key(), put).await.0,
+        200
+    );
+    for _ in 0..=MAX_OUTCOME_BYTES / MAX_STATE_VALUE_BYTES {
+        let get = parse_operations([json!({"type": "get", "key": "map"})]);
+        cluster.client.execute_operations(0, get).await.unwrap();
+    }
+    while cluster.post_command(key, mine.clone()).await.0 == 200 {
+        assert!(start_time.elapsed() < TIMEOUT, "the key is still retained");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert!(start_time.elapsed() >= Duration::from_millis(MIN_KEY_RETENTION_MS));
     assert_problem(&cluster.post_command(key, mine).await, 410, "watermark");
     let command = Command {
         region: 0,
