@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::Direction;
 use crate::codec::{DecodeError, PackedVector, Reader, Update, encode_vector, write_index};
 use crate::limits::MAX_QUANTITY_COUNT;
 use crate::state::Link;
@@ -27,10 +28,7 @@ pub(crate) fn encode_halo(
         );
         write_index(quantity, halo);
         encode_vector(&values, halo);
-        encode_vector(
-            &link.inbound.counters.lanes[link.get_lane_range(quantity)],
-            halo,
-        );
+        encode_vector(link.get_lanes_or_zeros(Direction::Inbound, quantity), halo);
     }
 }
 
@@ -115,7 +113,8 @@ impl HaloView {
                 } = column;
                 *is_present = true;
                 cell_values.copy_to(published_values);
-                link.outbound.counters.lanes[link.get_lane_range(quantity)].clone_into(later_sends);
+                link.get_lanes_or_zeros(Direction::Outbound, quantity)
+                    .clone_into(later_sends);
                 applied_counters.update_targets(Update::Subtract, later_sends);
                 values.clear();
                 values.extend(

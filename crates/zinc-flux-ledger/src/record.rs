@@ -7,18 +7,20 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{
-    DecodeError, PackedVector, Reader, check_field, write_index, write_integer, write_value,
+    DecodeError, PackedVector, Reader, check_field, read_section, write_index, write_integer,
+    write_value,
 };
-use crate::state::{KeyClock, LaneShape, NumberSkip, Parcel};
+use crate::state::{KeyClock, NumberSkip, Parcel};
 use crate::{
     CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
     ReceiverState, RegionState, TickRate,
 };
 
-const TAG_SEND: u8 = 0;
-const TAG_CREDIT: u8 = 1;
-const TAG_ADVANCE_OUTBOUND: u8 = 2;
-const TAG_ADVANCE_INBOUND: u8 = 3;
+// A tag must be below 32, because a greater byte continues a section.
+const TAG_FORMAT_1_SEND: u8 = 0;
+const TAG_FORMAT_1_CREDIT: u8 = 1;
+const TAG_SEND: u8 = 2;
+const TAG_CREDIT: u8 = 3;
 const TAG_ACKNOWLEDGE: u8 = 4;
 const TAG_SOURCES: u8 = 5;
 const TAG_SINKS: u8 = 6;
@@ -52,43 +54,6 @@ impl Sign {
     }
 }
 
-/// Amounts per cell pair that leave through, or arrive on, the lanes of one quantity.
-#[derive(Clone, Copy)]
-pub(crate) struct LaneWrite<'a> {
-    pub link: usize,
-    pub direction: Direction,
-    pub quantity: usize,
-    pub amounts: PackedVector<'a>,
-}
-
-impl<'a> LaneWrite<'a> {
-    /// Becomes the next entry if that writes the same end of the same link. Returns whether it did.
-    #[inline(always)]
-    pub fn read_successor(
-        &mut self,
-        reader: &mut Reader<'a>,
-        shape: LaneShape,
-    ) -> Result<bool, DecodeError> {
-        // A link index of two bytes never matches, and is left to `Entry::read`.
-        if self.link >= 0x80
-            || !reader.skip_prefix([get_lanes_tag(self.direction), self.link as u8])
-        {
-            return Ok(false);
-        }
-        self.quantity = reader.read_index("quantity", shape.quantity_count)?;
-        self.amounts = PackedVector::read(reader, shape.pair_count)?;
-        Ok(true)
-    }
-}
-
-#[inline(always)]
-fn get_lanes_tag(direction: Direction) -> u8 {
-    match direction {
-        Direction::Outbound => TAG_SEND,
-        Direction::Inbound => TAG_CREDIT,
-    }
-}
-
 /// Sources (credits) or sinks (debits) on consecutive cells.
 #[derive(Clone, Copy)]
 pub(crate) struct ReasonWrite<'a> {
@@ -101,13 +66,20 @@ pub(crate) struct ReasonWrite<'a> {
 
 /// One step of a record. Its link and quantity indexes have been checked, except in an `Event`.
 pub(crate) enum Entry<'a> {
-    Lanes(LaneWrite<'a>),
     Reason(ReasonWrite<'a>),
-    /// Adds `step` to a link's sequence number.
-    Advance {
+    /// Sends or credits the amounts of `section`, and adds `step` to the sequence number.
+    Transfers {
         link: usize,
         direction: Direction,
         step: u64,
+        section: &'a [u8],
+    },
+    /// Only in format 1: sends or credits the amounts of one quantity.
+    Lanes {
+        link: usize,
+        direction: Direction,
+        quantity: usize,
+        amounts: PackedVector<'a>,
     },
     /// The receiver has applied all but the last `lag` sends, which hold `escrow` per quantity.
     Acknowledge {
@@ -183,22 +155,22 @@ impl<'a> Entry<'a> {
         let cell_count = state.cell_count as usize;
         Ok(match reader.read_byte()? {
             tag @ (TAG_SEND | TAG_CREDIT) => {
-                let (link, quantity) = (read_link(reader)?, read_quantity(reader)?);
-                let amounts = PackedVector::read(reader, state.links[link].get_pair_count())?;
-                let direction = select_direction(tag == TAG_SEND);
-                Self::Lanes(LaneWrite {
+                let (link, step) = (read_link(reader)?, reader.read_integer()?);
+                let pair_count = state.links[link].get_pair_count();
+                Self::Transfers {
                     link,
-                    direction,
-                    quantity,
-                    amounts,
-                })
+                    direction: select_direction(tag == TAG_SEND),
+                    step,
+                    section: read_section(reader, state.quantities.len(), pair_count, |_, _| {})?,
+                }
             }
-            tag @ (TAG_ADVANCE_OUTBOUND | TAG_ADVANCE_INBOUND) => {
-                let direction = select_direction(tag == TAG_ADVANCE_OUTBOUND);
-                Self::Advance {
-                    link: read_link(reader)?,
-                    direction,
-                    step: reader.read_integer()?,
+            tag @ (TAG_FORMAT_1_SEND | TAG_FORMAT_1_CREDIT) => {
+                let link = read_link(reader)?;
+                Self::Lanes {
+                    link,
+                    direction: select_direction(tag == TAG_FORMAT_1_SEND),
+                    quantity: read_quantity(reader)?,
+                    amounts: PackedVector::read(reader, state.links[link].get_pair_count())?,
                 }
             }
             TAG_ACKNOWLEDGE => {
@@ -254,25 +226,17 @@ impl<'a> Entry<'a> {
     }
 }
 
-/// Starts an [`Entry::Lanes`]. The packed amounts follow.
+/// Starts an [`Entry::Transfers`]. Its section follows.
 #[inline]
-pub(crate) fn write_lanes_header(
+pub(crate) fn write_transfers_header(
     link: usize,
     direction: Direction,
-    quantity: usize,
+    step: u64,
     record: &mut Vec<u8>,
 ) {
-    record.push(get_lanes_tag(direction));
-    write_index(link, record);
-    write_index(quantity, record);
-}
-
-pub(crate) fn write_advance(link: usize, direction: Direction, step: u64, record: &mut Vec<u8>) {
-    let is_outbound = direction == Direction::Outbound;
-    record.push(if is_outbound {
-        TAG_ADVANCE_OUTBOUND
-    } else {
-        TAG_ADVANCE_INBOUND
+    record.push(match direction {
+        Direction::Outbound => TAG_SEND,
+        Direction::Inbound => TAG_CREDIT,
     });
     write_index(link, record);
     write_integer(step, record);

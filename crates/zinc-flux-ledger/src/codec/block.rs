@@ -2,12 +2,16 @@
 //!
 //! | Field | Size | Content |
 //! |---|---|---|
-//! | header | 1 byte | Bit width of the largest value; `DENSE_FLAG` if no value is zero |
-//! | bitmap | 1 bit per value | The non-zero values; absent if the block is dense or all zero |
+//! | header | 1 byte | Bit width of the largest value; `DENSE_FLAG` if no value is zero, or else `LIST_FLAG` if few are not |
+//! | positions | 1 bit per value | The non-zero values; absent if the block is dense or all zero |
+//! | | or 1 byte per non-zero value | With `LIST_FLAG`, their indexes; the last one has `LAST_INDEX_FLAG` |
 //! | values | width bits each | The non-zero values, little-endian, padded to a byte |
 
 pub(crate) const BLOCK_LENGTH: usize = 64;
 pub(super) const DENSE_FLAG: u8 = 0x80;
+/// Only with a width from 1 to `MAX_UNALIGNED_WIDTH`, so it is distinct from a width of 64.
+pub(super) const LIST_FLAG: u8 = 0x40;
+pub(super) const LAST_INDEX_FLAG: u8 = 0x80;
 /// A wider value at an odd bit offset would not fit one 8-byte load, so it takes 64 bits.
 pub(super) const MAX_UNALIGNED_WIDTH: usize = 56;
 pub(super) const WORD_BYTES: usize = size_of::<u64>();
@@ -34,16 +38,24 @@ pub(crate) fn encode_block(
         width @ ..=MAX_UNALIGNED_WIDTH => width,
         _ => 64,
     };
-    let (flag, bitmap_bytes) = if bitmap.count_ones() as usize == values.len() {
-        (DENSE_FLAG, 0)
+    let (value_count, bitmap_bytes) = (bitmap.count_ones() as usize, values.len().div_ceil(8));
+    let (flag, positions, position_bytes) = if value_count == values.len() {
+        (DENSE_FLAG, 0, 0)
+    } else if value_count < bitmap_bytes && width < 64 {
+        let (mut indexes, mut shift) = (u64::from(LAST_INDEX_FLAG) << (8 * value_count - 8), 0);
+        for_each_set_bit(bitmap, |index| {
+            indexes |= (index as u64) << shift;
+            shift += 8;
+        });
+        (LIST_FLAG, indexes, value_count)
     } else {
-        (0, values.len().div_ceil(8))
+        (0, bitmap, bitmap_bytes)
     };
     output.reserve(MAX_WRITTEN_BYTES);
     let bytes = &mut output.spare_capacity_mut()[..MAX_WRITTEN_BYTES];
     bytes[0].write(width as u8 | flag);
-    bytes[1..][..WORD_BYTES].write_copy_of_slice(&bitmap.to_le_bytes());
-    let (mut bit_offset, mut word) = (8 * (1 + bitmap_bytes), 0u64);
+    bytes[1..][..WORD_BYTES].write_copy_of_slice(&positions.to_le_bytes());
+    let (mut bit_offset, mut word) = (8 * (1 + position_bytes), 0u64);
     for_each_set_bit(
         bitmap,
         #[inline(always)]
@@ -55,9 +67,9 @@ pub(crate) fn encode_block(
             bit_offset += width;
         },
     );
-    // SAFETY: the header, the bitmap and the values up to `bit_offset` were written without gaps.
+    // SAFETY: the header, the positions and the values up to `bit_offset` were written without gaps.
     unsafe { output.set_len(output.len() + bit_offset.div_ceil(8)) };
-    bitmap.count_ones()
+    value_count as u32
 }
 
 #[inline(always)]

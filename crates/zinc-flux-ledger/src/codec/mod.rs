@@ -4,14 +4,16 @@
 
 mod block;
 mod packed;
+mod section;
 mod unpack;
 
 pub(crate) use block::{BLOCK_LENGTH, encode_block};
 pub(crate) use packed::{PackedVector, encode_and_overwrite, encode_vector};
+pub(crate) use section::{
+    for_each_section_vector, read_section, write_section_quantity, write_section_vector,
+};
 use serde::{Deserialize, Serialize};
 pub(crate) use unpack::Update;
-
-use crate::limits::MAX_QUANTITY_COUNT;
 
 /// Why bytes are not a valid record, frame or snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -93,18 +95,6 @@ impl<'a> Reader<'a> {
             .ok_or(DecodeError::Truncated)
     }
 
-    /// Skips `prefix` if the input continues with it, and returns whether it does.
-    #[inline(always)]
-    pub fn skip_prefix<const LENGTH: usize>(&mut self, prefix: [u8; LENGTH]) -> bool {
-        match self.bytes.split_first_chunk() {
-            Some((&head, rest)) if head == prefix => {
-                self.bytes = rest;
-                true
-            }
-            _ => false,
-        }
-    }
-
     /// Reads an index written by [`write_index`] and checks that it is below `count`.
     #[inline]
     pub fn read_index(&mut self, field: &'static str, count: usize) -> Result<usize, DecodeError> {
@@ -157,21 +147,6 @@ impl<'a> Reader<'a> {
         let value = self.read_value()?;
         Ok((value, &start[..start.len() - self.bytes.len()]))
     }
-}
-
-/// Calls `visit(quantity, values)` for each quantity index and vector of `length` values in `bytes`.
-#[inline(always)]
-pub(crate) fn read_quantity_vectors<'a>(
-    bytes: &'a [u8],
-    length: usize,
-    mut visit: impl FnMut(usize, PackedVector<'a>),
-) -> Result<(), DecodeError> {
-    let mut reader = Reader::new(bytes);
-    while !reader.is_empty() {
-        let quantity = reader.read_index("quantity", MAX_QUANTITY_COUNT)?;
-        visit(quantity, PackedVector::read(&mut reader, length)?);
-    }
-    Ok(())
 }
 
 /// Appends a link or quantity index, which is below 2^15, in one or two bytes.

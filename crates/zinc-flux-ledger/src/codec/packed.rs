@@ -70,7 +70,6 @@ pub(crate) fn encode_and_overwrite(
 /// An encoded vector whose structure has been validated, so that reading it cannot fail.
 #[derive(Clone, Copy)]
 pub(crate) struct PackedVector<'a> {
-    bytes: &'a [u8],
     length: usize,
     /// Most vectors have no other block.
     first_block: PackedBlock<'a>,
@@ -91,22 +90,10 @@ impl<'a> PackedVector<'a> {
                 PackedBlock::read(reader.bytes, BLOCK_LENGTH.min(length - index))?.get_remainder();
             index += BLOCK_LENGTH;
         }
-        let bytes = &start[..start.len().saturating_sub(reader.bytes.len())];
         Ok(Self {
-            bytes,
             length,
             first_block,
         })
-    }
-
-    pub fn get_length(self) -> usize {
-        self.length
-    }
-
-    /// Returns the encoding.
-    #[inline(always)]
-    pub fn as_bytes(self) -> &'a [u8] {
-        self.bytes
     }
 
     /// Calls `visit(indexes, block)` for each block.
@@ -123,21 +110,6 @@ impl<'a> PackedVector<'a> {
             block = PackedBlock::read(block.get_remainder(), BLOCK_LENGTH.min(self.length - start))
                 .expect("the vector was validated");
         }
-    }
-
-    /// Returns the value at `index`, or 0 past the end.
-    pub fn get_value(self, index: usize) -> u64 {
-        let mut result = 0;
-        self.for_each_block(|indexes, block| {
-            if indexes.contains(&index) {
-                block.for_each_value(|offset, value| {
-                    if indexes.start + offset == index {
-                        result = value;
-                    }
-                });
-            }
-        });
-        result
     }
 
     /// Applies each value to the element of `targets` with the same index.
@@ -172,7 +144,6 @@ fn update_long_targets(
     targets: &mut [u64],
 ) -> UpdateTotals {
     let vector = PackedVector {
-        bytes: &[],
         length: targets.len(),
         first_block,
     };
@@ -204,21 +175,14 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
-    use super::super::block::DENSE_FLAG;
+    use super::super::block::{DENSE_FLAG, LAST_INDEX_FLAG, LIST_FLAG};
     use super::*;
 
     fn decode_vector(bytes: &[u8], length: usize) -> Result<Vec<u64>, DecodeError> {
         let mut reader = Reader::new(bytes);
         let vector = PackedVector::read(&mut reader, length)?;
         reader.check_end()?;
-        let values = vector.to_vec();
-        for index in 0..=length {
-            assert_eq!(
-                vector.get_value(index),
-                values.get(index).copied().unwrap_or(0)
-            );
-        }
-        Ok(values)
+        Ok(vector.to_vec())
     }
 
     #[test]
@@ -256,6 +220,12 @@ mod tests {
             bytes,
             [3, 0b10, 0b10, 0b010_101, DENSE_FLAG | 2, 0b11_01, 0]
         );
+
+        let mut values = [0; 42];
+        (values[3], values[41]) = (5, 2);
+        bytes.clear();
+        encode_vector(&values, &mut bytes);
+        assert_eq!(bytes, [LIST_FLAG | 3, 3, LAST_INDEX_FLAG | 41, 0b010_101]);
     }
 
     proptest! {

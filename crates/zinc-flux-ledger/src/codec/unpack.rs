@@ -3,7 +3,10 @@
 //! Invariant: a [`PackedBlock`] exists only if all its values lie within its bytes, so the loop over
 //! them needs no bounds check.
 
-use super::block::{BLOCK_LENGTH, DENSE_FLAG, MAX_UNALIGNED_WIDTH, WORD_BYTES, for_each_set_bit};
+use super::block::{
+    BLOCK_LENGTH, DENSE_FLAG, LAST_INDEX_FLAG, LIST_FLAG, MAX_UNALIGNED_WIDTH, WORD_BYTES,
+    for_each_set_bit,
+};
 use super::{DecodeError, check_field};
 
 /// How a packed value changes its target. All arithmetic wraps.
@@ -62,24 +65,28 @@ impl<'a> PackedBlock<'a> {
     #[inline(always)]
     pub(super) fn read(bytes: &'a [u8], length: usize) -> Result<Self, DecodeError> {
         let (&header, bytes) = bytes.split_first().ok_or(DecodeError::Truncated)?;
-        let width = usize::from(header & !DENSE_FLAG);
-        check_field(
-            width <= MAX_UNALIGNED_WIDTH || width == 64,
-            "bit width",
-            width,
-        )?;
-        let (is_dense, is_sparse) = (header >= DENSE_FLAG, (1..DENSE_FLAG).contains(&header));
-        // The kind of a block is unpredictable, so it selects by masks and not by branches.
-        let stored_bitmap = load_word(bytes, 0) & u64::from(is_sparse).wrapping_neg();
-        let bitmap = (stored_bitmap | u64::from(is_dense).wrapping_neg())
-            & (u64::MAX >> (BLOCK_LENGTH - length));
-        let bitmap_bytes = usize::from(is_sparse) * length.div_ceil(8);
+        let (word, all_positions) = (load_word(bytes, 0), u64::MAX >> (BLOCK_LENGTH - length));
+        let (width, bitmap, position_bytes) = match header {
+            0 => (0, 0, 0),
+            1..=LIST_FLAG => (header, word, length.div_ceil(8)),
+            DENSE_FLAG.. => (header - DENSE_FLAG, u64::MAX, 0),
+            _ => {
+                let last_flags = word & u64::from_le_bytes([LAST_INDEX_FLAG; WORD_BYTES]);
+                let index_count = last_flags.trailing_zeros() as usize / 8 + 1;
+                let indexes = word.to_le_bytes().into_iter().take(index_count);
+                let bitmap = indexes.fold(0, |bitmap, index| bitmap | 1 << (index % 64));
+                (header - LIST_FLAG, bitmap, index_count)
+            }
+        };
+        let (width, bitmap) = (usize::from(width), bitmap & all_positions);
+        let is_valid_width = width <= MAX_UNALIGNED_WIDTH || width == 64;
+        check_field(is_valid_width, "bit width", width)?;
         let value_bytes = (bitmap.count_ones() as usize * width).div_ceil(8);
-        if bitmap_bytes + value_bytes > bytes.len() {
+        if position_bytes + value_bytes > bytes.len() {
             return Err(DecodeError::Truncated);
         }
         Ok(Self {
-            bytes: &bytes[bitmap_bytes..],
+            bytes: &bytes[position_bytes..],
             value_bytes,
             width,
             bitmap,

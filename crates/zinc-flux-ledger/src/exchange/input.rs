@@ -6,30 +6,35 @@
 use smallvec::SmallVec;
 
 use super::lanes::LaneAmounts;
-use crate::LinkCounters;
-use crate::codec::{DecodeError, PackedVector, Reader, Update, encode_vector, write_index};
-use crate::limits::MAX_QUANTITY_COUNT;
-use crate::state::{LaneShape, Parcel};
+use crate::codec::{DecodeError, Reader, write_index, write_integer};
+use crate::limits::{MAX_ESCROW_BOUND, MAX_QUANTITY_COUNT};
+use crate::state::{Link, Parcel};
+use crate::{HaltCause, LinkCounters};
 
-/// The quantity count and the packed low 64 bits of each `applied` lane total.
+/// The number of rows, and the quantity and the low 64 bits of the `applied` total of each.
 pub(crate) type EncodedTotals = SmallVec<[u8; 56]>;
-/// One value per quantity.
-pub(crate) type QuantityValues = SmallVec<[u64; 16]>;
 
 /// Appends the [`EncodedTotals`] of `applied`.
 pub(crate) fn encode_totals(applied: &LinkCounters, output: &mut Vec<u8>) {
-    let totals: QuantityValues = (applied.lane_totals.iter().map(|&total| total as u64)).collect();
-    write_index(totals.len(), output);
-    encode_vector(&totals, output);
+    write_index(applied.lanes.get_rows().len(), output);
+    for row in applied.lanes.get_rows() {
+        write_index(row.quantity, output);
+        write_integer(row.total as u64, output);
+    }
 }
 
+/// Calls `visit(quantity, total)` for each row of the [`EncodedTotals`] in `bytes`.
 #[inline(always)]
-pub(super) fn read_totals(bytes: &[u8]) -> Result<PackedVector<'_>, DecodeError> {
+pub(super) fn read_totals(
+    bytes: &[u8],
+    mut visit: impl FnMut(usize, u64),
+) -> Result<(), DecodeError> {
     let mut reader = Reader::new(bytes);
-    let quantity_count = reader.read_index("quantity count", MAX_QUANTITY_COUNT + 1)?;
-    let totals = PackedVector::read(&mut reader, quantity_count)?;
-    reader.check_end()?;
-    Ok(totals)
+    for _ in 0..reader.read_index("row count", MAX_QUANTITY_COUNT + 1)? {
+        let quantity = reader.read_index("quantity", MAX_QUANTITY_COUNT)?;
+        visit(quantity, reader.read_integer()?);
+    }
+    reader.check_end()
 }
 
 /// The receiver's report of what it has applied.
@@ -47,21 +52,25 @@ impl Acknowledgement {
         self.totals.extend_from_slice(totals);
     }
 
-    /// Returns the total of `quantity`. A missing quantity is zero.
-    pub fn get_total(&self, quantity: usize) -> u64 {
-        let totals = read_totals(&self.totals).expect("the totals were validated on receipt");
-        totals.get_value(quantity)
-    }
-
-    /// Returns `sent - acknowledged` for each quantity of `sent`. A missing quantity is zero.
-    pub fn compute_escrow(&self, sent: &LinkCounters) -> QuantityValues {
-        let totals = read_totals(&self.totals).expect("the totals were validated on receipt");
-        let mut escrow: QuantityValues =
-            (sent.lane_totals.iter().map(|&total| total as u64)).collect();
-        escrow.resize(escrow.len().max(totals.get_length()), 0);
-        totals.update_targets(Update::Subtract, &mut escrow);
-        escrow.truncate(sent.lane_totals.len());
-        escrow
+    /// Returns `sent - acknowledged` for each row of `sent`, or why the two contradict each other.
+    pub fn compute_escrow(&self, sent: &LinkCounters) -> Result<SmallVec<[u64; 16]>, HaltCause> {
+        let rows = sent.lanes.get_rows().iter();
+        let mut escrow: SmallVec<[u64; 16]> = rows.map(|row| row.total as u64).collect();
+        let mut has_unsent_quantity = false;
+        read_totals(&self.totals, |quantity, total| {
+            match sent.lanes.find_row(quantity) {
+                Some(index) => escrow[index] = escrow[index].wrapping_sub(total),
+                None => has_unsent_quantity |= total != 0,
+            }
+        })
+        .expect("the totals were validated on receipt");
+        match escrow.iter().copied().max().unwrap_or(0) {
+            units if units > MAX_ESCROW_BOUND || has_unsent_quantity => {
+                Err(HaltCause::AppliedExceedsSent)
+            }
+            1.. if self.sequence == sent.sequence => Err(HaltCause::CounterMismatch),
+            _ => Ok(escrow),
+        }
     }
 }
 
@@ -76,21 +85,34 @@ pub(crate) struct ReceivedTransfers {
 }
 
 impl ReceivedTransfers {
+    /// Starts after the transfers that `link` has applied.
+    pub fn new(link: &Link) -> Self {
+        Self {
+            sequence: link.inbound.counters.sequence,
+            lanes: LaneAmounts::new(link.get_pair_count()),
+            ..Self::default()
+        }
+    }
+
     /// Discards the transfers and keeps the sequence number.
     pub fn clear(&mut self) {
-        self.lanes.clear();
-        self.is_cumulative = false;
+        self.clear_lanes();
         self.parcels.clear();
     }
 
+    pub fn clear_lanes(&mut self) {
+        self.lanes.clear();
+        self.is_cumulative = false;
+    }
+
     /// Moves the transfers of `later`, which directly follow these, to the end.
-    pub fn append(&mut self, later: &mut Self, shape: LaneShape) {
+    pub fn append(&mut self, later: &mut Self) {
         self.sequence = later.sequence;
         self.is_cumulative |= later.is_cumulative;
         if later.is_cumulative || self.lanes.as_section().is_empty() {
             std::mem::swap(&mut self.lanes, &mut later.lanes);
         } else {
-            self.lanes.add_section(later.lanes.as_section(), shape);
+            self.lanes.add_section(later.lanes.as_section());
         }
         self.parcels.append(&mut later.parcels);
         later.clear();

@@ -1,21 +1,21 @@
 //! Lane amounts in encoded form, as they travel from the sender's record to the receiver's.
 //!
-//! A *section* is a series of quantity indexes, each followed by one packed amount per cell pair.
-//! Invariant: amounts and checksums are additive, so concatenated sections are again a section, and
-//! neither end of a link needs a copy of the counters to build, verify or retain one.
+//! Invariant: amounts and checksums are additive, so neither end of a link needs a copy of the
+//! counters to build, verify or retain a section.
 
 use multiversion::multiversion;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_spare_capacity};
 
 use crate::codec::{
-    BLOCK_LENGTH, DecodeError, Update, encode_vector, mix_bits, read_quantity_vectors, write_index,
+    BLOCK_LENGTH, DecodeError, Reader, for_each_section_vector, mix_bits, read_section,
 };
-use crate::state::LaneShape;
+use crate::limits::MAX_QUANTITY_COUNT;
+use crate::state::LaneTable;
 
-/// Concatenated sections are merged above this size, which is about twice that of any merged one.
-const MAX_RETAINED_BYTES_PER_LANE: usize = 20;
-/// Below this size, concatenated sections are cheaper to log or transmit than to merge.
-const MAX_UNMERGED_BYTES_PER_LANE: usize = 2;
+/// Concatenated sections are merged once they have grown by this factor.
+const MAX_GROWTH_FACTOR: usize = 8;
+/// Up to this size, concatenated sections are cheaper to log or transmit than to merge.
+const MAX_UNMERGED_BYTES: usize = 512;
 
 /// What a valid section amounts to.
 #[derive(Clone, Copy, Default)]
@@ -55,8 +55,10 @@ pub(crate) fn summarize_section(
     pair_count: usize,
 ) -> Result<SectionSummary, DecodeError> {
     let mut summary = SectionSummary::default();
-    read_quantity_vectors(
-        section,
+    let mut reader = Reader::new(section);
+    read_section(
+        &mut reader,
+        MAX_QUANTITY_COUNT,
         pair_count,
         #[inline(always)]
         |quantity, amounts| {
@@ -74,33 +76,35 @@ pub(crate) fn summarize_section(
             );
         },
     )?;
+    reader.check_end()?;
     Ok(summary)
 }
 
-/// Returns the checksum of a `section` that this process has encoded.
-pub(super) fn compute_checksum(section: &[u8], pair_count: usize) -> u64 {
-    let summary = summarize_section(section, pair_count);
+/// Returns the checksum of all counters in `lanes`.
+pub(crate) fn compute_checksum(lanes: &LaneTable, pair_count: usize) -> u64 {
+    let mut section = Vec::new();
+    lanes.encode_section(&mut section);
+    let summary = summarize_section(&section, pair_count);
     summary.expect("the section was encoded here").checksum
-}
-
-/// Appends the section for `lanes`, which are indexed by `quantity * pair_count + pair`.
-pub(crate) fn encode_section(lanes: &[u64], pair_count: usize, section: &mut Vec<u8>) {
-    for (quantity, amounts) in lanes.chunks(pair_count.max(1)).enumerate() {
-        if amounts.iter().fold(0, |bits, amount| bits | amount) != 0 {
-            write_index(quantity, section);
-            encode_vector(amounts, section);
-        }
-    }
 }
 
 /// The sum of any number of valid sections, in bounded space.
 #[derive(Default)]
 pub(crate) struct LaneAmounts {
+    pair_count: usize,
     section: Vec<u8>,
-    is_concatenated: bool,
+    /// The size of the first section, or of the result of the latest merge.
+    merged_bytes: usize,
 }
 
 impl LaneAmounts {
+    pub fn new(pair_count: usize) -> Self {
+        Self {
+            pair_count,
+            ..Self::default()
+        }
+    }
+
     pub fn as_section(&self) -> &[u8] {
         &self.section
     }
@@ -111,89 +115,84 @@ impl LaneAmounts {
 
     pub fn clear(&mut self) {
         self.section.clear();
-        self.is_concatenated = false;
     }
 
     #[inline]
-    pub fn add_section(&mut self, section: &[u8], shape: LaneShape) {
-        self.is_concatenated |= !self.section.is_empty() && !section.is_empty();
+    pub fn add_section(&mut self, section: &[u8]) {
+        if self.section.is_empty() {
+            self.merged_bytes = section.len();
+        }
         self.section.extend_from_slice(section);
-        self.merge_above(MAX_RETAINED_BYTES_PER_LANE, shape);
+        self.merge_above(MAX_GROWTH_FACTOR * self.merged_bytes.max(MAX_UNMERGED_BYTES));
     }
 
     /// Shrinks the section before it is logged or transmitted.
     #[inline]
-    pub fn compact_section(&mut self, shape: LaneShape) {
-        self.merge_above(MAX_UNMERGED_BYTES_PER_LANE, shape);
+    pub fn compact_section(&mut self) {
+        self.merge_above(self.merged_bytes.max(MAX_UNMERGED_BYTES));
     }
 
     #[inline]
-    fn merge_above(&mut self, max_bytes_per_lane: usize, shape: LaneShape) {
-        if self.is_concatenated && self.section.len() > max_bytes_per_lane * shape.count_lanes() {
-            self.rewrite_lanes(shape, |_| ());
+    fn merge_above(&mut self, max_bytes: usize) {
+        if self.section.len() > max_bytes {
+            let lanes = self.decode_lanes();
+            self.section.clear();
+            lanes.encode_section(&mut self.section);
+            self.merged_bytes = self.section.len();
         }
     }
 
-    /// Decodes the amounts, lets `rewrite` change them, and encodes them again.
-    pub fn rewrite_lanes<T>(
-        &mut self,
-        shape: LaneShape,
-        rewrite: impl FnOnce(&mut [u64]) -> T,
-    ) -> T {
-        let mut lanes = decode_section(&self.section, shape);
-        let result = rewrite(&mut lanes);
-        self.clear();
-        encode_section(&lanes, shape.pair_count, &mut self.section);
-        result
+    /// Returns the sum of the amounts on each lane.
+    pub fn decode_lanes(&self) -> LaneTable {
+        decode_section(&self.section, self.pair_count)
     }
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn decode_section(section: &[u8], shape: LaneShape) -> Vec<u64> {
-    let mut lanes = vec![0; shape.count_lanes()];
-    read_quantity_vectors(
+fn decode_section(section: &[u8], pair_count: usize) -> LaneTable {
+    let mut lanes = LaneTable::new(pair_count);
+    for_each_section_vector(
         section,
-        shape.pair_count,
+        pair_count,
         #[inline(always)]
-        |quantity, amounts| {
-            amounts.update_targets(
-                Update::AddToCounter,
-                &mut lanes[quantity * shape.pair_count..],
-            );
-        },
-    )
-    .expect("every section was validated");
+        |quantity, amounts| _ = lanes.add_amounts(quantity, amounts),
+    );
     lanes
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::write_section_vector;
 
     #[test]
     fn accumulates_sections_exactly_in_bounded_space() {
+        const QUANTITIES: [usize; 3] = [0, 100, MAX_QUANTITY_COUNT - 1];
         let mut random = fastrand::Rng::with_seed(1);
         for (pair_count, max_amount) in [(1, u64::MAX), (42, 50), (130, 1 << 50)] {
-            let shape = LaneShape {
-                quantity_count: 3,
-                pair_count,
-            };
-            let (mut amounts, mut checksum) = (LaneAmounts::default(), 0u64);
-            let mut expected_lanes = vec![0u64; shape.count_lanes()];
-            for _ in 0..200 {
+            let (mut amounts, mut checksum) = (LaneAmounts::new(pair_count), 0u64);
+            let mut expected_lanes = QUANTITIES.map(|_| vec![0u64; pair_count]);
+            let max_merged_bytes = MAX_UNMERGED_BYTES.max(QUANTITIES.len() * pair_count * 9);
+            for _ in 0..2000 {
+                let index = random.usize(..QUANTITIES.len());
                 let draw_amount = |_| random.u64(..max_amount) * u64::from(random.bool());
-                let lanes: Vec<u64> = (0..shape.count_lanes()).map(draw_amount).collect();
+                let lanes: Vec<u64> = (0..pair_count).map(draw_amount).collect();
                 let mut section = Vec::new();
-                encode_section(&lanes, pair_count, &mut section);
-                amounts.add_section(&section, shape);
-                checksum = checksum.wrapping_add(compute_checksum(&section, pair_count));
-                for (expected, amount) in expected_lanes.iter_mut().zip(lanes) {
+                write_section_vector(QUANTITIES[index], &lanes, &mut section);
+                amounts.add_section(&section);
+                let summary = summarize_section(&section, pair_count).unwrap();
+                checksum = checksum.wrapping_add(summary.checksum);
+                for (expected, amount) in expected_lanes[index].iter_mut().zip(lanes) {
                     *expected = expected.wrapping_add(amount);
                 }
-                assert!(amounts.section.len() <= MAX_RETAINED_BYTES_PER_LANE * shape.count_lanes());
+                assert!(amounts.section.len() <= MAX_GROWTH_FACTOR * max_merged_bytes);
             }
-            assert_eq!(compute_checksum(amounts.as_section(), pair_count), checksum);
-            assert_eq!(decode_section(amounts.as_section(), shape), expected_lanes);
+            let lanes = amounts.decode_lanes();
+            assert_eq!(compute_checksum(&lanes, pair_count), checksum);
+            assert_eq!(lanes.get_rows().len(), QUANTITIES.len());
+            for (quantity, expected) in QUANTITIES.into_iter().zip(&expected_lanes) {
+                assert_eq!(lanes.get_lanes(quantity), Some(expected.as_slice()));
+            }
         }
     }
 }

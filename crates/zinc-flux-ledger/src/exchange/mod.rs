@@ -134,7 +134,7 @@ impl LinkExchange {
         record: DeferrableRecord,
     ) {
         self.follow_committed_state(state);
-        self.follow_committed_ticks(state, record.tick);
+        self.follow_committed_ticks(record.tick);
         (self.committed_index, self.committed_marker) = (index, record.marker);
         self.update_urgency();
     }
@@ -236,21 +236,21 @@ impl LinkExchange {
                 .iter_mut()
                 .for_each(|session| session.is_reply_due = true);
         }
-        self.follow_committed_ticks(state, state.tick);
+        self.follow_committed_ticks(state.tick);
         for (session, link) in self.links.iter_mut().zip(&state.links) {
             session.follow_committed_link(link);
         }
         self.update_urgency();
     }
 
-    fn follow_committed_ticks(&mut self, state: &RegionState, last_tick: u64) {
+    fn follow_committed_ticks(&mut self, last_tick: u64) {
         while let Some(output) = self
             .uncommitted_ticks
             .pop_front_if(|output| output.tick <= last_tick)
         {
             (self.committed_tick, self.idle_until) = (output.tick, None);
             for (session, link_output) in self.links.iter_mut().zip(output.iter_links()) {
-                session.follow_committed_tick(&link_output, state.quantities.len());
+                session.follow_committed_tick(&link_output);
                 session.is_reply_due |= self.schedule.is_matched_by(session.peer_schedule.period);
             }
             self.spare_output = output.bytes;

@@ -78,7 +78,7 @@ impl LinkExchange {
             > session.acknowledgement.sequence
             && !frame.acknowledged_totals.is_empty();
         if has_new_acknowledgement {
-            read_totals(frame.acknowledged_totals)?;
+            read_totals(frame.acknowledged_totals, |_, _| {})?;
         }
         read_halo(frame.halo, session.pair_count, |_, _, _| {})?;
 
@@ -100,7 +100,7 @@ impl LinkExchange {
             Some(payload) if payload.quantity_count > quantity_count => {
                 session.request_full_frame()
             }
-            Some(payload) => session.advance_received(&frame, payload, quantity_count),
+            Some(payload) => session.advance_received(&frame, payload),
             None => session.handle_skipped_payload(&frame),
         }
         if session.get_progress() != previous_progress {
@@ -266,7 +266,7 @@ impl LinkSession {
         self.is_probing &= held_sequence < self.probed_sequence;
     }
 
-    fn advance_received(&mut self, frame: &Frame, payload: Payload, quantity_count: usize) {
+    fn advance_received(&mut self, frame: &Frame, payload: Payload) {
         let is_full = frame.base_distance.is_none();
         let base_checksum = if is_full {
             0
@@ -285,14 +285,13 @@ impl LinkSession {
         if let Some(parcel) = payload.parcels.last() {
             self.received_parcel_sequence = parcel.sequence;
         }
-        let shape = self.get_shape(quantity_count);
         let received = &mut self.received;
         if is_full {
             received.lanes.clear();
             received.is_cumulative = true;
         }
         received.sequence = frame.sequence;
-        received.lanes.add_section(frame.lanes, shape);
+        received.lanes.add_section(frame.lanes);
         received.parcels.extend(payload.parcels);
     }
 

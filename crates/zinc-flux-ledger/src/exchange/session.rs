@@ -5,13 +5,11 @@
 
 use std::time::Duration;
 
-use super::input::{
-    Acknowledgement, EncodedTotals, QuantityValues, ReceivedTransfers, encode_totals,
-};
-use super::lanes::{LaneAmounts, compute_checksum, encode_section};
+use super::input::{Acknowledgement, EncodedTotals, ReceivedTransfers, encode_totals};
+use super::lanes::{LaneAmounts, compute_checksum};
 use super::schedule::TickSchedule;
 use super::tick_output::LinkOutput;
-use crate::state::{LaneShape, Link};
+use crate::state::Link;
 use crate::{Direction, HaltCause, QuantityId, Refusal};
 
 /// What frames report about the committed state of a border.
@@ -43,10 +41,7 @@ pub(super) struct LinkConditions {
     pub credit_refusal: Option<Box<Refusal>>,
 }
 
-/// A tick uses only the fields up to `inbound_halo`. They come first, so that few cache lines move
-/// between its thread and the one that handles frames.
 #[derive(Default)]
-#[repr(C, align(64))]
 pub(crate) struct LinkSession {
     /// The [`Link::generation`] from which the session was built.
     pub generation: u32,
@@ -102,15 +97,13 @@ pub(crate) struct LinkSession {
 impl LinkSession {
     pub(super) fn new(link: &Link) -> Self {
         let pair_count = link.get_pair_count();
-        let [sent_lane_checksum, received_lane_checksum] =
-            [&link.outbound, &link.inbound].map(|end| {
-                let mut section = Vec::new();
-                encode_section(&end.counters.lanes, pair_count, &mut section);
-                compute_checksum(&section, pair_count)
-            });
+        let [sent_lane_checksum, received_lane_checksum] = [&link.outbound, &link.inbound]
+            .map(|end| compute_checksum(&end.counters.lanes, pair_count));
         let mut session = Self {
             generation: link.generation,
             pair_count,
+            received: ReceivedTransfers::new(link),
+            untransmitted_lanes: LaneAmounts::new(pair_count),
             received_lane_checksum,
             received_parcel_digest: link.inbound.counters.parcel_digest,
             needs_full_frame: true,
@@ -119,38 +112,28 @@ impl LinkSession {
             ..Self::default()
         };
         session.committed.sent_lane_checksum = sent_lane_checksum;
-        session.received.sequence = link.inbound.counters.sequence;
         session.acknowledgement.sequence = link.acknowledged_sequence;
         session.follow_committed_link(link);
         session
     }
 
-    pub fn get_shape(&self, quantity_count: usize) -> LaneShape {
-        LaneShape {
-            quantity_count,
-            pair_count: self.pair_count,
-        }
-    }
-
-    /// Returns the unacknowledged units on the outbound lanes of `link`.
-    pub(super) fn compute_escrow(&self, link: &Link) -> QuantityValues {
+    /// Returns each quantity that `link` has sent, with its unacknowledged units.
+    pub(super) fn list_escrow(&self, link: &Link) -> impl Iterator<Item = (usize, u64)> {
         let sent = &link.outbound.counters;
         let unlogged_sequences = link.acknowledged_sequence + 1..=sent.sequence;
-        if unlogged_sequences.contains(&self.acknowledgement.sequence) {
-            self.acknowledgement.compute_escrow(sent)
-        } else {
-            let quantities = 0..link.bounds.len();
-            quantities
-                .map(|quantity| link.get_escrow(quantity))
-                .collect()
-        }
+        let latest_escrow = (unlogged_sequences.contains(&self.acknowledgement.sequence))
+            .then(|| self.acknowledgement.compute_escrow(sent).ok())
+            .flatten();
+        (sent.lanes.get_rows().iter().enumerate()).map(move |(index, row)| {
+            let units = latest_escrow.as_ref().map(|escrow| escrow[index]);
+            (row.quantity, units.unwrap_or(row.escrow))
+        })
     }
 
     /// Takes over the `output` of a tick that has committed.
     #[inline]
-    pub(super) fn follow_committed_tick(&mut self, output: &LinkOutput, quantity_count: usize) {
-        let shape = self.get_shape(quantity_count);
-        self.untransmitted_lanes.add_section(output.lanes, shape);
+    pub(super) fn follow_committed_tick(&mut self, output: &LinkOutput) {
+        self.untransmitted_lanes.add_section(output.lanes);
         let committed = &mut self.committed;
         committed.sent_sequence = output.sent_sequence;
         committed.sent_lane_checksum = committed
@@ -217,17 +200,5 @@ impl LinkSession {
     pub fn has_unlogged_evidence(&self, link: &Link) -> bool {
         self.list_evidence()
             .any(|(direction, _)| link.get_end(direction).halt_cause.is_none())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use zinc_flux_prefetch::CACHE_LINE_BYTES;
-
-    use super::*;
-
-    #[test]
-    fn tick_input_fits_three_cache_lines() {
-        assert!(std::mem::offset_of!(LinkSession, committed) <= 3 * CACHE_LINE_BYTES);
     }
 }

@@ -1,7 +1,6 @@
 //! What operators and the directory see of a region's borders.
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_prefetch::prefetch_slice;
 
 use super::LinkExchange;
 use super::session::LinkConditions;
@@ -53,6 +52,10 @@ impl LinkExchange {
             (&link.outbound.counters, session.acknowledgement.sequence);
         let no_conditions = LinkConditions::default();
         let conditions = session.conditions.as_deref().unwrap_or(&no_conditions);
+        let mut escrow = vec![0; link.bounds.len()];
+        for (quantity, units) in session.list_escrow(link) {
+            escrow[quantity] = units;
+        }
         LinkStatus {
             peer: link.peer,
             sent_sequence: sent.sequence.max(session.committed.sent_sequence),
@@ -60,7 +63,7 @@ impl LinkExchange {
             received_sequence: session.received.sequence,
             applied_sequence: (link.inbound.counters.sequence)
                 .max(session.committed.applied_sequence),
-            escrow: session.compute_escrow(link).into_vec(),
+            escrow,
             bounds: link.bounds.clone(),
             parcel_count: link
                 .parcels
@@ -95,21 +98,11 @@ impl LinkExchange {
         leader: Option<&RegionLeader>,
     ) -> f32 {
         let leader = leader.filter(|_| self.committed_tick > state.tick);
-        let latest_links = &leader.map_or(state, |leader| &leader.logged).links;
-        // A report visits every region once, so none of this is in the cache.
-        self.prefetch_tick_input();
-        prefetch_slice(&state.links);
-        prefetch_slice(latest_links);
-        let links = state.links.iter().zip(latest_links);
-        for (link, latest_link) in links.clone() {
-            prefetch_slice(&link.bounds);
-            prefetch_slice(&latest_link.acknowledged_totals);
-            prefetch_slice(&latest_link.outbound.counters.lane_totals);
-        }
+        let links = &leader.map_or(state, |leader| &leader.logged).links;
         let mut fraction = 0.0;
-        for (session, (link, latest_link)) in self.links.iter().zip(links) {
-            for (&escrow, &bound) in session.compute_escrow(latest_link).iter().zip(&link.bounds) {
-                fraction = f32::max(fraction, escrow as f32 / bound.max(1) as f32);
+        for (session, link) in self.links.iter().zip(links) {
+            for (quantity, units) in session.list_escrow(link) {
+                fraction = f32::max(fraction, units as f32 / link.bounds[quantity].max(1) as f32);
             }
         }
         fraction

@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use super::frame::Frame;
-use super::lanes::encode_section;
 use super::{LinkExchange, LinkSession};
 use crate::codec::{write_index, write_value};
 use crate::state::Link;
@@ -110,8 +109,7 @@ impl LinkExchange {
             } else {
                 StateSections::default()
             };
-        let shape = session.get_shape(state.quantities.len());
-        session.untransmitted_lanes.compact_section(shape);
+        session.untransmitted_lanes.compact_section();
         let committed = &session.committed;
         let has_totals = committed.applied_sequence != session.reported_sequence
             || session.is_reply_due
@@ -177,11 +175,7 @@ impl LinkSession {
     ) -> StateSections {
         let mut sections = StateSections::default();
         let parcel_base = if is_full {
-            encode_section(
-                &link.outbound.counters.lanes,
-                self.pair_count,
-                &mut sections.full_lanes,
-            );
+            (link.outbound.counters.lanes).encode_section(&mut sections.full_lanes);
             self.acknowledgement.sequence
         } else {
             self.transmitted_sequence

@@ -7,10 +7,10 @@ use multiversion::multiversion;
 use zinc_flux_prefetch::prefetch_slice;
 
 use super::{FieldStatus, RegionLeader};
-use crate::codec::read_quantity_vectors;
+use crate::codec::{for_each_section_vector, write_section_vector};
 use crate::exchange::ReceivedTransfers;
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Event, Sign, write_advance, write_lanes_header};
+use crate::record::{Event, Sign, write_transfers_header};
 use crate::state::Link;
 use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
@@ -79,8 +79,7 @@ impl RegionLeader {
             if link.received.sequence <= self.logged.links[index].inbound.counters.sequence {
                 link.received.clear();
             }
-            let shape = session.get_shape(self.live_columns.len());
-            link.received.append(&mut session.received, shape);
+            link.received.append(&mut session.received);
             if session.acknowledgement.sequence > link.acknowledgement.sequence {
                 link.acknowledgement.assign(
                     session.acknowledgement.sequence,
@@ -98,9 +97,7 @@ impl RegionLeader {
     /// of this is ever rolled back.
     pub(crate) fn apply_control_input(&mut self) {
         for link in 0..self.links.len() {
-            if self.is_acknowledgement_due(link) {
-                self.append_acknowledgement(link);
-            }
+            self.apply_acknowledgement(link);
             if self.links[link].received.is_cumulative {
                 self.subtract_applied_lanes(link);
             }
@@ -110,13 +107,23 @@ impl RegionLeader {
     /// Turns the `sent` counters of a full frame into `sent - applied`.
     fn subtract_applied_lanes(&mut self, index: usize) {
         let (link, received) = (&self.logged.links[index], &mut self.links[index].received);
-        received.is_cumulative = false;
-        let has_negative_escrow = received.lanes.rewrite_lanes(link.get_shape(), |lanes| {
-            for (units, &applied_units) in lanes.iter_mut().zip(&link.inbound.counters.lanes) {
+        let mut lanes = received.lanes.decode_lanes();
+        received.clear_lanes();
+        let mut has_negative_escrow = false;
+        for (row, applied_lanes) in link.inbound.counters.lanes.iter_rows() {
+            let (_, lanes) = lanes.get_or_insert_row(row.quantity);
+            for (units, &applied_units) in lanes.iter_mut().zip(applied_lanes) {
                 *units = units.wrapping_sub(applied_units);
             }
-            lanes.iter().any(|&units| units > MAX_ESCROW_BOUND)
-        });
+        }
+        let mut section = Vec::new();
+        for (row, amounts) in lanes.iter_rows() {
+            has_negative_escrow |= amounts.iter().any(|&units| units > MAX_ESCROW_BOUND);
+            if amounts.iter().any(|&units| units != 0) {
+                write_section_vector(row.quantity, amounts, &mut section);
+            }
+        }
+        received.lanes.add_section(&section);
         if has_negative_escrow {
             self.append_halt(index, Direction::Inbound, HaltCause::AppliedExceedsSent);
         }
@@ -143,9 +150,7 @@ impl RegionLeader {
         }
         let savepoint = self.create_savepoint();
         let mut received = std::mem::take(&mut self.links[link].received);
-        received
-            .lanes
-            .compact_section(self.logged.links[link].get_shape());
+        received.lanes.compact_section();
         let refusal = self.append_credits(link, &received).err();
         if refusal.is_some() {
             self.roll_back_to(savepoint);
@@ -156,15 +161,14 @@ impl RegionLeader {
 
     fn append_credits(&mut self, link: usize, received: &ReceivedTransfers) -> Result<(), Refusal> {
         let step = received.sequence - self.logged.links[link].inbound.counters.sequence;
-        write_advance(link, Direction::Inbound, step, &mut self.record);
+        write_transfers_header(link, Direction::Inbound, step, &mut self.record);
+        self.record.extend_from_slice(received.lanes.as_section());
         self.logged.advance_sequence(link, Direction::Inbound, step);
         credit_lanes(
             received.lanes.as_section(),
-            link,
             &mut self.logged.links[link],
             &mut self.live_columns,
             &mut self.fields,
-            &mut self.record,
         )?;
         for parcel in &received.parcels {
             self.undo_log.push(self.logged.credit_parcel(link, parcel)?);
@@ -177,31 +181,27 @@ impl RegionLeader {
     }
 }
 
-/// Logs `section`, and adds it to the live cells and the `applied` counters. It does so even where
+/// Adds `section` to the live cells and the `applied` counters. It does so even where
 /// a cell overflows, so that a rollback can treat every entry alike.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn credit_lanes(
     section: &[u8],
-    link_index: usize,
     link: &mut Link,
     live_columns: &mut [Vec<u64>],
     fields: &mut [FieldStatus],
-    record: &mut Vec<u8>,
 ) -> Result<(), Refusal> {
     let mut overflow = None;
-    read_quantity_vectors(
+    for_each_section_vector(
         section,
         link.get_pair_count(),
         #[inline(always)]
         |quantity, amounts| {
-            write_lanes_header(link_index, Direction::Inbound, quantity, record);
-            record.extend_from_slice(amounts.as_bytes());
             let (column, mut total) = (live_columns[quantity].as_mut_slice(), 0);
-            let (lanes, cells) = link.get_lanes_mut(Direction::Inbound, quantity);
+            let (row, lanes) = link.inbound.counters.lanes.get_or_insert_row(quantity);
             amounts.for_each_block(
                 #[inline(always)]
                 |pairs, block| {
-                    let (lanes, cells) = (&mut lanes[pairs.clone()], &cells[pairs]);
+                    let (lanes, cells) = (&mut lanes[pairs.clone()], &link.local_cells[pairs]);
                     block.for_each_value(
                         #[inline(always)]
                         |pair, amount| {
@@ -217,11 +217,10 @@ fn credit_lanes(
                     );
                 },
             );
-            link.add_lane_total(Direction::Inbound, quantity, total);
+            row.total = row.total.wrapping_add(total);
             fields[quantity].count_logged_units(Sign::Credit, total);
         },
-    )
-    .expect("the section was validated on receipt");
+    );
     overflow.map_or(Ok(()), |(cell, quantity, amount, balance)| {
         Err(Refusal::BalanceOverflow {
             location: Location::Cell(cell),

@@ -47,6 +47,8 @@ pub(crate) struct LeaderLink {
     /// Why the latest attempt to credit them failed.
     pub credit_refusal: Option<Box<Refusal>>,
     acknowledgement: Acknowledgement,
+    /// The sequence number of the latest acknowledgement that is in a record.
+    logged_acknowledgement: u64,
 }
 
 impl LeaderLink {
@@ -56,9 +58,10 @@ impl LeaderLink {
             throttled_quantities: Vec::new(),
             halo: HaloView::new(link),
             encoded_halo: Vec::new(),
-            received: ReceivedTransfers::default(),
+            received: ReceivedTransfers::new(link),
             credit_refusal: None,
             acknowledgement: Acknowledgement::default(),
+            logged_acknowledgement: link.acknowledged_sequence,
         }
     }
 }

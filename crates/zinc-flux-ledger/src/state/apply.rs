@@ -9,9 +9,9 @@ use zinc_flux_prefetch::prefetch_slice;
 
 use super::link::adjust_total;
 use super::{Execution, Link, RegionState};
-use crate::codec::{DecodeError, PackedVector, Reader, Update, check_field};
+use crate::codec::{DecodeError, PackedVector, Reader, check_field, for_each_section_vector};
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Entry, Event, LaneWrite, ReasonWrite, Sign};
+use crate::record::{Entry, Event, ReasonWrite, Sign};
 use crate::{
     AccountId, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId, ReconcileError,
     Refusal, RegionId,
@@ -69,15 +69,30 @@ fn apply_entries(
 ) -> Result<(), RecordError> {
     while !reader.is_empty() {
         match Entry::read(&mut reader, state)? {
-            Entry::Lanes(write) => {
-                reader = apply_lane_writes(&mut state.links[write.link], &write, reader)?
-            }
-            Entry::Reason(write) => state.apply_reason(write),
-            Entry::Advance {
+            Entry::Transfers {
                 link,
                 direction,
                 step,
-            } => state.advance_sequence(link, direction, step),
+                section,
+            } => {
+                state.advance_sequence(link, direction, step);
+                let link = &mut state.links[link];
+                for_each_section_vector(
+                    section,
+                    link.get_pair_count(),
+                    #[inline(always)]
+                    |quantity, amounts| _ = link.add_amounts(direction, quantity, amounts),
+                );
+            }
+            Entry::Lanes {
+                link,
+                direction,
+                quantity,
+                amounts,
+            } => {
+                state.links[link].add_amounts(direction, quantity, amounts);
+            }
+            Entry::Reason(write) => state.apply_reason(write),
             Entry::Acknowledge { link, lag, escrow } => {
                 state.apply_acknowledgement(link, lag, escrow)
             }
@@ -105,27 +120,6 @@ fn apply_entries(
         }
     }
     Ok(())
-}
-
-/// Applies `first_write`, and the entries that follow it for the same end of `link`. Returns the
-/// reader after them.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-#[inline(never)]
-fn apply_lane_writes<'a>(
-    link: &mut Link,
-    first_write: &LaneWrite<'a>,
-    mut reader: Reader<'a>,
-) -> Result<Reader<'a>, DecodeError> {
-    // Unlike an argument in memory, a copy can stay in registers.
-    let (shape, mut write) = (link.get_shape(), *first_write);
-    loop {
-        let (lanes, _) = link.get_lanes_mut(write.direction, write.quantity);
-        let totals = write.amounts.update_targets(Update::AddToCounter, lanes);
-        link.add_lane_total(write.direction, write.quantity, totals.sum);
-        if !write.read_successor(&mut reader, shape)? {
-            return Ok(reader);
-        }
-    }
 }
 
 impl RegionState {
@@ -214,15 +208,12 @@ impl RegionState {
         counters.sequence = counters.sequence.wrapping_add(step);
     }
 
-    #[inline(always)]
     fn apply_acknowledgement(&mut self, link: usize, lag: u64, escrow: PackedVector) {
-        let link = &mut self.links[link];
-        let (sent, totals) = (&link.outbound.counters, &mut link.acknowledged_totals);
-        for (total, &sent_total) in totals.iter_mut().zip(&sent.lane_totals) {
-            *total = sent_total as u64;
+        let (link, escrow) = (&mut self.links[link], escrow.to_vec());
+        for row in link.outbound.counters.lanes.get_rows_mut() {
+            row.escrow = escrow.get(row.quantity).copied().unwrap_or(0);
         }
-        escrow.update_targets(Update::Subtract, totals);
-        link.acknowledge_sequence(sent.sequence.wrapping_sub(lag));
+        link.acknowledge_sequence(link.outbound.counters.sequence.wrapping_sub(lag));
     }
 
     fn apply_command(

@@ -37,12 +37,11 @@ struct Settlement {
 }
 
 fn list_net_flows(link: &Link, quantity: usize) -> impl Iterator<Item = u64> {
-    let applied = &link.inbound.counters.lanes[link.get_lane_range(quantity)];
-    let sent = &link.outbound.counters.lanes[link.get_lane_range(quantity)];
-    applied
-        .iter()
-        .zip(sent)
-        .map(|(applied, &sent)| applied.wrapping_sub(sent))
+    let [applied, sent] =
+        [&link.inbound, &link.outbound].map(|end| end.counters.get_lanes(quantity));
+    let get_counter = |lanes: Option<&[u64]>, pair| lanes.map_or(0, |lanes| lanes[pair]);
+    (0..link.get_pair_count())
+        .map(move |pair| get_counter(applied, pair).wrapping_sub(get_counter(sent, pair)))
 }
 
 /// The lane totals of one quantity over all links, modulo 2^128.
@@ -57,10 +56,10 @@ impl FlowTotals {
         links.iter().fold(Self::default(), |totals, link| Self {
             applied: totals
                 .applied
-                .wrapping_add(link.inbound.counters.lane_totals[quantity]),
+                .wrapping_add(link.inbound.counters.get_lane_total(quantity)),
             sent: totals
                 .sent
-                .wrapping_add(link.outbound.counters.lane_totals[quantity]),
+                .wrapping_add(link.outbound.counters.get_lane_total(quantity)),
         })
     }
 
@@ -87,8 +86,9 @@ impl Column {
         prefetch_slice(&self.settled_lanes);
         for link in links {
             prefetch_slice(&link.local_cells);
-            prefetch_slice(&link.inbound.counters.lanes[link.get_lane_range(quantity)]);
-            prefetch_slice(&link.outbound.counters.lanes[link.get_lane_range(quantity)]);
+            for end in [&link.inbound, &link.outbound] {
+                end.counters.get_lanes(quantity).map(prefetch_slice);
+            }
         }
         for link in links {
             for &cell in &link.local_cells {

@@ -4,19 +4,17 @@
 //! cumulative counters. Only parcels are queued, and that queue is bounded.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_prefetch::{load_values, prefetch_slice};
+use zinc_flux_prefetch::prefetch_slice;
 
 use super::execution::measure_state;
-use crate::codec::mix_bits;
-use crate::limits::{MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
+use super::lanes::LaneTable;
+use crate::codec::{PackedVector, mix_bits};
+use crate::limits::{MAX_LANE_COUNT, MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
 use crate::record::Sign;
 use crate::{Account, AccountId, LinkDefinition, RegionId};
-
-/// A tick is unlikely to write most cache lines of a longer vector of counters.
-const MAX_LOADED_LANE_COUNT: usize = 1024;
 
 /// One of the two links of a border, as a region sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,12 +71,11 @@ impl Parcel {
 }
 
 /// The cumulative counters of one end of a link: `sent` at the sender, `applied` at the receiver.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LinkCounters {
     pub(crate) sequence: u64,
-    /// Wrapping counters, indexed by `quantity * pair_count + pair`.
-    pub(crate) lanes: Vec<u64>,
-    pub(crate) lane_totals: Vec<u128>,
+    pub(crate) lanes: LaneTable,
+    /// Indexed by quantity. A missing element is zero.
     pub(crate) parcel_totals: Vec<u128>,
     /// The wrapping sum of the parcels' digests, which reveals a missing or repeated parcel.
     pub(crate) parcel_digest: u64,
@@ -90,24 +87,34 @@ impl LinkCounters {
         self.sequence
     }
 
-    /// Returns the cumulative units per quantity, parcels included.
+    /// Returns the cumulative units per quantity, parcels included. A missing element is zero.
     pub fn sum_totals(&self) -> Vec<u128> {
-        let totals = self.lane_totals.iter().zip(&self.parcel_totals);
+        let mut totals = self.parcel_totals.clone();
+        for row in self.lanes.get_rows() {
+            adjust_total(
+                get_or_extend(&mut totals, row.quantity),
+                Sign::Credit,
+                row.total,
+            );
+        }
         totals
-            .map(|(lanes, parcels)| lanes.wrapping_add(*parcels))
-            .collect()
     }
 
-    pub(crate) fn resize(&mut self, quantity_count: usize, pair_count: usize) {
-        self.lanes.resize(quantity_count * pair_count, 0);
-        self.lane_totals.resize(quantity_count, 0);
-        self.parcel_totals.resize(quantity_count, 0);
+    /// Returns the counter of each cell pair, or `None` if `quantity` has never crossed the link.
+    #[inline]
+    pub(crate) fn get_lanes(&self, quantity: usize) -> Option<&[u64]> {
+        self.lanes.get_lanes(quantity)
+    }
+
+    /// Returns the sum of all amounts of `quantity`, modulo 2^128.
+    #[inline]
+    pub(crate) fn get_lane_total(&self, quantity: usize) -> u128 {
+        self.lanes.get_row(quantity).map_or(0, |row| row.total)
     }
 
     pub(crate) fn has_shape(&self, quantity_count: usize, pair_count: usize) -> bool {
-        self.lanes.len() == quantity_count * pair_count
-            && self.lane_totals.len() == quantity_count
-            && self.parcel_totals.len() == quantity_count
+        self.lanes.has_shape(quantity_count, pair_count)
+            && self.parcel_totals.len() <= quantity_count
     }
 
     /// Counts `parcel`, or with `Sign::Debit` reverts that.
@@ -115,7 +122,7 @@ impl LinkCounters {
         self.parcel_digest = sign.apply(self.parcel_digest, parcel.compute_digest()).0;
         for (quantity, &balance) in &parcel.account.balances {
             adjust_total(
-                &mut self.parcel_totals[usize::from(quantity.0)],
+                get_or_extend(&mut self.parcel_totals, quantity.0.into()),
                 sign,
                 balance.into(),
             );
@@ -123,17 +130,9 @@ impl LinkCounters {
     }
 }
 
-/// The dimensions of a link's lanes.
-#[derive(Clone, Copy)]
-pub(crate) struct LaneShape {
-    pub quantity_count: usize,
-    pub pair_count: usize,
-}
-
-impl LaneShape {
-    pub fn count_lanes(self) -> usize {
-        self.quantity_count * self.pair_count
-    }
+fn get_or_extend(totals: &mut Vec<u128>, quantity: usize) -> &mut u128 {
+    totals.resize(totals.len().max(quantity + 1), 0);
+    &mut totals[quantity]
 }
 
 /// Adjusts modulo 2^128, which keeps every balance equation exact.
@@ -145,13 +144,13 @@ pub(crate) fn adjust_total(total: &mut u128, sign: Sign, amount: u128) {
     };
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LinkEnd {
     pub counters: LinkCounters,
     pub halt_cause: Option<HaltCause>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Link {
     pub peer: RegionId,
     pub local_cells: Vec<u32>,
@@ -164,8 +163,6 @@ pub(crate) struct Link {
     /// The bound at the latest accepted send of each quantity, which the audit checks.
     pub bounds_at_send: Vec<u64>,
     pub acknowledged_sequence: u64,
-    /// The low 64 bits of the receiver's lane totals.
-    pub acknowledged_totals: Vec<u64>,
     /// Unacknowledged parcels, in sequence order.
     pub parcels: VecDeque<Parcel>,
     #[serde(skip)]
@@ -175,8 +172,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(definition: &LinkDefinition) -> Self {
         let mut end = LinkEnd::default();
-        end.counters
-            .resize(definition.bounds.len(), definition.local_cells.len());
+        end.counters.lanes = LaneTable::new(definition.local_cells.len());
         Self {
             peer: definition.peer,
             local_cells: definition.local_cells.clone(),
@@ -187,7 +183,6 @@ impl Link {
             bounds: definition.bounds.clone(),
             bounds_at_send: definition.bounds.clone(),
             acknowledged_sequence: 0,
-            acknowledged_totals: vec![0; definition.bounds.len()],
             parcels: VecDeque::new(),
             parcel_bytes: 0,
         }
@@ -196,20 +191,6 @@ impl Link {
     #[inline]
     pub fn get_pair_count(&self) -> usize {
         self.local_cells.len()
-    }
-
-    #[inline]
-    pub fn get_shape(&self) -> LaneShape {
-        LaneShape {
-            quantity_count: self.bounds.len(),
-            pair_count: self.get_pair_count(),
-        }
-    }
-
-    /// Returns the indexes of the lanes of `quantity`.
-    #[inline]
-    pub fn get_lane_range(&self, quantity: usize) -> Range<usize> {
-        quantity * self.get_pair_count()..(quantity + 1) * self.get_pair_count()
     }
 
     pub fn get_end(&self, direction: Direction) -> &LinkEnd {
@@ -227,66 +208,69 @@ impl Link {
         }
     }
 
-    /// Returns the lanes of `quantity` at one end, and the local cell of each. Report what is added
-    /// to them with [`add_lane_total`](Self::add_lane_total).
-    #[inline(always)]
-    pub fn get_lanes_mut(&mut self, direction: Direction, quantity: usize) -> (&mut [u64], &[u32]) {
-        let lane_range = self.get_lane_range(quantity);
-        let end = match direction {
-            Direction::Outbound => &mut self.outbound,
-            Direction::Inbound => &mut self.inbound,
-        };
-        (&mut end.counters.lanes[lane_range], &self.local_cells)
+    /// Returns the counter of each cell pair at one end.
+    #[inline]
+    pub fn get_lanes_or_zeros(&self, direction: Direction, quantity: usize) -> &[u64] {
+        // Pages that are never written occupy no memory.
+        static ZEROS: LazyLock<Vec<u64>> = LazyLock::new(|| vec![0; MAX_LANE_COUNT]);
+        (self.get_end(direction).counters.get_lanes(quantity))
+            .unwrap_or_else(|| &ZEROS[..self.get_pair_count()])
     }
 
-    /// Notes that the lanes of `quantity` at one end have increased by `total`.
+    /// Adds logged `amounts` to the counters of one end. Returns their sum.
     #[inline(always)]
-    pub fn add_lane_total(&mut self, direction: Direction, quantity: usize, total: u128) {
-        if direction == Direction::Outbound {
-            self.bounds_at_send[quantity] = self.bounds[quantity];
+    pub fn add_amounts(
+        &mut self,
+        direction: Direction,
+        quantity: usize,
+        amounts: PackedVector,
+    ) -> u128 {
+        if direction == Direction::Inbound {
+            return self.inbound.counters.lanes.add_amounts(quantity, amounts).1;
         }
-        let counters = &mut self.get_end_mut(direction).counters;
-        adjust_total(&mut counters.lane_totals[quantity], Sign::Credit, total);
+        let (row, sum) = self.outbound.counters.lanes.add_amounts(quantity, amounts);
+        // The leader logs few acknowledgements, but never sends beyond the bound.
+        row.escrow = (sum + u128::from(row.escrow)).min(self.bounds[quantity].into()) as u64;
+        self.bounds_at_send[quantity] = self.bounds[quantity];
+        sum
     }
 
-    /// Returns `sent - acknowledged` over the lanes of `quantity`, by the logged acknowledgement.
+    /// Returns the unacknowledged units on the outbound lanes of `quantity`.
+    #[inline]
     pub fn get_escrow(&self, quantity: usize) -> u64 {
-        let sent_total = self.outbound.counters.lane_totals[quantity] as u64;
-        sent_total.wrapping_sub(self.acknowledged_totals[quantity])
+        (self.outbound.counters.lanes.get_row(quantity)).map_or(0, |row| row.escrow)
     }
 
-    /// Returns the units of `quantity` that the outbound lanes accept in addition to `escrow`.
-    pub fn compute_capacity(&self, quantity: usize, escrow: u64) -> u64 {
+    /// Returns the escrow of each quantity.
+    pub fn list_escrow(&self) -> Vec<u64> {
+        let mut escrow = vec![0; self.bounds.len()];
+        for row in self.outbound.counters.lanes.get_rows() {
+            escrow[row.quantity] = row.escrow;
+        }
+        escrow
+    }
+
+    /// Returns the units of `quantity` that the outbound lanes still accept.
+    #[inline]
+    pub fn get_capacity(&self, quantity: usize) -> u64 {
         match self.outbound.halt_cause {
             Some(_) => 0,
-            None => self.bounds[quantity].saturating_sub(escrow),
+            None => self.bounds[quantity].saturating_sub(self.get_escrow(quantity)),
         }
     }
 
     /// Prefetches what a tick reads and writes.
     pub fn prefetch_counters(&self) {
-        for limits in [
-            &self.acknowledged_totals,
-            &self.bounds,
-            &self.bounds_at_send,
-        ] {
-            prefetch_slice(limits);
-        }
-        for counters in [&self.inbound.counters, &self.outbound.counters] {
-            prefetch_slice(&counters.lane_totals);
-            if counters.lanes.len() <= MAX_LOADED_LANE_COUNT {
-                load_values(&counters.lanes);
-            }
-        }
+        let row_count = self.outbound.counters.lanes.get_rows().len();
+        prefetch_slice(&self.bounds[..row_count]);
+        prefetch_slice(&self.bounds_at_send[..row_count]);
+        self.inbound.counters.lanes.prefetch_rows();
+        self.outbound.counters.lanes.prefetch_rows();
     }
 
     pub fn add_quantity(&mut self, bound: u64) {
         self.bounds.push(bound);
         self.bounds_at_send.push(bound);
-        self.acknowledged_totals.push(0);
-        let (quantity_count, pair_count) = (self.bounds.len(), self.get_pair_count());
-        self.outbound.counters.resize(quantity_count, pair_count);
-        self.inbound.counters.resize(quantity_count, pair_count);
     }
 
     pub fn has_parcel_capacity(&self, account: &Account) -> bool {

@@ -7,12 +7,14 @@
 mod apply;
 mod columns;
 mod cut;
+mod dense_link;
 mod departures;
 mod execution;
 mod feed;
 mod feed_queue;
 mod history;
 mod keys;
+mod lanes;
 mod link;
 mod logged_column;
 mod parallel;
@@ -32,8 +34,9 @@ pub(crate) use execution::Execution;
 pub use history::HistoryContext;
 pub(crate) use history::NumberSkip;
 pub(crate) use keys::KeyClock;
+pub(crate) use lanes::LaneTable;
 pub use link::{Direction, HaltCause, LinkCounters};
-pub(crate) use link::{LaneShape, Link, Parcel};
+pub(crate) use link::{Link, Parcel};
 pub use logged_column::LoggedColumn;
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
 use serde::{Deserialize, Serialize};
@@ -114,12 +117,6 @@ impl RegionState {
     /// Returns the quantity registry, indexed by [`QuantityId`].
     pub fn get_quantities(&self) -> &[QuantityDefinition] {
         &self.quantities
-    }
-
-    /// Returns whether a tick is likely to write a small, scattered part of the lane counters.
-    #[inline]
-    pub(crate) fn has_many_quantities(&self) -> bool {
-        self.quantities.len() >= 32
     }
 
     /// Returns the ID of the quantity called `name`.

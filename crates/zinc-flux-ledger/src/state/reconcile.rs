@@ -12,6 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::dense_link::DenseCounters;
 use super::link::adjust_total;
 use super::{LinkCounters, Parcel, RegionState};
 use crate::limits::MAX_ESCROW_BOUND;
@@ -24,7 +25,7 @@ const RECONCILIATION_REASON: &str = "link_reconciliation";
 /// The receiving end of a link, as its sender needs it for a reconciliation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiverState {
-    applied: LinkCounters,
+    applied: DenseCounters,
     /// The receiver's quantities and their bounds. A rolled-back sender may lack some.
     pub(crate) registry: Vec<(QuantityDefinition, u64)>,
 }
@@ -50,6 +51,15 @@ pub struct ReconcileError {
     applied_lane_count: usize,
 }
 
+impl ReceiverState {
+    fn describe_mismatch(&self, sent_lane_count: usize) -> ReconcileError {
+        ReconcileError {
+            sent_lane_count,
+            applied_lane_count: self.applied.lanes.len(),
+        }
+    }
+}
+
 struct OutboundPlan {
     reconciliation: Reconciliation,
     sent: LinkCounters,
@@ -57,20 +67,6 @@ struct OutboundPlan {
     applied: LinkCounters,
     /// Parcels up to this sequence number are certain to have arrived.
     delivered_sequence: u64,
-}
-
-fn check_lanes(
-    applied: &LinkCounters,
-    quantity_count: usize,
-    pair_count: usize,
-) -> Result<(), ReconcileError> {
-    if applied.has_shape(quantity_count, pair_count) {
-        return Ok(());
-    }
-    Err(ReconcileError {
-        sent_lane_count: quantity_count * pair_count,
-        applied_lane_count: applied.lanes.len(),
-    })
 }
 
 impl RegionState {
@@ -96,7 +92,11 @@ impl RegionState {
             .cloned()
             .zip(link.bounds.iter().copied());
         ReceiverState {
-            applied: link.inbound.counters.clone(),
+            applied: DenseCounters::new(
+                &link.inbound.counters,
+                link.bounds.len(),
+                link.get_pair_count(),
+            ),
             registry: registry.collect(),
         }
     }
@@ -123,26 +123,24 @@ impl RegionState {
         receiver: &ReceiverState,
     ) -> Result<OutboundPlan, ReconcileError> {
         let link = &self.links[link];
-        let (mut sent, mut applied) = (link.outbound.counters.clone(), receiver.applied.clone());
-        let pair_count = link.get_pair_count();
-        check_lanes(&applied, receiver.registry.len(), pair_count)?;
+        let (mut sent, pair_count) = (link.outbound.counters.clone(), link.get_pair_count());
+        let applied = (receiver.applied).to_sparse(receiver.registry.len(), pair_count);
+        let mut applied = applied
+            .ok_or_else(|| receiver.describe_mismatch(receiver.registry.len() * pair_count))?;
         let quantity_count = self.quantities.len().max(receiver.registry.len());
-        sent.resize(quantity_count, pair_count);
-        applied.resize(quantity_count, pair_count);
+        sent.parcel_totals.resize(quantity_count, 0);
+        applied.parcel_totals.resize(quantity_count, 0);
 
         let mut source_totals = vec![0; quantity_count];
-        for (lane, (sent_units, &applied_units)) in
-            sent.lanes.iter_mut().zip(&applied.lanes).enumerate()
-        {
-            if sent_units.wrapping_sub(applied_units) > MAX_ESCROW_BOUND {
-                let excess = applied_units.wrapping_sub(*sent_units).into();
-                source_totals[lane / pair_count] += excess;
-                adjust_total(
-                    &mut sent.lane_totals[lane / pair_count],
-                    Sign::Credit,
-                    excess,
-                );
-                *sent_units = applied_units;
+        for (applied_row, applied_lanes) in applied.lanes.iter_rows() {
+            let (row, lanes) = sent.lanes.get_or_insert_row(applied_row.quantity);
+            for (sent_units, &applied_units) in lanes.iter_mut().zip(applied_lanes) {
+                if sent_units.wrapping_sub(applied_units) > MAX_ESCROW_BOUND {
+                    let excess = applied_units.wrapping_sub(*sent_units).into();
+                    source_totals[row.quantity] += excess;
+                    adjust_total(&mut row.total, Sign::Credit, excess);
+                    *sent_units = applied_units;
+                }
             }
         }
 
@@ -203,11 +201,11 @@ impl RegionState {
         receiver: &ReceiverState,
     ) -> Result<(), ReconcileError> {
         let plan = self.plan_outbound(link, receiver)?;
-        check_lanes(
-            &plan.sent,
-            self.quantities.len(),
-            self.links[link].get_pair_count(),
-        )?;
+        let (quantity_count, pair_count) =
+            (self.quantities.len(), self.links[link].get_pair_count());
+        if receiver.registry.len() > quantity_count {
+            return Err(receiver.describe_mismatch(quantity_count * pair_count));
+        }
         self.log_discrepancies(Sign::Credit, &plan.reconciliation.source_totals);
         let sent_sequence = plan.sent.sequence;
         self.columns.rewrite_counters(&mut self.links, |links| {
@@ -219,18 +217,14 @@ impl RegionState {
             .iter_mut()
             .for_each(|parcel| parcel.sequence = sent_sequence);
         link.acknowledged_sequence = plan.applied.sequence;
-        link.acknowledged_totals = plan
-            .applied
-            .lane_totals
-            .iter()
-            .map(|&total| total as u64)
-            .collect();
         link.outbound.halt_cause = None;
         link.generation = link.generation.wrapping_add(1);
         // A rolled-back receiver returns units to escrow, which may then exceed the bound.
-        for quantity in 0..link.bounds.len() {
-            link.bounds_at_send[quantity] =
-                link.bounds_at_send[quantity].max(link.get_escrow(quantity));
+        for row in link.outbound.counters.lanes.get_rows_mut() {
+            row.escrow =
+                row.total
+                    .wrapping_sub(plan.applied.get_lane_total(row.quantity)) as u64;
+            link.bounds_at_send[row.quantity] = link.bounds_at_send[row.quantity].max(row.escrow);
         }
         Ok(())
     }
@@ -240,6 +234,7 @@ impl RegionState {
         link.inbound.halt_cause = None;
         link.generation = link.generation.wrapping_add(1);
         let mut sink_totals = Vec::new();
+        (link.inbound.counters.parcel_totals).resize(link.bounds.len(), 0);
         for (total, &target) in link
             .inbound
             .counters

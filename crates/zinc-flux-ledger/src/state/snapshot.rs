@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use super::dense_link::DenseLink;
 use super::execution::measure_state;
 use super::keys::KeyTable;
 use super::link::measure_parcel;
@@ -154,7 +155,7 @@ impl RegionState {
             tick: reader.read_value()?,
             tick_rate: reader.read_value()?,
             marker: reader.read_value()?,
-            links: reader.read_value()?,
+            links: read_links(&mut reader)?,
             accounts: reader.read_value()?,
             departures: reader.read_value()?,
             application_state: reader.read_value()?,
@@ -267,6 +268,14 @@ impl RegionState {
     }
 }
 
+fn read_links(reader: &mut Reader) -> Result<Vec<Link>, DecodeError> {
+    if reader.get_version() > 1 {
+        return reader.read_value();
+    }
+    let links: Vec<DenseLink> = reader.read_value()?;
+    links.into_iter().map(Link::try_from).collect()
+}
+
 fn check_link_shape(
     link: &Link,
     cell_count: usize,
@@ -281,11 +290,7 @@ fn check_link_shape(
     for &cell in &link.local_cells {
         check_field((cell as usize) < cell_count, "border cell", cell as usize)?;
     }
-    for values in [
-        &link.bounds,
-        &link.bounds_at_send,
-        &link.acknowledged_totals,
-    ] {
+    for values in [&link.bounds, &link.bounds_at_send] {
         check_field(
             values.len() == quantity_count,
             "link quantity count",
@@ -300,8 +305,8 @@ fn check_link_shape(
         .try_for_each(|counters| {
             check_field(
                 counters.has_shape(quantity_count, pair_count),
-                "lane count",
-                counters.lanes.len(),
+                "lane row count",
+                counters.lanes.get_rows().len(),
             )
         })
 }

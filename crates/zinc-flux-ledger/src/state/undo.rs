@@ -8,9 +8,9 @@ use super::RegionState;
 use super::keys::KeyUndo;
 use super::link::adjust_total;
 use super::parcel::ArrivalUndo;
-use crate::codec::{Reader, Update};
-use crate::record::{Entry, LaneWrite, ReasonWrite, Sign};
-use crate::{AccountId, QuantityId, StateEntry};
+use crate::codec::{Reader, Update, for_each_section_vector};
+use crate::record::{Entry, ReasonWrite, Sign};
+use crate::{AccountId, Direction, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
@@ -124,42 +124,51 @@ impl RegionState {
         let mut reader = Reader::new(entries);
         while !reader.is_empty() {
             match Entry::read(&mut reader, self).expect("the leader encoded these entries") {
-                Entry::Lanes(write) => self.revert_lanes(write, &mut live_columns[write.quantity]),
                 Entry::Reason(write) => {
                     self.revert_reason(write, &mut live_columns[write.quantity])
                 }
-                Entry::Advance {
+                Entry::Transfers {
                     link,
                     direction,
                     step,
+                    section,
                 } => {
                     self.advance_sequence(link, direction, step.wrapping_neg());
+                    self.revert_section(link, direction, section, live_columns);
                 }
                 Entry::Tick => self.tick -= 1,
                 Entry::Command { .. } | Entry::Event(_) => {}
-                Entry::Acknowledge { .. } | Entry::Checkpoint { .. } => {
-                    unreachable!("acknowledgements and checkpoints never follow a savepoint")
+                Entry::Acknowledge { .. } | Entry::Checkpoint { .. } | Entry::Lanes { .. } => {
+                    unreachable!("the leader writes no such entry after a savepoint")
                 }
             }
         }
     }
 
-    fn revert_lanes(&mut self, write: LaneWrite, live_column: &mut [u64]) {
-        let LaneWrite {
-            link,
-            direction,
-            quantity,
-            amounts,
-        } = write;
-        let sign = direction.get_sign().invert();
-        let link = &mut self.links[link];
-        for (&cell, amount) in link.local_cells.iter().zip(amounts.to_vec()) {
-            live_column[cell as usize] = sign.apply(live_column[cell as usize], amount).0;
-        }
-        let lane_range = link.get_lane_range(quantity);
-        let counters = &mut link.get_end_mut(direction).counters;
-        let totals = amounts.update_targets(Update::Subtract, &mut counters.lanes[lane_range]);
-        adjust_total(&mut counters.lane_totals[quantity], Sign::Debit, totals.sum);
+    fn revert_section(
+        &mut self,
+        link: usize,
+        direction: Direction,
+        section: &[u8],
+        live_columns: &mut [Vec<u64>],
+    ) {
+        let (link, sign) = (&mut self.links[link], direction.get_sign().invert());
+        for_each_section_vector(section, link.get_pair_count(), |quantity, amounts| {
+            for (&cell, amount) in link.local_cells.iter().zip(amounts.to_vec()) {
+                let balance = &mut live_columns[quantity][cell as usize];
+                *balance = sign.apply(*balance, amount).0;
+            }
+            let (row, lanes) = link
+                .get_end_mut(direction)
+                .counters
+                .lanes
+                .get_or_insert_row(quantity);
+            let sum = amounts.update_targets(Update::Subtract, lanes).sum;
+            adjust_total(&mut row.total, Sign::Debit, sum);
+            if direction == Direction::Outbound {
+                row.escrow -= sum as u64;
+            }
+        });
     }
 
     fn revert_reason(&mut self, write: ReasonWrite, live_column: &mut [u64]) {

@@ -5,19 +5,17 @@
 use std::ops::Range;
 
 use super::{OpenTick, TickBuffers};
-use crate::codec::write_index;
 use crate::exchange::{LinkOutput, TickOutput, encode_totals};
 use crate::halo::encode_halo;
 
 /// An estimate of a link's output besides its lanes and halo.
 const LINK_OVERHEAD_BYTES: usize = 64;
 
-/// One accepted send of the open tick.
+/// Consecutive sends of the open tick on one link.
 pub(super) struct LoggedSend {
-    pub link: u16,
-    pub quantity: u16,
-    /// The position of its packed amounts in the record.
-    pub amounts: Range<usize>,
+    pub link: usize,
+    /// The position of their section in the record.
+    pub section: Range<usize>,
     pub checksum: u64,
 }
 
@@ -32,7 +30,7 @@ impl OpenTick {
             ..
         } = &mut *self.buffers;
         sends.sort_by_key(|send| send.link);
-        let lane_bytes: usize = sends.iter().map(|send| send.amounts.len() + 2).sum();
+        let lane_bytes: usize = sends.iter().map(|send| send.section.len()).sum();
         let capacity_bytes = lane_bytes + leader.links.len() * LINK_OVERHEAD_BYTES;
         let mut output = TickOutput::new(leader.logged.tick, spare_output, capacity_bytes);
         let mut sends = sends.iter().peekable();
@@ -41,8 +39,7 @@ impl OpenTick {
             let mut lane_checksum = 0u64;
             while let Some(send) = sends.next_if(|send| send.link == index) {
                 lane_checksum = lane_checksum.wrapping_add(send.checksum);
-                write_index(send.quantity.into(), buffer);
-                buffer.extend_from_slice(&leader.record[send.amounts.clone()]);
+                buffer.extend_from_slice(&leader.record[send.section.clone()]);
             }
             let lanes_end = buffer.len();
             encode_totals(&link.inbound.counters, buffer);

@@ -120,16 +120,12 @@ impl OpenTick {
 
     /// Returns the units on the outbound lanes that the neighbor has not acknowledged.
     pub fn get_escrow(&self, link: LinkId, quantity: QuantityId) -> u64 {
-        self.read_lanes(link, quantity, |_, quantity| {
-            self.leader.get_escrow(link.0.into(), quantity)
-        })
+        self.read_lanes(link, quantity, Link::get_escrow)
     }
 
     /// Returns the units that [`send`](Self::send) still accepts.
     pub fn get_link_capacity(&self, link: LinkId, quantity: QuantityId) -> u64 {
-        self.read_lanes(link, quantity, |_, quantity| {
-            self.leader.get_capacity(link.0.into(), quantity)
-        })
+        self.read_lanes(link, quantity, Link::get_capacity)
     }
 
     /// Returns the escrow bound of the outbound link.
@@ -153,7 +149,7 @@ impl OpenTick {
     /// Returns the cumulative, wrapping `applied` counter of each cell pair.
     pub fn get_applied_counters(&self, link: LinkId, quantity: QuantityId) -> &[u64] {
         self.read_lanes(link, quantity, |link, quantity| {
-            &link.inbound.counters.lanes[link.get_lane_range(quantity)]
+            link.get_lanes_or_zeros(crate::Direction::Inbound, quantity)
         })
     }
 

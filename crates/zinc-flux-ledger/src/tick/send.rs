@@ -6,9 +6,9 @@ use multiversion::multiversion;
 
 use super::OpenTick;
 use super::output::LoggedSend;
-use crate::codec::{BLOCK_LENGTH, encode_block, mix_bits};
+use crate::codec::{BLOCK_LENGTH, encode_block, mix_bits, write_section_quantity};
 use crate::exchange::{weigh_amount, weigh_block};
-use crate::record::{Sign, write_advance, write_lanes_header};
+use crate::record::{Sign, write_transfers_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
 /// What one [`OpenTick::send`] accepted.
@@ -53,21 +53,11 @@ impl OpenTick {
             }
         }
 
-        if leader.logged.has_many_quantities()
-            && amounts.iter().fold(0, |bits, amount| bits | amount) == 0
-        {
-            accepted_amounts.fill(0);
-            return Ok(SendSummary::default());
-        }
         accepted_amounts.copy_from_slice(amounts);
-        // The logged acknowledgement is cheaper to read, and never overstates the capacity.
-        let capacity = state.compute_capacity(quantity, state.get_escrow(quantity));
-        if capacity > 0
-            && let Some(summary) = self.send_unlimited(link_index, quantity, amounts, capacity)
-        {
+        let capacity = state.get_capacity(quantity);
+        if let Some(summary) = self.send_unlimited(link_index, quantity, amounts, capacity) {
             return Ok(summary);
         }
-        let capacity = self.leader.get_capacity(link_index, quantity);
         let refused_total = self.limit_amounts(link_index, quantity, accepted_amounts, capacity);
         let summary = self
             .send_unlimited(link_index, quantity, accepted_amounts, capacity)
@@ -127,16 +117,25 @@ impl OpenTick {
         amounts: &[u64],
         capacity: u64,
     ) -> Option<SendSummary> {
-        let leader = &mut *self.leader;
-        let (record, has_sent) = (&mut leader.record, &mut leader.links[link_index].has_sent);
-        let previous_length = record.len();
-        if !*has_sent {
-            write_advance(link_index, Direction::Outbound, 1, record);
+        if amounts.iter().fold(0, |bits, amount| bits | amount) == 0 {
+            return Some(SendSummary::default());
         }
-        write_lanes_header(link_index, Direction::Outbound, quantity, record);
+        let (leader, sends) = (&mut *self.leader, &mut self.buffers.sends);
+        let (record, has_sent) = (&mut leader.record, &mut leader.links[link_index].has_sent);
+        let (previous_length, step) = (record.len(), u64::from(!*has_sent));
+        // Consecutive sends on one link share an entry.
+        let previous_send = (sends.last_mut())
+            .filter(|send| (send.link, send.section.end) == (link_index, previous_length));
+        if previous_send.is_none() {
+            write_transfers_header(link_index, Direction::Outbound, step, record);
+        }
         let (start, link) = (record.len(), &mut leader.logged.links[link_index]);
-        let (lanes, cells) = link.get_lanes_mut(Direction::Outbound, quantity);
-        let column = leader.live_columns[quantity].as_mut_slice();
+        write_section_quantity(quantity, record);
+        let (row, lanes) = link.outbound.counters.lanes.get_or_insert_row(quantity);
+        let (column, cells) = (
+            leader.live_columns[quantity].as_mut_slice(),
+            &link.local_cells,
+        );
         let totals = move_to_lanes(quantity, amounts, column, cells, lanes, record);
         if totals.has_wrapped || totals.units > capacity {
             for ((amount, lane), &cell) in amounts.iter().zip(lanes).zip(cells) {
@@ -146,28 +145,27 @@ impl OpenTick {
             record.truncate(previous_length);
             return None;
         }
-        if totals.units == 0 {
-            record.truncate(previous_length);
-            return Some(SendSummary::default());
+        row.total = row.total.wrapping_add(totals.units.into());
+        row.escrow += totals.units;
+        *has_sent = true;
+        match previous_send {
+            Some(send) => {
+                send.section.end = record.len();
+                send.checksum = send.checksum.wrapping_add(totals.checksum);
+            }
+            None => sends.push(LoggedSend {
+                link: link_index,
+                section: start..record.len(),
+                checksum: totals.checksum,
+            }),
         }
-        let logged = &mut leader.logged;
-        let link = &logged.links[link_index];
-        if link.bounds_at_send[quantity] != link.bounds[quantity] {
-            leader
-                .undo_log
-                .push(logged.save_bounds(link_index, quantity));
+        let bound = link.bounds[quantity];
+        if link.bounds_at_send[quantity] != bound {
+            (leader.undo_log).push(leader.logged.save_bounds(link_index, quantity));
+            leader.logged.links[link_index].bounds_at_send[quantity] = bound;
         }
-        if !std::mem::replace(has_sent, true) {
-            logged.advance_sequence(link_index, Direction::Outbound, 1);
-        }
-        logged.links[link_index].add_lane_total(Direction::Outbound, quantity, totals.units.into());
+        (leader.logged).advance_sequence(link_index, Direction::Outbound, step);
         leader.fields[quantity].count_logged_units(Sign::Debit, totals.units.into());
-        self.buffers.sends.push(LoggedSend {
-            link: link_index as u16,
-            quantity: quantity as u16,
-            amounts: start..record.len(),
-            checksum: totals.checksum,
-        });
         Some(SendSummary {
             transfer_count: totals.transfer_count,
             accepted_total: totals.units,

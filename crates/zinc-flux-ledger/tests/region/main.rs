@@ -8,6 +8,7 @@ mod deferred_records;
 mod harness;
 mod history;
 mod keys;
+mod lanes;
 mod links;
 mod parcels;
 mod random_schedules;
