@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use zinc_flux_prefetch::prefetch_struct;
 
 use crate::LogId;
 
@@ -57,15 +56,6 @@ impl MemoryLog {
     /// Iterates over the entries above `index`, which is at least the base index.
     pub fn iter_after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
         self.entries.range((index - self.base.index) as usize..)
-    }
-
-    pub fn prefetch_ends(&self) {
-        for entry in [self.entries.front(), self.entries.back()]
-            .into_iter()
-            .flatten()
-        {
-            prefetch_struct(entry);
-        }
     }
 
     /// Appends `entry`, replacing the entries at and above its index.

@@ -13,7 +13,6 @@ mod lazy;
 mod leadership;
 mod lifecycle;
 mod persist;
-mod prefetch;
 mod reconfigure;
 mod rejoin;
 mod snapshot;

@@ -63,13 +63,12 @@ impl ReplicaSet {
         Some(replica)
     }
 
-    /// Prefetches the replicas of `groups` in two passes, so that their cache misses overlap.
-    fn prefetch_replicas(&self, groups: impl Iterator<Item = GroupId> + Clone) {
-        let replicas = groups
+    /// Prefetches the replicas of `groups`, so that their cache misses overlap.
+    fn prefetch_replicas(&self, groups: impl Iterator<Item = GroupId>) {
+        groups
             .take(MAX_PREFETCHED_GROUP_COUNT)
-            .filter_map(|group| self.replicas.get(&group).map(Box::as_ref));
-        replicas.clone().for_each(prefetch_struct);
-        replicas.for_each(Replica::prefetch_contents);
+            .filter_map(|group| self.replicas.get(&group).map(Box::as_ref))
+            .for_each(prefetch_struct);
     }
 
     fn insert(&mut self, group: GroupId, replica: Replica) {
