@@ -79,8 +79,12 @@ impl Replica {
                     .filter(|_| node.is_none())
             });
         let successor = successor.ok_or(GroupError::NoSuccessor { group: self.group })?;
-        self.begin_handover(context, Role::Leader { successor }, HANDOVER_TIMEOUT);
+        self.hand_over_to(context, successor);
         Ok(successor.node)
+    }
+
+    pub(super) fn hand_over_to(&mut self, context: &Context, successor: Member) {
+        self.begin_handover(context, Role::Leader { successor }, HANDOVER_TIMEOUT);
     }
 
     /// Returns the ready voter with the longest log among those that have missed an append.
@@ -129,7 +133,7 @@ impl Replica {
             }
     }
 
-    /// Campaigns once the log holds the entry that `request` names. Version 0.1 names none.
+    /// Campaigns once the log holds the entry that `request` names.
     pub(super) fn handle_timeout_now(&mut self, context: &mut Context, request: Message) {
         if self.get_last_log_id() < get_log_id(&request) {
             if self.handover.is_none() && request.term == self.raft.term {

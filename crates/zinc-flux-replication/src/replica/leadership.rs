@@ -18,9 +18,6 @@ use crate::membership::{Member, Membership};
 use crate::message::{Readiness, build_entry};
 use crate::{GroupError, GroupEvent, LogId, NodeId};
 
-/// How long a transfer waits for the successor and the commit index to reach the end of the log.
-const TRANSFER_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
-
 #[derive(Debug, Default)]
 pub(super) struct Leadership {
     term: u64,
@@ -30,8 +27,8 @@ pub(super) struct Leadership {
     pub reconfiguration: Reconfiguration,
     /// Since when the reachable voters are no quorum.
     pub quorum_lost_at: Option<Duration>,
-    /// The successor, and the time at which it takes over even if the log is not drained.
-    transfer: Option<(Member, Duration)>,
+    /// Whether `LeadershipLost` was delivered, although `raft` still leads.
+    has_resigned: bool,
     /// Read tokens that will share the next heartbeat round.
     new_reads: Vec<u64>,
     /// Read tokens by heartbeat round, oldest first, like `raft`'s read states.
@@ -86,6 +83,7 @@ impl Replica {
     pub(super) fn start_serving(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership
             && !leadership.is_serving
+            && !leadership.has_resigned
             && self.raft.apply_to_current_term()
         {
             leadership.is_serving = true;
@@ -219,33 +217,6 @@ impl Replica {
         Some(matched_index.min(self.raft.raft_log.committed))
     }
 
-    pub fn transfer_leadership(
-        &mut self,
-        context: &mut Context,
-        node: Option<NodeId>,
-    ) -> Result<NodeId, GroupError> {
-        self.get_serving_leadership()?;
-        let successor = self.find_successor(context, node, Readiness::ReadyToLead);
-        let successor = successor.ok_or(GroupError::NoSuccessor { group: self.group })?;
-        self.begin_transfer(context, successor);
-        Ok(successor.node)
-    }
-
-    fn begin_transfer(&mut self, context: &mut Context, successor: Member) {
-        let Some(leadership) = &mut self.leadership else {
-            return;
-        };
-        if leadership
-            .transfer
-            .is_none_or(|(current, _)| current != successor)
-        {
-            leadership.transfer = Some((
-                successor,
-                context.set_timer(self.group, TRANSFER_DRAIN_TIMEOUT),
-            ));
-        }
-    }
-
     /// Returns a successor if this leader is being removed, or if another voter is more ready.
     fn find_required_successor(
         &self,
@@ -271,40 +242,21 @@ impl Replica {
             .or_else(|| self.find_successor(context, None, min_readiness))
     }
 
-    pub(super) fn advance_transfer(&mut self, context: &mut Context) {
-        if self.is_handing_over() {
-            return;
-        }
-        if let Some(leadership) = self
-            .leadership
-            .as_ref()
-            .filter(|leadership| leadership.transfer.is_none())
+    /// Starts a handover that the caller has not asked for, and therefore ends its proposals.
+    pub(super) fn resign_if_required(&mut self, context: &mut Context) {
+        if !self.is_handing_over()
+            && let Some(leadership) = &self.leadership
             && let Some(successor) = self.find_required_successor(context, leadership)
+            && let Some(leadership) = &mut self.leadership
         {
-            self.begin_transfer(context, successor);
-        }
-        let Some(transfer) = self
-            .leadership
-            .as_mut()
-            .and_then(|leadership| leadership.transfer.take())
-        else {
-            return;
-        };
-        let (successor, deadline) = transfer;
-        if !self.is_member_at_least(context, &successor, Readiness::Following) {
-            return;
-        }
-        self.send_pending_entries(successor.replica);
-        let drained_index = self
-            .get_progress(successor.replica)
-            .matched
-            .min(self.raft.raft_log.applied);
-        if drained_index == self.raft.raft_log.last_index() || context.now >= deadline {
-            self.raft.send_timeout_now(successor.replica.0);
-            self.send_raft_messages(context);
-            self.step_down(context);
-        } else if let Some(leadership) = &mut self.leadership {
-            leadership.transfer = Some(transfer);
+            leadership.has_resigned = true;
+            if std::mem::take(&mut leadership.is_serving) {
+                context
+                    .events
+                    .push_back(GroupEvent::LeadershipLost { group: self.group });
+            }
+            self.hand_over_to(context, successor);
+            self.advance_handover(context);
         }
     }
 }

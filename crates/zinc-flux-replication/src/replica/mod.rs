@@ -188,7 +188,7 @@ impl Replica {
             self.write_changes(context);
             self.send_appends(context);
             self.advance_reads(context);
-            self.advance_transfer(context);
+            self.resign_if_required(context);
         }
         if self.leadership.is_none() {
             self.advance_election(context);

@@ -139,22 +139,19 @@ impl Replication {
         (self.groups.get_initialized(group)?).get_successor_index(&self.context, node)
     }
 
-    /// Starts to transfer leadership to `node`, or to any ready voter, and returns the successor.
-    /// Proposals succeed until `LeadershipLost`, which follows once all of them are committed, or
-    /// after 100 ms. If the successor fails first, this node stays the leader.
+    /// Calls [`hand_over_leadership`](Self::hand_over_leadership).
     pub fn transfer_leadership(
         &mut self,
         group: GroupId,
         node: Option<NodeId>,
     ) -> Result<NodeId, GroupError> {
-        let (replica, context) = self.modify_replica(group)?;
-        replica.transfer_leadership(context, node)
+        self.hand_over_leadership(group, node)
     }
 
-    /// Like [`transfer_leadership`](Self::transfer_leadership), but faster, for a caller that has
-    /// stopped proposing: the election overlaps the commit of the last entries. A later proposal may
-    /// be discarded. If the successor does not campaign within 100 ms of that commit, this node
-    /// campaigns for the next term.
+    /// Starts to transfer leadership to `node`, or to any ready voter, and returns the successor.
+    /// The election overlaps the commit of the last entries, so a later proposal may be discarded.
+    /// If the successor does not campaign within 100 ms of that commit, this node campaigns for the
+    /// next term.
     pub fn hand_over_leadership(
         &mut self,
         group: GroupId,

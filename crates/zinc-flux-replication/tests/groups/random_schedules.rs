@@ -57,7 +57,7 @@ impl Schedule {
             (15, Some(leader)) => {
                 let result = cluster
                     .get_replication(leader)
-                    .transfer_leadership(group, None);
+                    .hand_over_leadership(group, None);
                 assert!(matches!(
                     result,
                     Ok(_) | Err(GroupError::NoSuccessor { .. })
