@@ -6,9 +6,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
+use crate::lazy::LazyScheduler;
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::peers::Peers;
-use crate::replica::LazyScheduler;
 use crate::{GroupEvent, GroupId, NodeId, ReplicaId, ReplicationConfig, ReplicationCounters};
 
 pub(crate) struct Context {

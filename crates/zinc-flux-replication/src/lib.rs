@@ -13,6 +13,7 @@ mod context;
 mod disk;
 mod event;
 mod ids;
+mod lazy;
 mod log;
 mod membership;
 mod message;

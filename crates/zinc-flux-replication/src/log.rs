@@ -13,6 +13,9 @@ use crate::LogId;
 
 /// A queue with a greater capacity is shrunk once it is mostly empty.
 const MAX_RETAINED_CAPACITY: usize = 256;
+/// Entries for lagging followers are limited to the larger of these two sizes.
+const MIN_RETENTION_BYTES: usize = 512 << 10;
+const RETENTION_SNAPSHOT_MULTIPLE: usize = 6;
 
 #[derive(Debug, Default)]
 pub(crate) struct MemoryLog {
@@ -20,6 +23,8 @@ pub(crate) struct MemoryLog {
     base: LogId,
     entries: VecDeque<Entry>,
     size_bytes: usize,
+    /// The size of the most recent snapshot.
+    pub snapshot_bytes: usize,
     /// What `raft` reads once, at construction.
     pub initial_state: RaftState,
     /// Present only while the leader sends it.
@@ -35,9 +40,10 @@ fn get_entry_size(entry: &Entry) -> usize {
 }
 
 impl MemoryLog {
-    pub fn new(base: LogId) -> Self {
+    pub fn new(base: LogId, snapshot_bytes: usize) -> Self {
         Self {
             base,
+            snapshot_bytes,
             ..Self::default()
         }
     }
@@ -73,8 +79,9 @@ impl MemoryLog {
     }
 
     /// Discards entries up to `unneeded_index`, and further ones while the size exceeds
-    /// `max_bytes`, but none above `max_index`.
-    pub fn compact(&mut self, unneeded_index: u64, max_bytes: usize, max_index: u64) {
+    /// the retention limit, but none above `max_index`.
+    pub fn compact(&mut self, unneeded_index: u64, max_index: u64) {
+        let max_bytes = MIN_RETENTION_BYTES.max(RETENTION_SNAPSHOT_MULTIPLE * self.snapshot_bytes);
         while self.base.index < max_index
             && (self.base.index < unneeded_index || self.size_bytes > max_bytes)
             && let Some(entry) = self.entries.pop_front()

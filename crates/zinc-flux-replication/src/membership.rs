@@ -54,6 +54,15 @@ impl Membership {
         !self.outgoing_voters.is_empty()
     }
 
+    /// Whether this configuration is a step towards another.
+    pub fn is_transitional(&self) -> bool {
+        self.is_joint() || !self.learners.is_empty() || self.planned_nodes.len() > 1
+    }
+
+    pub fn is_incoming_voter(&self, replica: ReplicaId) -> bool {
+        self.voters.iter().any(|voter| voter.replica == replica)
+    }
+
     /// Whether `raft` accepts this configuration.
     pub fn is_valid(&self) -> bool {
         let is_voter = |learner: &Member| {
@@ -92,13 +101,6 @@ impl Membership {
                 voters.is_empty()
                     || 2 * voters.iter().filter(|voter| predicate(voter)).count() > voters.len()
             })
-    }
-
-    pub fn with_learners(&self, learners: Vec<Member>) -> Self {
-        Self {
-            learners,
-            ..self.clone()
-        }
     }
 
     pub fn enter_joint(&self, voters: Vec<Member>) -> Self {

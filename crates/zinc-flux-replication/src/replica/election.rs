@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
 
-use super::Replica;
+use super::consensus::Consensus;
+use super::rejoin::Rejoin;
 use crate::context::Context;
-use crate::{LogId, ReplicaId};
+use crate::{GroupId, LogId, ReplicaId};
 
 /// The interval between the first campaigns of two replicas of a group.
 const CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
@@ -25,6 +25,16 @@ pub(super) struct ElectionTimer {
     lost_leader: Option<ReplicaId>,
 }
 
+pub(super) fn can_campaign(context: &Context, consensus: &Consensus, rejoin: &Rejoin) -> bool {
+    let raft = &consensus.raft;
+    // A single voter wins at once, and `raft` requires a new leader's log to be durable.
+    let is_durable = raft.raft_log.persisted == raft.raft_log.last_index();
+    raft.promotable()
+        && rejoin.permits_candidate(consensus.get_last_log_id())
+        && !context.is_disk_stalled
+        && (is_durable || !raft.prs().is_singleton())
+}
+
 impl ElectionTimer {
     /// Retries soon after a long wait, because a peer has returned.
     pub fn reset_backoff(&mut self) {
@@ -32,135 +42,82 @@ impl ElectionTimer {
             (self.deadline, self.attempt_count) = (None, 0);
         }
     }
-}
 
-impl Replica {
-    pub(super) fn forget_leader_if(&mut self, replica: ReplicaId) {
-        if self.raft.state == StateRole::Follower && self.raft.leader_id == replica.0 {
-            self.raft.leader_id = raft::INVALID_ID;
-            self.election_timer = ElectionTimer {
+    pub fn has_retried(&self) -> bool {
+        self.attempt_count > 1
+    }
+
+    /// Starts the timer if this replica follows `replica`, which it then no longer does.
+    pub fn forget_leader_if(&mut self, consensus: &mut Consensus, replica: ReplicaId) {
+        let raft = &mut consensus.raft;
+        if raft.state == StateRole::Follower && raft.leader_id == replica.0 {
+            raft.leader_id = raft::INVALID_ID;
+            *self = Self {
                 lost_leader: Some(replica),
-                ..ElectionTimer::default()
+                ..Self::default()
             };
         }
     }
 
-    pub(super) fn can_campaign(&self, context: &Context) -> bool {
-        // A single voter wins at once, and `raft` requires a new leader's log to be durable.
-        let is_durable = self.raft.raft_log.persisted == self.raft.raft_log.last_index();
-        self.raft.promotable()
-            && self.rejoin.permits_candidate(self.get_last_log_id())
-            && !context.is_disk_stalled
-            && (is_durable || !self.raft.prs().is_singleton())
-    }
-
     /// Gives an election that is under way the time to finish.
-    pub(super) fn postpone_election(&mut self, context: &mut Context) {
-        let delay = context.draw_backoff(self.election_timer.attempt_count);
-        self.election_timer.deadline = Some(context.set_timer(self.group, delay));
+    pub fn postpone_campaign(&mut self, context: &mut Context, group: GroupId) {
+        let delay = context.draw_backoff(self.attempt_count);
+        self.deadline = Some(context.set_timer(group, delay));
     }
 
-    fn get_first_campaign_delay(&self) -> Duration {
-        let lost_leader = self.election_timer.lost_leader;
-        let rivals = self
-            .membership
-            .voters
-            .iter()
-            .filter(|voter| Some(voter.replica) != lost_leader);
+    pub fn expedite_campaign(&mut self, context: &Context) {
+        self.deadline = Some(context.now);
+    }
+
+    fn get_first_campaign_delay(&self, consensus: &Consensus, is_host_ready: bool) -> Duration {
+        let voters = consensus.membership.voters.iter();
+        let rivals = voters.filter(|voter| Some(voter.replica) != self.lost_leader);
         // Replica IDs are random, so the groups of a failed node spread over the survivors.
-        let rank = rivals.filter(|voter| voter.replica < self.get_id()).count() as u32;
-        let yields = !self.is_host_ready && !self.raft.prs().is_singleton();
+        let rank = (rivals.filter(|voter| voter.replica < consensus.get_id())).count() as u32;
+        let yields = !is_host_ready && !consensus.raft.prs().is_singleton();
         CAMPAIGN_STAGGER * (rank + if yields { UNREADY_RANK } else { 0 })
     }
 
-    pub(super) fn advance_election(&mut self, context: &mut Context) {
-        if self.find_member(self.raft.leader_id).is_some()
-            || !self.is_initialized()
-            || self.rejoin.is_probing()
-        {
-            self.election_timer = ElectionTimer::default();
-            return;
-        }
-        // A leader that a membership change has removed is no longer a leader.
-        self.raft.leader_id = raft::INVALID_ID;
-        if self.election_timer.deadline.is_none() {
-            if self.raft.state == StateRole::Candidate {
-                self.postpone_election(context);
+    /// Returns whether a replica without a leader is due to campaign, and schedules its next attempt.
+    pub fn poll_campaign(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        is_host_ready: bool,
+    ) -> bool {
+        if self.deadline.is_none() {
+            if consensus.raft.state == StateRole::Candidate {
+                self.postpone_campaign(context, consensus.group);
             } else {
-                self.election_timer.deadline =
-                    Some(context.set_timer(self.group, self.get_first_campaign_delay()));
+                let delay = self.get_first_campaign_delay(consensus, is_host_ready);
+                self.deadline = Some(context.set_timer(consensus.group, delay));
             }
         }
-        if self
-            .election_timer
-            .deadline
-            .is_some_and(|deadline| context.now < deadline)
-        {
-            return;
+        if self.deadline.is_some_and(|deadline| context.now < deadline) {
+            return false;
         }
-        self.postpone_election(context);
-        self.election_timer.attempt_count += 1;
-        if self.can_campaign(context) {
-            self.step_raft(Message {
-                msg_type: MessageType::MsgHup,
-                ..Message::default()
-            });
-        } else {
-            for &voter in self.membership.iter_voters() {
-                self.send_follower_status(context, voter);
-            }
-            if self.election_timer.attempt_count > 1 {
-                self.rejoin.refresh_log_floor();
-            }
-        }
-    }
-
-    pub(super) fn handle_vote_request(&mut self, context: &mut Context, request: Message) {
-        let candidate = ReplicaId(request.from);
-        let candidate_log_id = LogId {
-            term: request.log_term,
-            index: request.index,
-        };
-        let is_newer_term = request.term > self.raft.term;
-        if is_newer_term {
-            self.forget_leader_if(candidate);
-        }
-        if self.is_initialized() && self.rejoin.permits_candidate(candidate_log_id) {
-            self.step_raft(request);
-        }
-        if self.raft.state == StateRole::Leader {
-            self.send_heartbeat(candidate);
-        } else if let Some(leader) = self.find_member(self.raft.leader_id) {
-            self.send_follower_status(context, leader);
-        } else if self.raft.state == StateRole::Candidate {
-            // This replica's own election is under way.
-        } else if candidate_log_id < self.get_last_log_id() {
-            // The candidate cannot win this vote, but it is known to have no leader and can grant its own.
-            if self.can_campaign(context) {
-                self.election_timer.deadline = Some(context.now);
-            }
-        } else if is_newer_term {
-            self.yield_to_candidate(context, candidate, candidate_log_id);
-        }
+        self.postpone_campaign(context, consensus.group);
+        self.attempt_count += 1;
+        true
     }
 
     /// Of two simultaneous pre-candidates, the one with the shorter log or higher ID withdraws.
-    fn yield_to_candidate(
+    pub fn yield_to_candidate(
         &mut self,
         context: &mut Context,
+        consensus: &mut Consensus,
         candidate: ReplicaId,
         candidate_log_id: LogId,
     ) {
-        if self.raft.state == StateRole::PreCandidate
-            && (candidate_log_id > self.get_last_log_id() || candidate < self.get_id())
+        if consensus.raft.state == StateRole::PreCandidate
+            && (candidate_log_id > consensus.get_last_log_id() || candidate < consensus.get_id())
         {
-            let term = self.raft.term;
-            self.raft.become_follower(term, raft::INVALID_ID);
+            consensus.become_follower();
         }
         // Only the first campaign yields, so that a candidate which cannot win blocks no one.
-        if self.election_timer.attempt_count == 0 {
-            self.postpone_election(context);
-            self.election_timer.attempt_count = 1;
+        if self.attempt_count == 0 {
+            self.postpone_campaign(context, consensus.group);
+            self.attempt_count = 1;
         }
     }
 }

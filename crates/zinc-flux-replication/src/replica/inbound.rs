@@ -1,17 +1,21 @@
-//! Messages and liveness changes that reach a replica.
+//! Passes each message and liveness change to the part of a replica that it concerns.
 //!
-//! Invariant: `raft` sees no message that the rejoin forbids or that would make it panic.
+//! Invariant: `raft` sees no message that the rejoin forbids.
 
+use std::time::Duration;
+
+use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use super::consensus::get_log_id;
+use super::election::can_campaign;
+use super::handover::Handover;
 use crate::context::Context;
 use crate::membership::{Member, Membership};
-use crate::message::{Readiness, ReplicaMessage, decode_membership};
+use crate::message::{Readiness, ReplicaMessage, ReplicaReport, decode_membership};
 use crate::peers::PeerChange;
-use crate::{MessageError, NodeId, ReplicaId};
-
-const MAX_UNLISTED_SENDER_COUNT: usize = 8;
+use crate::{LogId, MessageError, NodeId, ReplicaId};
 
 impl Replica {
     pub fn handle_message(
@@ -24,7 +28,7 @@ impl Replica {
             return Err(MessageError::InvalidField("sender"));
         }
         self.has_received_message = true;
-        self.observe_syncs(context);
+        self.writer.observe_syncs(context, &mut self.consensus);
         match message {
             ReplicaMessage::Raft { .. } if self.rejoin.is_probing() => {
                 self.rejoin.add_query_target(sender.node);
@@ -33,14 +37,10 @@ impl Replica {
             ReplicaMessage::Raft { readiness, message } => {
                 let message =
                     message.into_raft(sender.replica, self.get_id(), &mut self.received_entries)?;
-                self.check_log_bounds(&message)?;
-                self.remember_sender(sender);
+                self.consensus.check_log_bounds(&message)?;
+                self.consensus.remember_sender(sender);
                 self.set_follower_readiness(sender.replica, readiness);
-                if self.must_defer_message(context, context.now, &message) {
-                    self.defer_message(context, message);
-                } else {
-                    self.step(context, message)?;
-                }
+                self.receive_raft_message(context, context.now, message)?;
             }
             ReplicaMessage::FollowerStatus {
                 readiness,
@@ -48,117 +48,161 @@ impl Replica {
             } => {
                 self.set_follower_readiness(sender.replica, readiness);
                 if self.leadership.is_none() {
-                    self.send_to_replica(context, 0, sender, ReplicaMessage::NotLeader);
+                    (self.consensus).send_message(context, 0, sender, ReplicaMessage::NotLeader);
                 } else if !has_leader && readiness != Readiness::Probing {
-                    self.send_heartbeat(sender.replica);
+                    self.consensus.send_heartbeat(sender.replica);
                 }
             }
-            ReplicaMessage::NotLeader => self.forget_leader_if(sender.replica),
+            ReplicaMessage::NotLeader => {
+                (self.election_timer).forget_leader_if(&mut self.consensus, sender.replica)
+            }
         }
         Ok(())
     }
 
-    /// Processes a message that was deferred. The log may have changed since it arrived.
-    pub(super) fn process_deferred_message(
+    fn set_follower_readiness(&mut self, replica: ReplicaId, readiness: Readiness) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.followers.set_readiness(replica, readiness);
+        }
+    }
+
+    /// Processes or defers a message that arrived at `arrival_time` and is within the log's bounds.
+    pub(super) fn receive_raft_message(
         &mut self,
         context: &mut Context,
+        arrival_time: Duration,
         message: Message,
     ) -> Result<(), MessageError> {
-        self.check_log_bounds(&message)?;
-        self.step(context, message)
-    }
-
-    /// Rejects a message that claims an entry which this log cannot hold.
-    fn check_log_bounds(&self, message: &Message) -> Result<(), MessageError> {
-        let last_index = self.raft.raft_log.last_index();
-        let is_invalid = match message.msg_type {
-            MessageType::MsgAppend => message.log_term == 0,
-            MessageType::MsgHeartbeat => {
-                message.term >= self.raft.term && message.commit > last_index
-            }
-            MessageType::MsgAppendResponse => {
-                self.leadership.is_some()
-                    && message.term == self.raft.term
-                    && message.index > last_index
-            }
-            _ => false,
-        };
-        if is_invalid {
-            Err(MessageError::InvalidLogPosition {
-                message_type: message.msg_type,
-                index: message.index,
-                commit_index: message.commit,
-                last_index,
-            })
-        } else {
-            Ok(())
+        let consensus = &mut self.consensus;
+        // A candidate counts no vote before its own term, vote and log are durable.
+        let is_early_vote = message.msg_type == MessageType::MsgRequestVoteResponse
+            && consensus.raft.state == StateRole::Candidate
+            && !self.writer.is_synced(context);
+        if let Some(handover) = &mut self.handover
+            && (is_early_vote || handover.must_defer(context, consensus, arrival_time, &message))
+        {
+            handover.defer_message(arrival_time, message);
+            return Ok(());
         }
-    }
-
-    fn remember_sender(&mut self, sender: Member) {
-        if self.find_member(sender.replica.0).is_none() {
-            if self.unlisted_senders.len() == MAX_UNLISTED_SENDER_COUNT {
-                self.unlisted_senders
-                    .retain(|member| member.replica.0 == self.raft.leader_id);
-            }
-            self.unlisted_senders.push(sender);
-        }
-    }
-
-    fn step(&mut self, context: &mut Context, message: Message) -> Result<(), MessageError> {
         match message.msg_type {
+            _ if is_early_vote => {}
             MessageType::MsgAppend | MessageType::MsgSnapshot if context.disk.is_backlogged() => {}
             MessageType::MsgAppend => {
-                self.unneeded_index = message.commit_term;
-                self.step_raft(message);
+                self.snapshotter.unneeded_index = message.commit_term;
+                consensus.step_raft(message);
             }
             MessageType::MsgSnapshot => {
                 let membership = decode_membership(&message.context)?;
-                self.step_raft(message);
-                if self.raft.snap().is_some() {
-                    self.membership = membership;
+                consensus.step_raft(message);
+                if consensus.raft.snap().is_some() {
+                    consensus.membership = membership;
                     self.update_leadership(context);
-                    self.write_changes(context);
+                    self.writer.write_changes(context, &mut self.consensus);
                 }
             }
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
-                self.handle_follower_response(context, message);
+                match &mut self.leadership {
+                    Some(leadership) if message.term == leadership.get_term() => {
+                        (leadership.followers).handle_response(context, consensus, message)
+                    }
+                    _ if consensus.membership.contains(ReplicaId(message.from)) => {
+                        consensus.step_raft(message)
+                    }
+                    // A removed replica must not depose the leader with its term.
+                    _ => {}
+                }
             }
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.handle_vote_request(context, message)
             }
             MessageType::MsgTimeoutNow => self.handle_timeout_now(context, message),
-            _ => self.step_raft(message),
+            _ => consensus.step_raft(message),
         }
         self.update_leadership(context);
         Ok(())
     }
 
-    pub(super) fn step_raft(&mut self, message: Message) {
-        self.raft
-            .step(message)
-            .expect("only proposals fail, and they are not stepped");
+    fn handle_vote_request(&mut self, context: &mut Context, request: Message) {
+        let (consensus, timer) = (&mut self.consensus, &mut self.election_timer);
+        let (candidate, candidate_log_id) = (ReplicaId(request.from), get_log_id(&request));
+        let is_newer_term = request.term > consensus.raft.term;
+        if is_newer_term {
+            timer.forget_leader_if(consensus, candidate);
+        }
+        if consensus.is_initialized() && self.rejoin.permits_candidate(candidate_log_id) {
+            consensus.step_raft(request);
+        }
+        if consensus.raft.state == StateRole::Leader {
+            consensus.send_heartbeat(candidate);
+        } else if let Some(leader) = consensus.find_leader() {
+            self.send_follower_status(context, leader);
+        } else if consensus.raft.state == StateRole::Candidate {
+            // This replica's own election is under way.
+        } else if candidate_log_id < consensus.get_last_log_id() {
+            // The candidate cannot win this vote, but it is known to have no leader and can grant its own.
+            if can_campaign(context, consensus, &self.rejoin) {
+                timer.expedite_campaign(context);
+            }
+        } else if is_newer_term {
+            timer.yield_to_candidate(context, consensus, candidate, candidate_log_id);
+        }
+    }
+
+    /// Campaigns once the log holds the entry that `request` names.
+    pub(super) fn handle_timeout_now(&mut self, context: &mut Context, request: Message) {
+        let consensus = &mut self.consensus;
+        if consensus.get_last_log_id() < get_log_id(&request) {
+            if self.handover.is_none() && request.term == consensus.raft.term {
+                self.handover = Some(Handover::await_last_entry(context, request));
+            }
+        } else if can_campaign(context, consensus, &self.rejoin)
+            && let Some(handover) =
+                Handover::begin_campaign(context, consensus, &mut self.writer, request)
+        {
+            self.handover = Some(handover);
+        }
+    }
+
+    /// Writes all pending state and returns its description for a rejoining peer.
+    pub fn answer_probe(&mut self, context: &mut Context) -> Option<ReplicaReport> {
+        self.writer.write_changes(context, &mut self.consensus);
+        self.is_initialized().then(|| self.consensus.build_report())
+    }
+
+    pub fn handle_probe_reply(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
+        self.rejoin.record_reports(node, round, reports);
+    }
+
+    pub fn handle_replica_created(&mut self, learner: Member, membership_id: LogId) {
+        if self.can_change_membership()
+            && let Some(leadership) = &self.leadership
+        {
+            let (consensus, followers) = (&mut self.consensus, &leadership.followers);
+            (leadership.reconfiguration).add_learner(consensus, followers, learner, membership_id);
+        }
     }
 
     pub fn handle_unknown_replica(&mut self, replica: ReplicaId) {
         self.set_follower_readiness(replica, Readiness::Missing);
-        self.forget_leader_if(replica);
+        (self.election_timer).forget_leader_if(&mut self.consensus, replica);
     }
 
     /// Commits up to `membership`'s entry if the log holds it. Its leader may have failed before
     /// announcing the commit, and the replicas that it removed no longer vote.
     pub fn handle_committed_membership(&mut self, membership: &Membership) {
-        if self.leadership.is_none() && membership.id.term > 0 {
-            self.raft
-                .raft_log
-                .maybe_commit(membership.id.index, membership.id.term);
+        let LogId { term, index } = membership.id;
+        if self.leadership.is_none() && term > 0 {
+            self.consensus.raft.raft_log.maybe_commit(index, term);
         }
     }
 
     /// Returns whether the change concerns this replica.
     pub fn handle_peer_change(&mut self, node: NodeId, change: PeerChange) -> bool {
-        if change == PeerChange::Restarted {
-            self.discard_deferred_messages();
+        if change == PeerChange::Restarted
+            && let Some(handover) = &mut self.handover
+        {
+            // Their sender may be an incarnation that is now fenced.
+            handover.take_deferred_messages();
         }
         if self.rejoin.is_finished()
             && !self.is_reconfiguring()
@@ -166,24 +210,20 @@ impl Replica {
         {
             return false;
         }
+        let consensus = &mut self.consensus;
         if change == PeerChange::Reachable {
             self.rejoin.reset_backoff();
             self.election_timer.reset_backoff();
-        } else if let Some(leader) = self
-            .find_member(self.raft.leader_id)
-            .filter(|leader| leader.node == node)
-        {
-            self.forget_leader_if(leader.replica);
+        } else if let Some(leader) = consensus.find_leader().filter(|leader| leader.node == node) {
+            (self.election_timer).forget_leader_if(consensus, leader.replica);
         }
         if change == PeerChange::Restarted {
-            let mut messages = std::mem::take(&mut self.raft.msgs);
-            messages.retain(|message| {
-                self.find_member(message.to)
-                    .is_some_and(|receiver| receiver.node != node)
-            });
-            self.raft.msgs = messages;
+            consensus.discard_messages(node);
         }
-        self.update_follower_progress(node, change);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.reconfiguration.reset_backoff();
+            (leadership.followers).handle_peer_change(consensus, node, change);
+        }
         true
     }
 }

@@ -1,69 +1,52 @@
 //! One replica of one group.
 //!
-//! Inputs only change `raft`'s state. [`Replica::advance`] then derives every write, message and
-//! event from it, in the order that Raft requires. `Raft::tick` is never called: elections follow
-//! the liveness of the leader's node, so an idle group has no timer.
+//! Each part owns its fields and acts on [`Consensus`]; [`Replica`] only orders their calls. Inputs
+//! change `raft`'s state, and [`Replica::advance`] then derives every write, message and event from
+//! it, in the order that Raft requires. `Raft::tick` is never called: elections follow the liveness
+//! of the leader's node, so an idle group has no timer.
 
-mod append;
-mod apply;
+mod consensus;
 mod election;
 mod handover;
 mod inbound;
-mod lazy;
-mod leadership;
-mod lifecycle;
-mod persist;
-mod reconfigure;
+mod leader;
+mod operations;
 mod rejoin;
+mod reporter;
 mod snapshot;
+mod startup;
+mod writer;
 
-use raft::eraftpb::MessageType;
-use raft::{Raft, StateRole};
-use smallvec::SmallVec;
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
 use zinc_flux_prefetch::RecordArena;
 
-use self::election::ElectionTimer;
+use self::consensus::Consensus;
+use self::election::{ElectionTimer, can_campaign};
 use self::handover::Handover;
-pub(crate) use self::lazy::LazyScheduler;
-use self::leadership::Leadership;
-use self::persist::LogWrite;
+use self::leader::Leadership;
 use self::rejoin::Rejoin;
-use self::snapshot::SnapshotState;
+use self::reporter::Reporter;
+use self::snapshot::Snapshotter;
+pub(crate) use self::startup::InitialState;
+use self::writer::LogWriter;
+use crate::GroupId;
 use crate::context::Context;
-use crate::disk::Vote;
-use crate::log::MemoryLog;
-use crate::membership::{Member, Membership, collect_nodes};
-use crate::message::{GroupMessage, Readiness, ReplicaMessage};
-use crate::{GroupEvent, GroupId, GroupStatus, LogId, NodeId, ReplicaId, Route};
+use crate::membership::{FULL_VOTER_COUNT, Member};
+use crate::message::{GroupMessage, Readiness};
 
 pub(crate) struct Replica {
-    group: GroupId,
-    raft: Raft<MemoryLog>,
-    /// The last applied configuration. It has no voters until the first snapshot arrives.
-    membership: Membership,
-    /// Recent senders that `membership` does not list, so that replies can reach them.
-    unlisted_senders: Vec<Member>,
+    consensus: Consensus,
+    writer: LogWriter,
     rejoin: Rejoin,
     election_timer: ElectionTimer,
+    /// Present exactly while `raft` leads.
     leadership: Option<Leadership>,
     handover: Option<Box<Handover>>,
-    snapshot: SnapshotState,
-    is_host_ready: bool,
-    /// The readiness in the most recent message to the leader.
-    reported_readiness: Option<Readiness>,
-    /// The leader and membership ID of the most recent `RouteChanged` event.
-    reported_route: (u64, LogId),
-    written_vote: Option<Vote>,
-    written_commit_index: u64,
-    /// The batch of the last write. A follower's or candidate's messages wait for it.
-    last_write_batch: u64,
-    /// The writes whose sync `raft` has not learned of, at most one per batch and oldest first.
-    unsynced_writes: SmallVec<[LogWrite; 2]>,
-    /// The batch that a leader's messages wait for.
-    leader_barrier_batch: u64,
-    /// The index up to which no follower needs entries, according to the leader.
-    unneeded_index: u64,
+    snapshotter: Snapshotter,
+    reporter: Reporter,
     received_entries: RecordArena,
+    is_host_ready: bool,
     /// Whether a message arrived since the last idle check.
     has_received_message: bool,
     /// Whether the replica is queued for `advance`.
@@ -73,46 +56,61 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn get_id(&self) -> ReplicaId {
-        ReplicaId(self.raft.id)
-    }
-
-    pub fn get_membership(&self) -> &Membership {
-        &self.membership
-    }
-
-    /// Whether the replica holds state. Until then it exists only in memory.
-    pub fn is_initialized(&self) -> bool {
-        !self.membership.voters.is_empty()
-    }
-
-    pub fn get_last_log_id(&self) -> LogId {
-        LogId {
-            term: self.raft.raft_log.last_term(),
-            index: self.raft.raft_log.last_index(),
+    pub fn new(context: &Context, state: InitialState) -> Self {
+        Self {
+            is_host_ready: context.config.is_host_initially_ready
+                || state.consensus.group == GroupId::DIRECTORY,
+            consensus: state.consensus,
+            writer: state.writer,
+            rejoin: state.rejoin,
+            election_timer: ElectionTimer::default(),
+            leadership: None,
+            handover: None,
+            snapshotter: Snapshotter::default(),
+            reporter: Reporter::default(),
+            received_entries: RecordArena::default(),
+            has_received_message: true,
+            is_dirty: false,
+            is_retransmit_queued: false,
         }
     }
 
-    fn find_member(&self, replica: u64) -> Option<Member> {
-        let mut members = self.membership.iter_members().chain(&self.unlisted_senders);
-        members.find(|member| member.replica.0 == replica).copied()
+    /// Performs everything that the inputs since the last call have made due.
+    pub fn advance(&mut self, context: &mut Context) {
+        self.writer.observe_syncs(context, &mut self.consensus);
+        self.update_leadership(context);
+        self.write_and_apply(context);
+        for voter in self.rejoin.advance(context, &mut self.consensus) {
+            self.send_follower_status(context, voter);
+        }
+        self.advance_handover(context);
+        self.advance_leadership(context);
+        if self.leadership.is_none() {
+            self.advance_election(context);
+            self.update_leadership(context);
+            self.writer.write_changes(context, &mut self.consensus);
+        }
+        let (readiness, consensus) = (self.get_readiness(context), &mut self.consensus);
+        (self.reporter).send_messages(context, consensus, &self.writer, readiness);
+        if let Some(Leadership { followers, .. }) = &self.leadership {
+            self.snapshotter.unneeded_index = followers.get_unneeded_index(context, consensus);
+        }
+        self.snapshotter.compact_log(consensus);
+        self.snapshotter.queue_transfer(context, consensus);
+        if self.writer.has_unsynced_writes() && self.depends_on_sync() {
+            self.writer.await_syncs(context, self.consensus.group);
+        }
     }
 
-    pub fn get_leader_node(&self) -> Option<NodeId> {
-        self.find_member(self.raft.leader_id)
-            .map(|leader| leader.node)
-    }
-
-    /// Iterates over the nodes whose liveness matters to this replica, with repetitions.
-    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.membership
-            .iter_members()
-            .map(|member| member.node)
-            .chain(self.get_leader_node())
-    }
-
-    pub fn set_host_ready(&mut self, is_ready: bool) {
-        self.is_host_ready = is_ready;
+    /// Whether a sync could let this replica progress without any further input.
+    fn depends_on_sync(&self) -> bool {
+        let log = &self.consensus.raft.raft_log;
+        self.consensus.membership.voters.len() < FULL_VOTER_COUNT
+            || !self.rejoin.is_finished()
+            || self.handover.is_some()
+            || log.applied < log.committed
+            || (self.leadership.as_ref())
+                .is_some_and(|leadership| leadership.followers.is_any_ahead(&self.consensus))
     }
 
     fn get_readiness(&self, context: &Context) -> Readiness {
@@ -127,172 +125,149 @@ impl Replica {
         }
     }
 
-    pub fn get_route(&self) -> Route {
-        Route {
-            leader: self.get_leader_node(),
-            term: self.raft.term,
-            voters: collect_nodes(self.membership.iter_voters()),
-            membership_id: self.membership.id,
-        }
-    }
-
-    fn list_voter_replicas(&self) -> Vec<(NodeId, ReplicaId)> {
-        let latest = self.build_report().latest_membership;
-        let added_voters = latest
-            .voters
-            .iter()
-            .filter(|&voter| self.membership.iter_voters().all(|other| other != voter));
-        self.membership
-            .iter_voters()
-            .chain(added_voters)
-            .map(|voter| (voter.node, voter.replica))
-            .collect()
-    }
-
-    pub fn get_status(&self, context: &Context) -> GroupStatus {
-        let collect_voters = |readiness| {
-            let voters = self.membership.voters.iter();
-            collect_nodes(voters.filter(|voter| self.is_member_at_least(context, voter, readiness)))
-        };
-        GroupStatus {
-            route: self.get_route(),
-            learners: collect_nodes(&self.membership.learners),
-            replica: self.get_id(),
-            voter_sets: [&self.membership.voters, &self.membership.outgoing_voters]
-                .into_iter()
-                .filter(|voters| !voters.is_empty())
-                .map(collect_nodes)
-                .collect(),
-            voter_replicas: self.list_voter_replicas(),
-            is_reconfiguring: self.is_reconfiguring(),
-            healthy_voters: collect_voters(Readiness::Following),
-            ready_voters: collect_voters(Readiness::ReadyToLead),
-            rejoin: self.get_rejoin_status(context),
-            last_log_id: self.get_last_log_id(),
-            applied_index: self.raft.raft_log.applied,
-        }
-    }
-
-    /// Performs everything that the inputs since the last call have made due.
-    pub fn advance(&mut self, context: &mut Context) {
-        self.observe_syncs(context);
-        self.update_leadership(context);
-        self.write_changes(context);
-        self.apply_committed_entries(context);
-        self.advance_rejoin(context);
-        if self.handover.is_some() {
-            self.advance_handover(context);
-        }
-        if self.leadership.is_some() {
-            self.reconfigure(context);
-            self.write_changes(context);
-            self.send_appends(context);
-            self.advance_reads(context);
-            self.resign_if_required(context);
-        }
-        if self.leadership.is_none() {
-            self.advance_election(context);
-            self.update_leadership(context);
-            self.write_changes(context);
-        }
-        self.send_raft_messages(context);
-        self.report_changes(context);
-        self.compact_log(context);
-        self.queue_snapshot(context);
-        self.await_required_syncs(context);
-    }
-
-    /// Sends `raft`'s messages. A leader's leave in parallel with its own sync; all others
-    /// promise durable state and wait for it.
-    fn send_raft_messages(&mut self, context: &mut Context) {
-        let is_leader = self.raft.state == StateRole::Leader;
-        let batch = if is_leader {
-            self.leader_barrier_batch
-        } else {
-            self.last_write_batch
-        };
+    fn send_follower_status(&self, context: &mut Context, receiver: Member) {
         let readiness = self.get_readiness(context);
-        let mut messages = std::mem::take(&mut self.raft.msgs);
-        for mut message in messages.drain(..) {
-            let Some(receiver) = self.find_member(message.to) else {
+        reporter::send_follower_status(context, &self.consensus, &self.writer, readiness, receiver);
+    }
+
+    /// Creates or drops `leadership` after a change of `raft`'s role or term.
+    fn update_leadership(&mut self, context: &mut Context) {
+        let (group, raft) = (self.consensus.group, &mut self.consensus.raft);
+        let term = (raft.state == StateRole::Leader).then_some(raft.term);
+        if term == self.leadership.as_ref().map(Leadership::get_term) {
+            return;
+        }
+        if let Some(mut leadership) = self.leadership.take() {
+            leadership.resign(context, group);
+        }
+        raft.read_states.clear();
+        self.election_timer = ElectionTimer::default();
+        if term.is_some() {
+            self.leadership = Some(Leadership::new(&self.consensus));
+            context.counters.election_count += 1;
+        } else {
+            self.election_timer.postpone_campaign(context, group);
+        }
+    }
+
+    fn write_and_apply(&mut self, context: &mut Context) {
+        let consensus = &mut self.consensus;
+        self.writer.write_changes(context, consensus);
+        while let Some(previous) = consensus.apply_entries(context) {
+            context.counters.membership_change_count += 1;
+            // No later rejoin may wait for a replica that this change removes.
+            self.writer.request_durable_commit_index();
+            let Some(leadership) = &mut self.leadership else {
                 continue;
             };
-            if message.msg_type == MessageType::MsgAppend {
-                // `raft` leaves this field of an append unused.
-                message.commit_term = self.raft.store().get_base_index();
+            leadership.followers.update_members(consensus);
+            for member in previous.iter_members() {
+                if !consensus.membership.contains(member.replica) {
+                    let message = GroupMessage::CommittedMembership(consensus.membership.clone());
+                    context.send(member.node, consensus.group, message);
+                }
             }
-            if message.to == self.raft.leader_id {
-                self.reported_readiness = Some(readiness);
-            }
-            self.send_to_replica(
-                context,
-                batch,
-                receiver,
-                ReplicaMessage::Raft {
-                    readiness,
-                    message: message.into(),
-                },
-            );
         }
-        self.raft.msgs = messages;
-    }
-
-    fn send_to_replica(
-        &self,
-        context: &mut Context,
-        batch: u64,
-        receiver: Member,
-        message: ReplicaMessage,
-    ) {
-        let message = GroupMessage::Replica {
-            from: self.get_id(),
-            to: receiver.replica,
-            message,
-        };
-        context.send_after_sync(batch, receiver.node, self.group, message);
-    }
-
-    fn send_follower_status(&self, context: &mut Context, receiver: Member) {
-        let has_leader = self.raft.leader_id != raft::INVALID_ID;
-        let status = ReplicaMessage::FollowerStatus {
-            readiness: self.get_readiness(context),
-            has_leader,
-        };
-        // The status follows earlier replies, whose readiness it replaces, unless the disk stalls.
-        let batch = if context.is_disk_stalled {
-            0
-        } else {
-            self.last_write_batch
-        };
-        self.send_to_replica(context, batch, receiver, status);
-    }
-
-    fn report_changes(&mut self, context: &mut Context) {
-        let route = (self.raft.leader_id, self.membership.id);
-        if route != self.reported_route && self.is_initialized() {
-            self.reported_route = route;
-            context.has_route_changes = true;
-            context
-                .events
-                .push_back(GroupEvent::RouteChanged { group: self.group });
+        if let Some(leadership) = &mut self.leadership {
+            leadership.update_phase(context, consensus);
         }
-        let readiness = Some(self.get_readiness(context));
-        if self.leadership.is_none()
-            && self.reported_readiness != readiness
-            && let Some(leader) = self.find_member(self.raft.leader_id)
+    }
+
+    fn is_handing_over(&self) -> bool {
+        (self.handover.as_ref()).is_some_and(|handover| handover.is_outgoing(&self.consensus))
+    }
+
+    fn can_change_membership(&self) -> bool {
+        self.is_serving() && !self.consensus.raft.has_pending_conf() && !self.is_handing_over()
+    }
+
+    fn advance_leadership(&mut self, context: &mut Context) {
+        let (can_change_membership, is_handing_over) =
+            (self.can_change_membership(), self.is_handing_over());
+        let (readiness, consensus) = (self.get_readiness(context), &mut self.consensus);
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        if can_change_membership {
+            let followers = &leadership.followers;
+            (leadership.reconfiguration).advance(context, consensus, followers, readiness);
+        }
+        self.writer.write_changes(context, consensus);
+        let permits_lazy_follower = !leadership.is_reconfiguring(consensus);
+        (leadership.followers).send_appends(context, consensus, permits_lazy_follower);
+        leadership.reads.advance(context, consensus);
+        if !is_handing_over
+            && let Some(successor) =
+                leadership.find_required_successor(context, consensus, self.is_host_ready)
         {
-            self.reported_readiness = readiness;
-            self.send_follower_status(context, leader);
+            // The caller has not asked for this handover, so it would keep proposing.
+            leadership.resign(context, consensus.group);
+            self.handover = Some(Handover::begin_transfer(context, consensus, successor));
+            self.advance_handover(context);
         }
     }
 
-    /// Returns whether no message arrived since the last call. An idle follower then asks its
-    /// leader to confirm both their roles, because the last message about them may have been lost.
-    pub fn check_idle(&mut self, context: &mut Context) -> bool {
-        let is_idle = !std::mem::take(&mut self.has_received_message);
-        if is_idle && let Some(leader) = self.find_member(self.raft.leader_id) {
-            self.send_follower_status(context, leader);
+    fn advance_handover(&mut self, context: &mut Context) {
+        let Some(handover) = &mut self.handover else {
+            return;
+        };
+        for (arrival_time, message) in handover.take_deferred_messages() {
+            // The log may have changed since the message arrived.
+            let result = (self.consensus.check_log_bounds(&message))
+                .and_then(|()| self.receive_raft_message(context, arrival_time, message));
+            if let Err(error) = result {
+                let group = self.consensus.group.0;
+                tracing::warn!(group, %error, "deferred message was rejected");
+            }
         }
-        is_idle
+        self.write_and_apply(context);
+        let Some(mut handover) = self.handover.take() else {
+            return;
+        };
+        if handover.poll_active(context, &self.consensus, self.is_serving()) {
+            let followers = (self.leadership.as_ref()).map(|leadership| &leadership.followers);
+            let (readiness, consensus) = (self.get_readiness(context), &mut self.consensus);
+            handover.send_due_messages(context, consensus, followers, &self.writer, readiness);
+            self.handover = Some(handover);
+        } else if handover.is_outgoing(&self.consensus) {
+            // In the same term, a delayed `MsgTimeoutNow` could still depose this leader after its
+            // caller has resumed.
+            self.step_down(context);
+            let request = Message {
+                msg_type: MessageType::MsgTimeoutNow,
+                ..Message::default()
+            };
+            self.handle_timeout_now(context, request);
+            self.advance_handover(context);
+        }
+    }
+
+    fn advance_election(&mut self, context: &mut Context) {
+        let consensus = &mut self.consensus;
+        if consensus.find_leader().is_some()
+            || !consensus.is_initialized()
+            || self.rejoin.is_probing()
+        {
+            self.election_timer = ElectionTimer::default();
+            return;
+        }
+        // A leader that a membership change has removed is no longer a leader.
+        consensus.raft.leader_id = raft::INVALID_ID;
+        if !(self.election_timer).poll_campaign(context, consensus, self.is_host_ready) {
+            return;
+        }
+        if can_campaign(context, consensus, &self.rejoin) {
+            consensus.step_raft(Message {
+                msg_type: MessageType::MsgHup,
+                ..Message::default()
+            });
+        } else {
+            for &voter in self.consensus.membership.iter_voters() {
+                self.send_follower_status(context, voter);
+            }
+            if self.election_timer.has_retried() {
+                self.rejoin.refresh_log_floor();
+            }
+        }
     }
 }

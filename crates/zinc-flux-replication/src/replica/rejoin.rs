@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::Replica;
+use super::consensus::Consensus;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member};
-use crate::message::{GroupMessage, ReplicaReport, decode_membership, is_membership_entry};
-use crate::{GroupError, LogId, NodeId, RejoinStatus};
+use crate::message::{GroupMessage, ReplicaReport};
+use crate::{GroupError, GroupId, LogId, NodeId, RejoinStatus};
 
 /// The default value is a finished rejoin.
 #[derive(Debug, Default)]
@@ -20,7 +20,7 @@ pub(super) struct Rejoin {
     probe: Option<Box<Probe>>,
     log_floor: Option<LogId>,
     /// Nodes that an operator declared lost. Their state is not read.
-    waived_nodes: BTreeSet<NodeId>,
+    lost_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Default)]
@@ -87,6 +87,134 @@ impl Rejoin {
             (probe.retry_at, probe.attempt_count) = (Duration::ZERO, 0);
         }
     }
+
+    pub fn record_reports(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
+        if let Some(probe) = self.probe.as_mut().filter(|probe| probe.round == round) {
+            probe.replies.insert(node, (round, reports));
+        }
+    }
+
+    /// Stops waiting for `nodes`, unless the other voters are no quorum.
+    pub fn exclude_lost_nodes(
+        &mut self,
+        consensus: &Consensus,
+        nodes: &[NodeId],
+    ) -> Result<(), GroupError> {
+        let membership = find_newest_report(consensus, self.probe.as_deref()).committed_membership;
+        if !membership.has_quorum(|voter| !nodes.contains(&voter.node)) {
+            let group = consensus.group;
+            return Err(GroupError::NoQuorum { group });
+        }
+        if !self.is_finished() {
+            self.lost_nodes.extend(nodes);
+            self.refresh_log_floor();
+            self.reset_backoff();
+        }
+        Ok(())
+    }
+
+    fn find_required_peers(
+        &self,
+        context: &Context,
+        consensus: &Consensus,
+        probe: &Probe,
+    ) -> RequiredPeers {
+        let ReplicaReport {
+            committed_membership: committed,
+            latest_membership: latest,
+            ..
+        } = find_newest_report(consensus, Some(probe));
+        let is_required = |node: &NodeId| !self.lost_nodes.contains(node);
+        let removed_voters =
+            (committed.iter_voters()).filter(|voter| !latest.contains(voter.replica));
+        let mut voters: Vec<_> = (latest.iter_voters().chain(removed_voters).copied()).collect();
+        voters.retain(|voter| voter.replica != consensus.get_id() && is_required(&voter.node));
+
+        // Until a joint configuration is left, every commit reaches a majority of the outgoing
+        // voters. The incoming ones may still be learners, which cannot campaign with the floor
+        // that they would set.
+        let mut floor_voters = voters.clone();
+        if latest.outgoing_voters.len() >= FULL_VOTER_COUNT {
+            floor_voters.retain(|voter| latest.outgoing_voters.contains(voter));
+        }
+        let planned_nodes = (latest.planned_nodes.iter().copied())
+            .filter(|node| *node != context.config.node_id && is_required(node));
+        let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
+        RequiredPeers {
+            voters,
+            floor_voters,
+            nodes,
+        }
+    }
+
+    pub fn get_status(&self, context: &Context, consensus: &Consensus) -> RejoinStatus {
+        match &self.probe {
+            Some(probe) if consensus.raft.leader_id == raft::INVALID_ID => {
+                let required = self.find_required_peers(context, consensus, probe);
+                let nodes = probe.list_missing_nodes(&required);
+                RejoinStatus::Waiting { nodes }
+            }
+            _ if self.is_finished() => RejoinStatus::Finished,
+            _ => RejoinStatus::CatchingUp,
+        }
+    }
+
+    /// Takes the next step. When the replica starts to process Raft messages, it returns the
+    /// voters that must be told.
+    pub fn advance(&mut self, context: &mut Context, consensus: &mut Consensus) -> Vec<Member> {
+        let mut voters = Vec::new();
+        if let Some(mut probe) = self.probe.take() {
+            let required = self.find_required_peers(context, consensus, &probe);
+            if !probe.list_missing_nodes(&required).is_empty() {
+                probe.send_requests(context, consensus.group, &required);
+                self.probe = Some(probe);
+            } else if self.finish_probe(context, consensus, &probe, &required) {
+                voters = required.voters;
+            }
+        }
+        if let Some(log_floor) = self.log_floor {
+            let log = &consensus.raft.raft_log;
+            let index = log.persisted;
+            if (log.term(index)).is_ok_and(|term| LogId { term, index } >= log_floor) {
+                *self = Self::default();
+            }
+        }
+        voters
+    }
+
+    /// Sets the log floor. Returns whether it is the first, with which the term is adopted.
+    fn finish_probe(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        probe: &Probe,
+        required: &RequiredPeers,
+    ) -> bool {
+        let reports = (required.floor_voters.iter()).filter_map(|voter| probe.find_report(voter));
+        let log_floor = (reports.map(|report| report.last_log_id).max()).unwrap_or_default();
+        if self.log_floor.replace(log_floor).is_some() {
+            return false;
+        }
+        let reports = (required.voters.iter()).filter_map(|voter| probe.find_report(voter));
+        let term = (reports.map(|report| report.term)).fold(consensus.raft.term, u64::max);
+        consensus.raft.become_follower(term, raft::INVALID_ID);
+        consensus.raft.vote = consensus.raft.id;
+        context.counters.lagging_rejoin_count += u64::from(log_floor > consensus.get_last_log_id());
+        true
+    }
+}
+
+/// Returns the report of the longest known log, which holds every configuration that the reporters
+/// could have committed.
+fn find_newest_report(consensus: &Consensus, probe: Option<&Probe>) -> ReplicaReport {
+    let own_report = consensus.build_report();
+    let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
+    let get_rank = |report: &&ReplicaReport| (report.last_log_id, report.committed_membership.id);
+    (replies.flat_map(|(_, reports)| reports))
+        .fold(&own_report, |newest, report| {
+            std::cmp::max_by_key(newest, report, get_rank)
+        })
+        .clone()
 }
 
 impl Probe {
@@ -112,195 +240,25 @@ impl Probe {
         };
         required.nodes.iter().copied().filter(is_missing).collect()
     }
-}
 
-impl Replica {
-    /// Describes the written state. The caller holds it back until that state is synced.
-    pub(super) fn build_report(&self) -> ReplicaReport {
-        let log = &self.raft.raft_log;
-        let pending_entry = log
-            .store
-            .iter_after(log.applied)
-            .rfind(|entry| is_membership_entry(entry));
-        let pending = pending_entry
-            .map(|entry| decode_membership(&entry.data).expect("entries are validated on receipt"));
-        ReplicaReport {
-            replica: self.get_id(),
-            term: self.raft.term,
-            last_log_id: log.store.get_last_id(),
-            committed_membership: self.membership.clone(),
-            latest_membership: pending.unwrap_or_else(|| self.membership.clone()),
-        }
-    }
-
-    /// Writes all pending state and returns its description for a rejoining peer.
-    pub fn answer_probe(&mut self, context: &mut Context) -> Option<ReplicaReport> {
-        self.write_changes(context);
-        self.is_initialized().then(|| self.build_report())
-    }
-
-    pub fn handle_probe_reply(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
-        if let Some(probe) = self
-            .rejoin
-            .probe
-            .as_mut()
-            .filter(|probe| probe.round == round)
-        {
-            probe.replies.insert(node, (round, reports));
-        }
-    }
-
-    pub fn is_rejoined(&self) -> bool {
-        self.rejoin.is_finished()
-    }
-
-    pub fn waive_nodes(&mut self, nodes: &[NodeId]) -> Result<(), GroupError> {
-        let membership = self
-            .find_newest_report(self.rejoin.probe.as_deref())
-            .committed_membership;
-        if !membership.has_quorum(|voter| !nodes.contains(&voter.node)) {
-            return Err(GroupError::NoQuorum { group: self.group });
-        }
-        if !self.rejoin.is_finished() {
-            self.rejoin.waived_nodes.extend(nodes);
-            self.rejoin.refresh_log_floor();
-            self.rejoin.reset_backoff();
-        }
-        Ok(())
-    }
-
-    /// Returns the report of the longest known log, which holds every configuration that the
-    /// reporters could have committed.
-    fn find_newest_report(&self, probe: Option<&Probe>) -> ReplicaReport {
-        let own_report = self.build_report();
-        let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
-        let reports = replies.flat_map(|(_, reports)| reports);
-        let get_rank =
-            |report: &&ReplicaReport| (report.last_log_id, report.committed_membership.id);
-        reports
-            .fold(&own_report, |newest, report| {
-                std::cmp::max_by_key(newest, report, get_rank)
-            })
-            .clone()
-    }
-
-    fn find_required_peers(&self, context: &Context, probe: &Probe) -> RequiredPeers {
-        let ReplicaReport {
-            committed_membership: committed,
-            latest_membership: latest,
-            ..
-        } = self.find_newest_report(Some(probe));
-        let is_required = |node: &NodeId| !self.rejoin.waived_nodes.contains(node);
-        let removed_voters = committed
-            .iter_voters()
-            .filter(|voter| !latest.contains(voter.replica));
-        let mut voters: Vec<_> = latest
-            .iter_voters()
-            .chain(removed_voters)
-            .copied()
-            .collect();
-        voters.retain(|voter| voter.replica != self.get_id() && is_required(&voter.node));
-
-        // Until a joint configuration is left, every commit reaches a majority of the outgoing
-        // voters. The incoming ones may still be learners, which cannot campaign with the floor
-        // that they would set.
-        let mut floor_voters = voters.clone();
-        if latest.outgoing_voters.len() >= FULL_VOTER_COUNT {
-            floor_voters.retain(|voter| latest.outgoing_voters.contains(voter));
-        }
-        let planned_nodes = latest.planned_nodes.iter().copied();
-        let planned_nodes =
-            planned_nodes.filter(|node| *node != context.config.node_id && is_required(node));
-        let nodes = voters
-            .iter()
-            .map(|voter| voter.node)
-            .chain(planned_nodes)
-            .collect();
-        RequiredPeers {
-            voters,
-            floor_voters,
-            nodes,
-        }
-    }
-
-    pub(super) fn get_rejoin_status(&self, context: &Context) -> RejoinStatus {
-        match &self.rejoin.probe {
-            Some(probe) if self.raft.leader_id == raft::INVALID_ID => RejoinStatus::Waiting {
-                nodes: probe.list_missing_nodes(&self.find_required_peers(context, probe)),
-            },
-            _ if self.rejoin.is_finished() => RejoinStatus::Finished,
-            _ => RejoinStatus::CatchingUp,
-        }
-    }
-
-    pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
-        if let Some(mut probe) = self.rejoin.probe.take() {
-            let required = self.find_required_peers(context, &probe);
-            if probe.list_missing_nodes(&required).is_empty() {
-                self.finish_probe(context, &probe, &required);
-            } else {
-                self.send_probes(context, &mut probe, &required);
-                self.rejoin.probe = Some(probe);
-            }
-        }
-        if let Some(log_floor) = self.rejoin.log_floor {
-            let index = self.raft.raft_log.persisted;
-            if self
-                .raft
-                .raft_log
-                .term(index)
-                .is_ok_and(|term| LogId { term, index } >= log_floor)
-            {
-                self.rejoin = Rejoin::default();
-            }
-        }
-    }
-
-    fn send_probes(&self, context: &mut Context, probe: &mut Probe, required: &RequiredPeers) {
-        let nodes = required.nodes.iter().copied();
-        let fenced_nodes: BTreeSet<_> = nodes
+    fn send_requests(&mut self, context: &mut Context, group: GroupId, required: &RequiredPeers) {
+        let fenced_nodes: BTreeSet<_> = (required.nodes.iter().copied())
             .filter(|&node| context.peers.get_session(node).is_some())
             .collect();
-        let has_new_nodes = !required.nodes.is_subset(&probe.query_targets);
-        if !fenced_nodes.is_subset(&probe.fenced_nodes) {
+        let has_new_nodes = !required.nodes.is_subset(&self.query_targets);
+        if !fenced_nodes.is_subset(&self.fenced_nodes) {
             // Until its fence, a peer could commit with an older incarnation's acknowledgement,
             // so the state that the others reported before then is out of date.
-            (probe.round, probe.fenced_nodes) = (context.random.u64(1..), fenced_nodes);
-        } else if context.now < probe.retry_at && !has_new_nodes {
+            (self.round, self.fenced_nodes) = (context.random.u64(1..), fenced_nodes);
+        } else if context.now < self.retry_at && !has_new_nodes {
             return;
         }
-        probe.query_targets.extend(&required.nodes);
-        for &node in &probe.query_targets {
-            context.send(node, self.group, GroupMessage::Probe { round: probe.round });
+        self.query_targets.extend(&required.nodes);
+        for &node in &self.query_targets {
+            context.send(node, group, GroupMessage::Probe { round: self.round });
         }
-        let delay = context.draw_backoff(probe.attempt_count / 4);
-        probe.retry_at = context.set_timer(self.group, delay);
-        probe.attempt_count += 1;
-    }
-
-    fn finish_probe(&mut self, context: &mut Context, probe: &Probe, required: &RequiredPeers) {
-        let floor_reports = required
-            .floor_voters
-            .iter()
-            .filter_map(|voter| probe.find_report(voter));
-        let log_floor = floor_reports
-            .map(|report| report.last_log_id)
-            .max()
-            .unwrap_or_default();
-        if self.rejoin.log_floor.replace(log_floor).is_none() {
-            let reports = required
-                .voters
-                .iter()
-                .filter_map(|voter| probe.find_report(voter));
-            let term = reports
-                .map(|report| report.term)
-                .fold(self.raft.term, u64::max);
-            self.raft.become_follower(term, raft::INVALID_ID);
-            self.raft.vote = self.raft.id;
-            context.counters.lagging_rejoin_count += u64::from(log_floor > self.get_last_log_id());
-            for &voter in &required.voters {
-                self.send_follower_status(context, voter);
-            }
-        }
+        let delay = context.draw_backoff(self.attempt_count / 4);
+        self.retry_at = context.set_timer(group, delay);
+        self.attempt_count += 1;
     }
 }

@@ -9,7 +9,7 @@ use super::{INCARNATION_HISTORY_KEY, Replication};
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, NodeMessage, ReplicaMessage, encode_value, peek_group};
 use crate::peers::PeerChange;
-use crate::replica::Replica;
+use crate::replica::{InitialState, Replica};
 use crate::{
     GroupEvent, GroupId, LogId, MessageError, NodeId, REPLICATION_CHANNEL, ReplicaId, split_packet,
 };
@@ -249,7 +249,8 @@ impl Replication {
             }
             Some(replica) if replica.get_membership().id == membership.id => replica.get_id(),
             _ => {
-                let replica = Replica::create_empty(&mut self.context, group, membership.id);
+                let state = InitialState::create_empty(&mut self.context, group, membership.id);
+                let replica = Replica::new(&self.context, state);
                 let id = replica.get_id();
                 self.groups.insert(group, replica);
                 id

@@ -18,7 +18,7 @@ pub use self::operations::GroupError;
 use crate::context::Context;
 use crate::disk::{Disk, GroupMetadata};
 use crate::peers::Peers;
-use crate::replica::Replica;
+use crate::replica::{InitialState, Replica};
 use crate::{
     GroupEvent, GroupId, MessageError, NodeId, Outbox, ReplicationConfig, ReplicationCounters,
 };
@@ -156,7 +156,7 @@ impl Replication {
             .extend(tombstone.map(|tombstone| (group, tombstone)));
         match (vote, stored.snapshot) {
             (Some(vote), Some(snapshot)) => {
-                let replica = Replica::recover(
+                let state = InitialState::recover(
                     &mut self.context,
                     group,
                     vote,
@@ -164,7 +164,8 @@ impl Replication {
                     stored.entries,
                     stored.commit_index,
                 )?;
-                self.groups.insert(group, replica);
+                self.groups
+                    .insert(group, Replica::new(&self.context, state));
             }
             // A log that was truncated at a corruption may lack either part; the replica is then missing.
             (None, Some(_)) => self.context.disk.wal.clear_log(group.0),

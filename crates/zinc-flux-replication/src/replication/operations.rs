@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::Replication;
 use crate::context::Context;
 use crate::membership::collect_nodes;
-use crate::replica::Replica;
+use crate::replica::{InitialState, Replica};
 use crate::{GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest};
 
 /// A refused operation on a group. It changed nothing.
@@ -77,10 +77,9 @@ impl Replication {
         {
             return Err(GroupError::AlreadyExists { group });
         }
-        self.groups.insert(
-            group,
-            Replica::create_first(&mut self.context, group, snapshot, nodes),
-        );
+        let state = InitialState::create_first(&mut self.context, group, snapshot, nodes);
+        self.groups
+            .insert(group, Replica::new(&self.context, state));
         Ok(())
     }
 
@@ -129,8 +128,7 @@ impl Replication {
     /// next commit does not wait for another sync of its successor. Returns the last log index.
     pub fn prepare_transfer(&mut self, group: GroupId) -> Option<u64> {
         let (replica, context) = self.modify_replica(group).ok()?;
-        replica.start_hedging(context);
-        Some(replica.get_last_log_id().index)
+        Some(replica.prepare_transfer(context))
     }
 
     /// Returns the index up to which the log of `group` is committed and durable on `node`, if this
@@ -202,7 +200,7 @@ impl Replication {
         group: GroupId,
         lost_nodes: &[NodeId],
     ) -> Result<(), GroupError> {
-        self.modify_replica(group)?.0.waive_nodes(lost_nodes)
+        self.modify_replica(group)?.0.exclude_lost_nodes(lost_nodes)
     }
 
     /// Restarts `group` from this replica's log alone, then grows it to `nodes`. Entries that only

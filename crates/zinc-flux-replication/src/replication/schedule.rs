@@ -183,8 +183,10 @@ impl Replication {
     fn flush_lazy_followers(&mut self) {
         let context = &mut self.context;
         while let Some(check) = context.lazy_scheduler.poll_commit_check(context.now) {
-            if let Some(replica) = self.groups.replicas.get(&check.group) {
-                replica.check_commit(context, &check);
+            let replica = self.groups.replicas.get(&check.group);
+            if replica.is_some_and(|replica| replica.is_commit_late(&check)) {
+                let was_lazy = (context.lazy_scheduler).start_hedging(context.now, check.lazy_node);
+                context.counters.hedge_count += u64::from(was_lazy);
             }
         }
         while let Some((node, groups)) = context

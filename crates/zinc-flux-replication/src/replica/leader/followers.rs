@@ -1,0 +1,418 @@
+//! The leader's side of log replication: appends, follower progress and retransmission.
+//!
+//! Invariant: what an older incarnation of a follower acknowledged never counts towards a commit
+//! once a newer one is accepted, because its disk may have been rolled back.
+
+use std::time::Duration;
+
+use raft::ProgressState;
+use raft::eraftpb::{Message, MessageType};
+
+use crate::context::Context;
+use crate::lazy::CommitCheck;
+use crate::membership::{FULL_VOTER_COUNT, Member};
+use crate::message::Readiness;
+use crate::peers::PeerChange;
+use crate::replica::consensus::Consensus;
+use crate::{NodeId, ReplicaId};
+
+/// The time after which an unacknowledged snapshot is sent again to a follower that responds.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// During a handover, more unacknowledged data than this is left to the regular retransmission.
+const MAX_RESEND_BYTES: usize = 256 << 10;
+/// A follower whose node is silent for longer catches up from a snapshot.
+const MAX_RETENTION_SILENCE: Duration = Duration::from_secs(5);
+/// Large regions extend the peer timeout, and their nodes also take longer to restart.
+const RETENTION_TIMEOUT_MULTIPLE: u32 = 4;
+
+/// What a leader knows of a follower, besides `raft`'s progress.
+#[derive(Debug)]
+struct Follower {
+    member: Member,
+    readiness: Readiness,
+    /// The last entry that the lazy scheduler holds back from it.
+    deferred_index: Option<u64>,
+    /// When its snapshot counts as lost, if it answers heartbeats without acknowledging it.
+    snapshot_deadline: Duration,
+    /// The matched index at the last retransmission check, if a reply was outstanding then.
+    stalled_index: Option<u64>,
+}
+
+impl Follower {
+    fn new(member: Member) -> Self {
+        Self {
+            member,
+            readiness: Readiness::Lagging,
+            deferred_index: None,
+            snapshot_deadline: Duration::ZERO,
+            stalled_index: None,
+        }
+    }
+
+    fn accepts_entries(&self, context: &Context) -> bool {
+        self.readiness >= Readiness::Lagging && context.peers.is_reachable(self.member.node)
+    }
+
+    fn has_pending_entries(&self, consensus: &Consensus) -> bool {
+        let progress = consensus.get_progress(self.member.replica);
+        let is_probe_due = progress.state == ProgressState::Probe && progress.matched == 0;
+        !progress.is_paused()
+            && (is_probe_due || progress.next_idx <= consensus.raft.raft_log.last_index())
+    }
+
+    fn send_pending_entries(&self, consensus: &mut Consensus) {
+        while self.has_pending_entries(consensus) {
+            let message_count = consensus.raft.msgs.len();
+            consensus.raft.send_append(self.member.replica.0);
+            if consensus.raft.msgs.len() == message_count {
+                // The follower waits for a snapshot.
+                break;
+            }
+            // `raft` awaits the reply to a probe only if the probe carries entries.
+            let progress = consensus.get_progress_mut(self.member.replica);
+            if progress.state == ProgressState::Probe {
+                progress.pause();
+            }
+        }
+    }
+
+    /// Sends what the follower has not acknowledged. Until it reports a gap, entries that were
+    /// already sent are represented by an empty append, so a slow follower gets no second copy.
+    fn resend_entries(&self, consensus: &mut Consensus) {
+        let replica = self.member.replica;
+        let (log, progress) = (&consensus.raft.raft_log, consensus.get_progress(replica));
+        if progress.matched == log.last_index() {
+            return;
+        }
+        match progress.state {
+            ProgressState::Replicate if !self.has_pending_entries(consensus) => {
+                consensus.raft.send_append(replica.0)
+            }
+            ProgressState::Probe if progress.paused => {
+                let is_retained = progress.next_idx > log.store.get_base_index();
+                let is_small = is_retained && {
+                    let entries = log.store.iter_after(progress.next_idx - 1);
+                    entries.map(|entry| entry.data.len()).sum::<usize>() <= MAX_RESEND_BYTES
+                };
+                let is_queued = consensus.raft.msgs.iter().any(|message| {
+                    message.to == replica.0 && message.msg_type == MessageType::MsgAppend
+                });
+                if is_small && !is_queued {
+                    consensus.get_progress_mut(replica).resume();
+                }
+            }
+            _ => {}
+        }
+        self.send_pending_entries(consensus);
+    }
+
+    fn awaits_reply(&self, consensus: &Consensus) -> bool {
+        let progress = consensus.get_progress(self.member.replica);
+        progress.state != ProgressState::Replicate
+            || progress.matched + 1 < progress.next_idx
+            || progress.committed_index < consensus.membership.id.index
+            || self.readiness < Readiness::Following
+            || consensus.raft.pending_read_count() > 0
+    }
+}
+
+/// Every member but the leader.
+#[derive(Debug, Default)]
+pub(in crate::replica) struct Followers {
+    followers: Vec<Follower>,
+}
+
+impl Followers {
+    pub fn update_members(&mut self, consensus: &Consensus) {
+        let membership = &consensus.membership;
+        (self.followers).retain(|follower| membership.contains(follower.member.replica));
+        for &member in membership.iter_members() {
+            if member.replica != consensus.get_id() && self.find_follower(&member).is_none() {
+                self.followers.push(Follower::new(member));
+            }
+        }
+    }
+
+    fn find_follower(&self, member: &Member) -> Option<&Follower> {
+        (self.followers.iter()).find(|follower| follower.member == *member)
+    }
+
+    fn find_follower_mut(&mut self, replica: ReplicaId) -> Option<&mut Follower> {
+        (self.followers.iter_mut()).find(|follower| follower.member.replica == replica)
+    }
+
+    pub fn set_readiness(&mut self, replica: ReplicaId, readiness: Readiness) {
+        if let Some(follower) = self.find_follower_mut(replica) {
+            follower.readiness = readiness;
+        }
+    }
+
+    /// Whether `member` is a follower that last reported less than `readiness`.
+    pub fn is_below(&self, member: &Member, readiness: Readiness) -> bool {
+        (self.find_follower(member)).is_some_and(|follower| follower.readiness < readiness)
+    }
+
+    pub fn has_missing_replica(&self) -> bool {
+        (self.followers.iter()).any(|follower| follower.readiness == Readiness::Missing)
+    }
+
+    /// Whether `member` is the leader, or a reachable follower that processes appends.
+    pub fn is_available(&self, context: &Context, member: &Member) -> bool {
+        (self.find_follower(member)).is_none_or(|follower| follower.accepts_entries(context))
+    }
+
+    /// Whether `member` is a reachable follower with a matching log and at least `readiness`.
+    pub fn is_replicating(
+        &self,
+        context: &Context,
+        consensus: &Consensus,
+        member: &Member,
+        readiness: Readiness,
+    ) -> bool {
+        (self.find_follower(member)).is_some_and(|follower| follower.readiness >= readiness)
+            && context.peers.is_reachable(member.node)
+            && consensus.get_progress(member.replica).state == ProgressState::Replicate
+    }
+
+    /// Returns the voter on `node`, or on any other node, that has `readiness` and the longest log.
+    pub fn find_successor(
+        &self,
+        context: &Context,
+        consensus: &Consensus,
+        node: Option<NodeId>,
+        readiness: Readiness,
+    ) -> Option<Member> {
+        (consensus.membership.voters.iter().copied())
+            .filter(|voter| node.is_none_or(|node| node == voter.node))
+            .filter(|voter| self.is_replicating(context, consensus, voter, readiness))
+            .max_by_key(|voter| (consensus.get_progress(voter.replica).matched, voter.replica))
+    }
+
+    /// Returns the ready voter with the longest log among those that have missed an append.
+    pub fn find_probed_successor(
+        &self,
+        context: &Context,
+        consensus: &Consensus,
+    ) -> Option<Member> {
+        let followers = self.followers.iter().filter(|follower| {
+            follower.readiness == Readiness::ReadyToLead
+                && follower.accepts_entries(context)
+                && consensus.membership.voters.contains(&follower.member)
+                && consensus.get_progress(follower.member.replica).state == ProgressState::Probe
+        });
+        (followers.map(|follower| follower.member))
+            .max_by_key(|voter| consensus.get_progress(voter.replica).matched)
+    }
+
+    /// Whether a follower has synced more entries than the leader.
+    pub fn is_any_ahead(&self, consensus: &Consensus) -> bool {
+        let persisted_index = consensus.raft.raft_log.persisted;
+        (self.followers.iter()).any(|follower| {
+            consensus.get_progress(follower.member.replica).matched > persisted_index
+        })
+    }
+
+    /// Returns the index up to which no follower needs entries.
+    pub fn get_unneeded_index(&self, context: &Context, consensus: &Consensus) -> u64 {
+        let max_silence =
+            MAX_RETENTION_SILENCE.max(context.config.peer_timeout * RETENTION_TIMEOUT_MULTIPLE);
+        (self.followers.iter().map(|follower| follower.member))
+            .filter(|member| context.peers.get_silence(context.now, member.node) < max_silence)
+            .map(|member| consensus.get_progress(member.replica))
+            .map(|progress| progress.matched.max(progress.pending_snapshot))
+            .min()
+            .unwrap_or(consensus.raft.raft_log.applied)
+    }
+
+    /// Sends new entries. If `permits_lazy_follower`, one of two followers may receive them later.
+    pub fn send_appends(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        permits_lazy_follower: bool,
+    ) {
+        for index in 0..self.followers.len() {
+            let follower = &self.followers[index];
+            if follower.has_pending_entries(consensus)
+                && follower.accepts_entries(context)
+                && !(permits_lazy_follower && self.defer_append(context, consensus, index))
+            {
+                self.followers[index].send_pending_entries(consensus);
+            }
+        }
+    }
+
+    /// Queues the follower at `index` for a later flush if the other follower suffices for a
+    /// commit, and returns whether it did.
+    fn defer_append(&mut self, context: &mut Context, consensus: &Consensus, index: usize) -> bool {
+        if context.config.lazy_follower_delay.is_zero()
+            || self.followers.len() != FULL_VOTER_COUNT - 1
+        {
+            return false;
+        }
+        let eager_follower = self.followers[1 - index].member;
+        let lazy_node = self.followers[index].member.node;
+        // All groups of a leader choose the next node ID, so each node of a replica set is eager once.
+        let get_distance = |node: NodeId| node.0.wrapping_sub(context.config.node_id.0);
+        if get_distance(lazy_node) <= get_distance(eager_follower.node)
+            || !self.is_replicating(context, consensus, &eager_follower, Readiness::Following)
+        {
+            return false;
+        }
+        let (group, last_index) = (consensus.group, consensus.raft.raft_log.last_index());
+        let previous_index = self.followers[index].deferred_index.replace(last_index);
+        if previous_index.is_none() {
+            context.lazy_scheduler.defer_group(lazy_node, group);
+        }
+        if previous_index != Some(last_index) {
+            let check = CommitCheck {
+                group,
+                index: last_index,
+                eager_follower: eager_follower.replica,
+                lazy_node,
+            };
+            context.lazy_scheduler.add_commit_check(context.now, check);
+        }
+        true
+    }
+
+    pub fn flush_deferred_entries(
+        &mut self,
+        context: &Context,
+        consensus: &mut Consensus,
+        node: NodeId,
+    ) {
+        for follower in &mut self.followers {
+            if follower.member.node == node
+                && follower.deferred_index.take().is_some()
+                && follower.accepts_entries(context)
+            {
+                follower.send_pending_entries(consensus);
+            }
+        }
+    }
+
+    pub fn start_hedging(&self, context: &mut Context) {
+        for follower in &self.followers {
+            (context.lazy_scheduler).start_hedging(context.now, follower.member.node);
+        }
+    }
+
+    /// Sends each follower what it has not acknowledged, without waiting for a retransmission.
+    pub fn resend_entries(&self, context: &Context, consensus: &mut Consensus) {
+        for follower in &self.followers {
+            if follower.accepts_entries(context) {
+                follower.resend_entries(consensus);
+            }
+        }
+    }
+
+    /// Sends the log's outgoing snapshot to each follower that needs it and satisfies `is_receiver`.
+    pub fn send_snapshot(
+        &mut self,
+        context: &Context,
+        consensus: &mut Consensus,
+        is_receiver: impl Fn(ReplicaId) -> bool,
+    ) {
+        for follower in &mut self.followers {
+            let replica = follower.member.replica;
+            if consensus.get_progress(replica).next_idx <= consensus.raft.store().get_base_index()
+                && follower.has_pending_entries(consensus)
+                && follower.accepts_entries(context)
+                && is_receiver(replica)
+            {
+                follower.snapshot_deadline = context.now + SNAPSHOT_TIMEOUT;
+                consensus.raft.send_append(replica.0);
+            }
+        }
+    }
+
+    pub fn has_snapshot_in_flight(&self, context: &Context, consensus: &Consensus) -> bool {
+        self.followers.iter().any(|follower| {
+            consensus.get_progress(follower.member.replica).state == ProgressState::Snapshot
+                && context.now < follower.snapshot_deadline
+                && follower.accepts_entries(context)
+        })
+    }
+
+    /// Processes a member's response, in the leader's term, to an append or a heartbeat.
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        consensus: &mut Consensus,
+        response: Message,
+    ) {
+        let (replica, index) = (ReplicaId(response.from), response.index);
+        let Some(follower) = self.find_follower_mut(replica) else {
+            return;
+        };
+        let is_acknowledgement =
+            response.msg_type == MessageType::MsgAppendResponse && !response.reject;
+        consensus.raft.mut_store().withholds_entries =
+            follower.deferred_index.is_some() && is_acknowledgement;
+        consensus.step_raft(response);
+        consensus.raft.mut_store().withholds_entries = false;
+
+        let last_index = consensus.raft.raft_log.last_index();
+        let progress = consensus.get_progress_mut(replica);
+        // A reordered rejection can move `next_idx` to or below `matched` (raft-rs pull request 557).
+        progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        // `raft` sends no probe to a follower that has every entry, so none would be acknowledged.
+        let is_match_known = progress.matched == last_index
+            || (is_acknowledgement && index == progress.matched && index > 0);
+        if progress.state == ProgressState::Probe && is_match_known {
+            progress.become_replicate();
+        } else if progress.state == ProgressState::Snapshot
+            && context.now >= follower.snapshot_deadline
+        {
+            progress.snapshot_failure();
+            progress.become_probe();
+        }
+    }
+
+    pub fn handle_peer_change(
+        &mut self,
+        consensus: &mut Consensus,
+        node: NodeId,
+        change: PeerChange,
+    ) {
+        let next_index = consensus.raft.raft_log.last_index() + 1;
+        for follower in (self.followers.iter_mut()).filter(|follower| follower.member.node == node)
+        {
+            let progress = consensus.get_progress_mut(follower.member.replica);
+            match change {
+                PeerChange::Restarted => {
+                    *follower = Follower::new(follower.member);
+                    (progress.matched, progress.committed_index) = (0, 0);
+                    progress.become_probe();
+                    progress.next_idx = next_index;
+                }
+                PeerChange::Unreachable if progress.state == ProgressState::Replicate => {
+                    progress.become_probe()
+                }
+                PeerChange::Unreachable => {}
+                PeerChange::Reachable => consensus.send_heartbeat(follower.member.replica),
+            }
+        }
+    }
+
+    pub fn awaits_reply(&self, consensus: &Consensus) -> bool {
+        (self.followers.iter()).any(|follower| follower.awaits_reply(consensus))
+    }
+
+    /// Sends a heartbeat to each follower that has made no progress since the last call.
+    pub fn retransmit(&mut self, context: &Context, consensus: &mut Consensus) {
+        for follower in &mut self.followers {
+            let Member { replica, node } = follower.member;
+            let stalled_index =
+                (follower.awaits_reply(consensus)).then(|| consensus.get_progress(replica).matched);
+            let is_stalled = stalled_index.is_some() && stalled_index == follower.stalled_index;
+            if (is_stalled || consensus.raft.pending_read_count() > 0)
+                && context.peers.is_reachable(node)
+            {
+                consensus.send_heartbeat(replica);
+            }
+            follower.stalled_index = stalled_index;
+        }
+    }
+}

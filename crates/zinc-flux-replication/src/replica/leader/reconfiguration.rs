@@ -1,0 +1,183 @@
+//! The leader's steps towards one voter on each target node.
+//!
+//! A replacement is: the node mints a replica, the replica becomes a learner and receives a
+//! snapshot, and a joint configuration exchanges the voters. Invariant: at most one membership
+//! entry is unapplied, and a leader proposes none before it has committed in its own term.
+
+use std::time::Duration;
+
+use super::followers::Followers;
+use crate::context::Context;
+use crate::membership::{Member, Membership, collect_nodes};
+use crate::message::{GroupMessage, Readiness, encode_value};
+use crate::replica::consensus::Consensus;
+use crate::{LogId, NodeId};
+
+#[derive(Debug, Default)]
+pub(in crate::replica) struct Reconfiguration {
+    /// The nodes that the caller asked for; empty when they are reached or unknown.
+    target_nodes: Vec<NodeId>,
+    /// The membership that the last `CreateReplica` named, and when to repeat that message.
+    last_request: Option<(LogId, Duration)>,
+}
+
+impl Reconfiguration {
+    pub fn reset_backoff(&mut self) {
+        self.last_request = None;
+    }
+
+    pub fn set_target_nodes(&mut self, nodes: &[NodeId]) {
+        self.target_nodes = nodes.to_vec();
+    }
+
+    pub fn get_preferred_leader(&self) -> Option<NodeId> {
+        self.target_nodes.first().copied()
+    }
+
+    fn get_requested_nodes<'a>(&'a self, membership: &'a Membership) -> &'a [NodeId] {
+        if self.target_nodes.is_empty() && membership.planned_nodes.len() > 1 {
+            &membership.planned_nodes
+        } else {
+            &self.target_nodes
+        }
+    }
+
+    pub fn is_pending(&self, membership: &Membership, followers: &Followers) -> bool {
+        membership.is_transitional()
+            || !self.target_nodes.is_empty()
+            || followers.has_missing_replica()
+    }
+
+    /// Takes the next step. `readiness` is the leader's own.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        followers: &Followers,
+        readiness: Readiness,
+    ) {
+        let membership = &consensus.membership;
+        if !self.is_pending(membership, followers) {
+            return;
+        }
+        if membership.is_joint() {
+            // A leader that is not among the new voters transfers leadership instead.
+            if membership.is_incoming_voter(consensus.get_id()) {
+                propose_membership(consensus, consensus.membership.leave_joint());
+            }
+            return;
+        }
+        let target_nodes = match self.get_requested_nodes(membership) {
+            [] => collect_nodes(&membership.voters),
+            nodes => nodes.to_vec(),
+        };
+        let members: Vec<_> = (target_nodes.iter())
+            .filter_map(|&node| find_present_member(membership, followers, node))
+            .collect();
+        // A restarted learner is replaced, because its rejoin would wait for the dead voter that it replaces.
+        let is_obsolete =
+            |learner| !members.contains(learner) || followers.is_below(learner, Readiness::Lagging);
+        if let Some(index) = membership.learners.iter().position(is_obsolete) {
+            let mut next = membership.clone();
+            next.learners.remove(index);
+            propose_membership(consensus, next);
+        } else if members.len() < target_nodes.len() {
+            let missing_nodes = (target_nodes.into_iter())
+                .filter(|&node| members.iter().all(|member| member.node != node));
+            self.request_replicas(context, consensus, missing_nodes);
+        } else if members.len() != membership.voters.len() || !membership.learners.is_empty() {
+            let next = membership.enter_joint(members);
+            if can_promote(context, consensus, followers, readiness, &next) {
+                propose_membership(consensus, next);
+            }
+        } else {
+            *self = Self::default();
+        }
+    }
+
+    fn request_replicas(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        nodes: impl Iterator<Item = NodeId>,
+    ) {
+        let id = consensus.membership.id;
+        if (self.last_request)
+            .is_some_and(|(last_id, retry_at)| last_id == id && context.now < retry_at)
+        {
+            return;
+        }
+        self.last_request = Some((id, context.now + context.config.heartbeat_interval));
+        for node in nodes {
+            let membership = consensus.membership.clone();
+            context.send(
+                node,
+                consensus.group,
+                GroupMessage::CreateReplica { membership },
+            );
+        }
+    }
+
+    /// Adds `learner` if it was minted for the current membership, so that no ID is added twice.
+    pub fn add_learner(
+        &self,
+        consensus: &mut Consensus,
+        followers: &Followers,
+        learner: Member,
+        membership_id: LogId,
+    ) {
+        let membership = &consensus.membership;
+        if membership_id == membership.id
+            && !membership.is_joint()
+            && learner.replica.0 != raft::INVALID_ID
+            && !membership.contains(learner.replica)
+            && find_present_member(membership, followers, learner.node).is_none()
+        {
+            let mut next = membership.clone();
+            next.learners.push(learner);
+            propose_membership(consensus, next);
+        }
+    }
+}
+
+fn find_present_member(
+    membership: &Membership,
+    followers: &Followers,
+    node: NodeId,
+) -> Option<Member> {
+    let mut members = membership.iter_members().copied();
+    members.find(|member| member.node == node && !followers.is_below(member, Readiness::Probing))
+}
+
+/// Whether the group stays available if it enters the joint configuration `next` now.
+fn can_promote(
+    context: &Context,
+    consensus: &Consensus,
+    followers: &Followers,
+    leader_readiness: Readiness,
+    next: &Membership,
+) -> bool {
+    let has_readiness = |member: &Member, readiness| {
+        if member.replica == consensus.get_id() {
+            leader_readiness >= readiness
+        } else {
+            followers.is_replicating(context, consensus, member, readiness)
+        }
+    };
+    let is_caught_up = |member: &Member| {
+        has_readiness(member, Readiness::Following)
+            && consensus.get_progress(member.replica).matched >= consensus.membership.id.index
+    };
+    consensus.membership.learners.iter().all(is_caught_up)
+        && next.has_quorum(is_caught_up)
+        && (next.voters.iter()).any(|voter| has_readiness(voter, leader_readiness))
+}
+
+fn propose_membership(consensus: &mut Consensus, mut membership: Membership) {
+    membership.id = LogId {
+        term: consensus.raft.term,
+        index: consensus.raft.raft_log.last_index() + 1,
+    };
+    let id = consensus.append_entry(true, encode_value(&membership));
+    consensus.raft.pending_conf_index = id.index;
+}

@@ -1,0 +1,272 @@
+//! Passes the node's queries and requests to the part of a replica that they concern.
+
+use bytes::Bytes;
+
+use super::handover::Handover;
+use super::leader::Leadership;
+use super::{InitialState, Replica};
+use crate::context::Context;
+use crate::disk::GroupMetadata;
+use crate::lazy::CommitCheck;
+use crate::membership::{Member, Membership, collect_nodes};
+use crate::message::Readiness;
+use crate::{
+    GroupError, GroupEvent, GroupStatus, LogId, NodeId, ReplicaId, Route, SnapshotRequest,
+};
+
+impl Replica {
+    pub fn get_id(&self) -> ReplicaId {
+        self.consensus.get_id()
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.consensus.membership
+    }
+
+    pub fn get_route(&self) -> Route {
+        self.consensus.get_route()
+    }
+
+    pub fn get_leader_node(&self) -> Option<NodeId> {
+        self.consensus.find_leader().map(|leader| leader.node)
+    }
+
+    /// Iterates over the nodes whose liveness matters to this replica, with repetitions.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.consensus.membership.iter_members();
+        (members.map(|member| member.node)).chain(self.get_leader_node())
+    }
+
+    pub fn is_initialized(&self) -> bool {
+        self.consensus.is_initialized()
+    }
+
+    pub fn is_rejoined(&self) -> bool {
+        self.rejoin.is_finished()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.leadership.as_ref().is_some_and(Leadership::is_serving)
+    }
+
+    pub fn has_handover(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    pub(super) fn is_reconfiguring(&self) -> bool {
+        match &self.leadership {
+            Some(leadership) => leadership.is_reconfiguring(&self.consensus),
+            None => self.consensus.membership.is_transitional(),
+        }
+    }
+
+    pub fn get_status(&self, context: &Context) -> GroupStatus {
+        let (consensus, membership) = (&self.consensus, &self.consensus.membership);
+        let has_readiness = |voter: &Member, readiness| match &self.leadership {
+            None => false,
+            Some(_) if voter.replica == self.get_id() => self.get_readiness(context) >= readiness,
+            Some(Leadership { followers, .. }) => {
+                followers.is_replicating(context, consensus, voter, readiness)
+            }
+        };
+        let collect_voters = |readiness| {
+            collect_nodes(
+                (membership.voters.iter()).filter(|voter| has_readiness(voter, readiness)),
+            )
+        };
+        let latest = consensus.find_latest_membership();
+        let added_voters = (latest.voters.iter())
+            .filter(|&voter| membership.iter_voters().all(|other| other != voter));
+        GroupStatus {
+            route: self.get_route(),
+            learners: collect_nodes(&membership.learners),
+            replica: self.get_id(),
+            voter_sets: [&membership.voters, &membership.outgoing_voters]
+                .into_iter()
+                .filter(|voters| !voters.is_empty())
+                .map(collect_nodes)
+                .collect(),
+            voter_replicas: (membership.iter_voters().chain(added_voters))
+                .map(|voter| (voter.node, voter.replica))
+                .collect(),
+            is_reconfiguring: self.is_reconfiguring(),
+            healthy_voters: collect_voters(Readiness::Following),
+            ready_voters: collect_voters(Readiness::ReadyToLead),
+            rejoin: self.rejoin.get_status(context, consensus),
+            last_log_id: consensus.get_last_log_id(),
+            applied_index: consensus.raft.raft_log.applied,
+        }
+    }
+
+    pub fn set_host_ready(&mut self, is_ready: bool) {
+        self.is_host_ready = is_ready;
+    }
+
+    fn get_serving_leadership(&mut self) -> Result<&mut Leadership, GroupError> {
+        let group = self.consensus.group;
+        (self.leadership.as_mut())
+            .filter(|leadership| leadership.is_serving())
+            .ok_or(GroupError::NotLeader { group })
+    }
+
+    pub fn propose(&mut self, data: Bytes) -> Result<LogId, GroupError> {
+        self.get_serving_leadership()?;
+        Ok(self.consensus.append_entry(false, data))
+    }
+
+    pub fn request_read_index(&mut self, token: u64) -> Result<(), GroupError> {
+        self.get_serving_leadership()?.reads.add_read(token);
+        Ok(())
+    }
+
+    pub fn set_target_nodes(&mut self, nodes: &[NodeId]) -> Result<(), GroupError> {
+        (self.get_serving_leadership()?.reconfiguration).set_target_nodes(nodes);
+        Ok(())
+    }
+
+    /// Makes every follower eager for a while, and returns the last log index.
+    pub fn prepare_transfer(&self, context: &mut Context) -> u64 {
+        if let Some(leadership) = &self.leadership {
+            leadership.followers.start_hedging(context);
+        }
+        self.consensus.raft.raft_log.last_index()
+    }
+
+    pub fn get_successor_index(&self, context: &Context, node: NodeId) -> Option<u64> {
+        let (consensus, followers) = (&self.consensus, &self.leadership.as_ref()?.followers);
+        let successor =
+            followers.find_successor(context, consensus, Some(node), Readiness::ReadyToLead)?;
+        let matched_index = consensus.get_progress(successor.replica).matched;
+        Some(matched_index.min(consensus.raft.raft_log.committed))
+    }
+
+    pub fn hand_over_leadership(
+        &mut self,
+        context: &Context,
+        node: Option<NodeId>,
+    ) -> Result<NodeId, GroupError> {
+        let (group, consensus) = (self.consensus.group, &self.consensus);
+        let leadership = self.leadership.as_ref().filter(|_| self.is_serving());
+        let followers = &leadership.ok_or(GroupError::NotLeader { group })?.followers;
+        let successor = followers
+            .find_successor(context, consensus, node, Readiness::ReadyToLead)
+            .or_else(|| {
+                (followers.find_probed_successor(context, consensus)).filter(|_| node.is_none())
+            })
+            .ok_or(GroupError::NoSuccessor { group })?;
+        self.handover = Some(Handover::begin_transfer(context, consensus, successor));
+        Ok(successor.node)
+    }
+
+    pub fn step_down(&mut self, context: &mut Context) {
+        if self.leadership.is_some() {
+            self.consensus.become_follower();
+            self.update_leadership(context);
+        }
+    }
+
+    /// Whether this replica leads and waits for something that a lost message could prevent.
+    pub fn needs_retransmit(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| {
+            leadership.is_reconfiguring(&self.consensus)
+                || leadership.followers.awaits_reply(&self.consensus)
+        })
+    }
+
+    /// Runs once per heartbeat interval: prompts followers that made no progress in the last one,
+    /// and steps down without a reachable quorum.
+    pub fn retransmit(&mut self, context: &mut Context) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership
+                .followers
+                .retransmit(context, &mut self.consensus);
+            if leadership.poll_quorum_loss(context, &self.consensus) {
+                self.step_down(context);
+            }
+        }
+    }
+
+    /// Returns whether no message arrived since the last call. An idle follower then asks its
+    /// leader to confirm both their roles, because the last message about them may have been lost.
+    pub fn check_idle(&mut self, context: &mut Context) -> bool {
+        let is_idle = !std::mem::take(&mut self.has_received_message);
+        if is_idle && let Some(leader) = self.consensus.find_leader() {
+            self.send_follower_status(context, leader);
+        }
+        is_idle
+    }
+
+    /// Whether the entry of `check` is not durable on both this leader and its eager follower.
+    pub fn is_commit_late(&self, check: &CommitCheck) -> bool {
+        let raft = &self.consensus.raft;
+        self.leadership.is_some()
+            && (raft.prs().get(check.eager_follower.0))
+                .is_some_and(|progress| progress.matched.min(raft.raft_log.persisted) < check.index)
+    }
+
+    pub fn flush_deferred_entries(&mut self, context: &Context, node: NodeId) {
+        if let Some(Leadership { followers, .. }) = &mut self.leadership {
+            followers.flush_deferred_entries(context, &mut self.consensus, node);
+        }
+    }
+
+    pub fn start_snapshot_transfer(&mut self, context: &mut Context) {
+        self.snapshotter.start_transfer(context, &self.consensus);
+    }
+
+    /// Returns the size of the snapshot that is requested or in flight to a follower, if any.
+    pub fn get_transfer_size(&self, context: &Context) -> Option<usize> {
+        let is_in_flight = self.leadership.as_ref().is_some_and(|leadership| {
+            (leadership.followers).has_snapshot_in_flight(context, &self.consensus)
+        });
+        (is_in_flight || self.snapshotter.has_request())
+            .then_some(self.consensus.raft.store().snapshot_bytes)
+    }
+
+    pub fn start_checkpoint(&mut self, context: &mut Context) {
+        self.snapshotter.start_checkpoint(context, &self.consensus);
+    }
+
+    pub fn provide_snapshot(
+        &mut self,
+        context: &mut Context,
+        request: &SnapshotRequest,
+        data: Bytes,
+    ) {
+        let followers = (self.leadership.as_mut()).map(|leadership| &mut leadership.followers);
+        (self.snapshotter).provide_snapshot(context, &mut self.consensus, followers, request, data);
+    }
+
+    pub fn exclude_lost_nodes(&mut self, nodes: &[NodeId]) -> Result<(), GroupError> {
+        self.rejoin.exclude_lost_nodes(&self.consensus, nodes)
+    }
+
+    /// Commits the whole local log and continues as the only voter, which grows to `nodes`.
+    pub fn force_single_voter(&mut self, context: &mut Context, nodes: &[NodeId]) {
+        self.step_down(context);
+        self.writer.write_changes(context, &mut self.consensus);
+        let state = InitialState::force_single_voter(context, &mut self.consensus, nodes);
+        (self.consensus, self.writer, self.rejoin) = (state.consensus, state.writer, state.rejoin);
+        (self.election_timer, self.handover) = Default::default();
+    }
+
+    /// Deletes the replica's data, because the committed `membership` excludes it.
+    pub fn remove(mut self, context: &mut Context, membership: &Membership) {
+        self.step_down(context);
+        self.writer.write_changes(context, &mut self.consensus);
+        let (group, mut tombstone) = (self.consensus.group, self.consensus.build_report());
+        // The committed entry stands for the log up to it, which this replica may not have received.
+        tombstone.last_log_id = tombstone.last_log_id.max(membership.id);
+        tombstone.committed_membership = membership.clone();
+        tombstone.latest_membership = membership.clone();
+        context.tombstones.insert(group, tombstone.clone());
+        let metadata = GroupMetadata {
+            vote: None,
+            tombstone: Some(tombstone),
+        };
+        context.disk.write_metadata(group, &metadata);
+        context.disk.wal.clear_log(group.0);
+        context.has_route_changes = true;
+        (context.events).push_back(GroupEvent::ReplicaRemoved { group });
+    }
+}

@@ -1,0 +1,150 @@
+//! The states in which a replica starts: first of its group, empty, read from disk or forced.
+//!
+//! Invariant: only this node mints its replica IDs, and a replica that was read from disk rejoins.
+
+use bytes::Bytes;
+use zinc_flux_storage::{GroupSnapshot, LogEntry};
+
+use super::consensus::{Consensus, deliver_entry};
+use super::rejoin::Rejoin;
+use super::writer::{LogWriter, install_snapshot};
+use crate::context::Context;
+use crate::disk::Vote;
+use crate::log::MemoryLog;
+use crate::membership::{Member, Membership};
+use crate::message::{build_entry, decode_membership, encode_value, is_membership_entry};
+use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId};
+
+/// The position of a group's initial snapshot.
+const INITIAL_LOG_ID: LogId = LogId { term: 1, index: 1 };
+/// A forced configuration skips this many terms, so that it outranks whatever a lost replica holds.
+const FORCED_TERM_INCREMENT: u64 = 1 << 20;
+
+/// The parts of a replica that depend on how it starts.
+pub(crate) struct InitialState {
+    pub(super) consensus: Consensus,
+    pub(super) writer: LogWriter,
+    pub(super) rejoin: Rejoin,
+}
+
+fn mint_vote(context: &mut Context, term: u64) -> Vote {
+    Vote {
+        replica: context.mint_replica_id(),
+        term,
+        candidate: raft::INVALID_ID,
+    }
+}
+
+/// Returns the vote of a new replica, and the configuration `id` in which it is the only voter.
+fn mint_single_voter(context: &mut Context, id: LogId, nodes: &[NodeId]) -> (Vote, Membership) {
+    let vote = mint_vote(context, id.term);
+    let voter = Member {
+        replica: vote.replica,
+        node: context.config.node_id,
+    };
+    (vote, Membership::with_single_voter(id, voter, nodes))
+}
+
+impl InitialState {
+    /// Writes the state of a replica whose ID is new, and which therefore needs no rejoin.
+    fn write_new(context: &mut Context, mut consensus: Consensus) -> Self {
+        let mut writer = LogWriter::default();
+        writer.write_changes(context, &mut consensus);
+        Self {
+            consensus,
+            writer,
+            rejoin: Rejoin::default(),
+        }
+    }
+
+    /// Creates the only voter of a new group, whose state is `data`.
+    pub fn create_first(
+        context: &mut Context,
+        group: GroupId,
+        data: Bytes,
+        nodes: &[NodeId],
+    ) -> Self {
+        let (vote, membership) = mint_single_voter(context, INITIAL_LOG_ID, nodes);
+        let log = MemoryLog::new(INITIAL_LOG_ID, data.len());
+        let mut consensus = Consensus::new(group, vote, log, membership, INITIAL_LOG_ID.index);
+        install_snapshot(context, &mut consensus, INITIAL_LOG_ID, data);
+        Self::write_new(context, consensus)
+    }
+
+    /// Creates a replica without state, which a leader may add to the configuration `base_id`.
+    pub fn create_empty(context: &mut Context, group: GroupId, base_id: LogId) -> Self {
+        let membership = Membership {
+            id: base_id,
+            ..Membership::default()
+        };
+        let vote = mint_vote(context, 0);
+        let consensus = Consensus::new(group, vote, MemoryLog::default(), membership, 0);
+        Self::write_new(context, consensus)
+    }
+
+    /// Restores a replica from disk, delivers its committed state and starts its rejoin.
+    pub fn recover(
+        context: &mut Context,
+        group: GroupId,
+        vote: Vote,
+        snapshot: GroupSnapshot,
+        entries: Vec<LogEntry>,
+        commit_index: u64,
+    ) -> Result<Self, MessageError> {
+        let mut membership = decode_membership(&snapshot.header)?;
+        let GroupSnapshot {
+            term, index, data, ..
+        } = snapshot;
+        let mut log = MemoryLog::new(LogId { term, index }, data.len());
+        (context.events).push_back(GroupEvent::StateLoaded { group, index, data });
+        let mut applied_index = index;
+        for stored in entries {
+            let id = LogId {
+                term: stored.term,
+                index: stored.index,
+            };
+            let entry = build_entry(id, stored.kind != 0, stored.data);
+            let change = is_membership_entry(&entry)
+                .then(|| decode_membership(&entry.data))
+                .transpose()?;
+            if entry.index <= commit_index {
+                applied_index = entry.index;
+                membership = change.unwrap_or(membership);
+                deliver_entry(context, group, &entry);
+            }
+            log.append(entry);
+        }
+        let term = vote.term.max(log.get_last_id().term);
+        Ok(Self {
+            consensus: Consensus::new(group, Vote { term, ..vote }, log, membership, applied_index),
+            writer: LogWriter::new(Some(vote), applied_index),
+            rejoin: Rejoin::start(),
+        })
+    }
+
+    /// Takes and commits the written log of `previous`, as the only voter and under a new replica
+    /// ID. The old ID leaves no tombstone, so the lost replicas cannot rejoin each other.
+    pub(super) fn force_single_voter(
+        context: &mut Context,
+        previous: &mut Consensus,
+        nodes: &[NodeId],
+    ) -> Self {
+        let (group, raft) = (previous.group, &mut previous.raft);
+        let mut log = std::mem::take(raft.mut_store());
+        for entry in log.iter_after(raft.raft_log.applied) {
+            deliver_entry(context, group, entry);
+        }
+        let id = LogId {
+            term: raft.term + FORCED_TERM_INCREMENT,
+            index: log.get_last_id().index + 1,
+        };
+        let (vote, membership) = mint_single_voter(context, id, nodes);
+        let entry = build_entry(id, true, encode_value(&membership));
+        context.disk.write_entry(group, &entry);
+        log.append(entry);
+        Self::write_new(
+            context,
+            Consensus::new(group, vote, log, membership, id.index),
+        )
+    }
+}
