@@ -56,7 +56,7 @@ impl DirectiveExecutor {
                     log_refusal(
                         context
                             .replication
-                            .transfer_leadership(GroupId::DIRECTORY, Some(node)),
+                            .hand_over_leadership(GroupId::DIRECTORY, Some(node)),
                     );
                 }
                 Directive::TransferLeadership(group, node) => {

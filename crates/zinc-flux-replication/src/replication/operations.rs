@@ -137,15 +137,6 @@ impl Replication {
         (self.groups.get_initialized(group)?).get_successor_index(&self.context, node)
     }
 
-    /// Calls [`hand_over_leadership`](Self::hand_over_leadership).
-    pub fn transfer_leadership(
-        &mut self,
-        group: GroupId,
-        node: Option<NodeId>,
-    ) -> Result<NodeId, GroupError> {
-        self.hand_over_leadership(group, node)
-    }
-
     /// Starts to transfer leadership to `node`, or to any ready voter, and returns the successor.
     /// The election overlaps the commit of the last entries, so a later proposal may be discarded.
     /// If the successor does not campaign within 100 ms of that commit, this node campaigns for the
