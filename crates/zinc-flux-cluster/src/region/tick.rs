@@ -191,7 +191,6 @@ impl RegionHost {
         context: &mut Context,
         region: RegionId,
     ) -> Result<RegionCheckout, TickError> {
-        context.replication.prefetch_group(get_group_id(region));
         let replica = self.replicas.by_region.get_mut(&region).map(Box::as_mut);
         replica.as_deref().map(prefetch_struct);
         let Some(Replica {

@@ -222,13 +222,6 @@ impl Replication {
             })
     }
 
-    /// Prefetches what staging an entry of `group` reads. It has no observable effect.
-    pub fn prefetch_group(&self, group: GroupId) {
-        if let Some(replica) = self.groups.replicas.get(&group) {
-            prefetch_struct::<Replica>(replica);
-        }
-    }
-
     /// Removes the next event.
     pub fn poll_event(&mut self) -> Option<GroupEvent> {
         self.context.events.pop_front()
