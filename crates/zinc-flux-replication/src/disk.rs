@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_storage::{GroupSnapshot, Wal, WriteBatch};
 
 use crate::message::{NodeMessage, ReplicaReport, encode_value, is_membership_entry};
-use crate::sync_merge::SyncMerger;
 use crate::{GroupId, NodeId, ReplicaId};
 
 /// Further messages that wait for one batch are dropped, like lost packets.
@@ -43,7 +42,6 @@ pub(crate) struct BatchWaiters {
 
 pub(crate) struct Disk {
     pub wal: Wal,
-    pub sync_merger: SyncMerger,
     open_waiters: BatchWaiters,
     in_flight_waiters: BatchWaiters,
     sync_started_at: Option<Duration>,
@@ -54,10 +52,9 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(wal: Wal, sync_merge_delay: Duration) -> Self {
+    pub fn new(wal: Wal) -> Self {
         Self {
             wal,
-            sync_merger: SyncMerger::new(sync_merge_delay),
             open_waiters: BatchWaiters::default(),
             in_flight_waiters: BatchWaiters::default(),
             sync_started_at: None,
@@ -135,7 +132,6 @@ impl Disk {
     pub fn take_batch(
         &mut self,
         now: Duration,
-        has_staged_entries: bool,
         are_checkpoints_paused: bool,
     ) -> Option<WriteBatch> {
         // Postponed checkpoints join the next batch instead of costing a sync.
@@ -144,11 +140,7 @@ impl Disk {
         } else {
             self.wal.has_pending_writes()
         };
-        if !has_due_write {
-            self.sync_merger.cancel_wait();
-            return None;
-        }
-        if !(self.sync_merger).poll_sync(now, has_staged_entries, self.sync_started_at.is_some()) {
+        if !has_due_write || self.sync_started_at.is_some() {
             return None;
         }
         let batch = self.wal.take_batch()?;

@@ -22,7 +22,6 @@ mod peers;
 mod replica;
 mod replication;
 mod status;
-mod sync_merge;
 
 pub use config::ReplicationConfig;
 pub use event::{GroupEvent, SnapshotRequest};

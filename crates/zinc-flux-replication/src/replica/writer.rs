@@ -80,9 +80,6 @@ impl LogWriter {
         if write_entries(context, consensus) || snapshot_index.is_some() {
             self.last_write_batch = context.disk.get_last_written_batch();
             self.track_write(consensus, snapshot_index);
-            if consensus.raft.state != StateRole::Leader {
-                context.disk.sync_merger.record_follower_write(context.now);
-            }
             if consensus.membership.voters.len() < FULL_VOTER_COUNT {
                 // A learner that is ahead of every voter would set a log floor that none can reach.
                 self.leader_barrier_batch = self.last_write_batch;

@@ -110,7 +110,7 @@ impl Replication {
             now,
             peers: Peers::new(history.unwrap_or_default(), random.fork()),
             random,
-            disk: Disk::new(wal, config.sync_merge_delay),
+            disk: Disk::new(wal),
             config,
             is_disk_stalled: false,
             has_route_changes: true,
@@ -237,11 +237,9 @@ impl Replication {
         &mut self.context.peers.outbox
     }
 
-    /// Removes the next batch to write, unless nothing is pending, a batch is in flight, or the
-    /// batch waits for `sync_merge_delay`. Call it before `get_next_timeout`.
+    /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
     pub fn take_write_batch(&mut self, now: Duration) -> Option<WriteBatch> {
-        let has_staged_entries = !self.staged_groups.is_empty();
-        (self.context.disk).take_batch(now, has_staged_entries, self.are_checkpoints_paused)
+        (self.context.disk).take_batch(now, self.are_checkpoints_paused)
     }
 
     /// Stores a value of this node in the next batch. `key` must be below `u32::MAX`.

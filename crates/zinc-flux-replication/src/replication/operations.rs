@@ -104,9 +104,6 @@ impl Replication {
 
     /// Makes the next `process` write and send every staged entry.
     pub fn flush_staged_entries(&mut self) {
-        if !self.staged_groups.is_empty() {
-            self.context.disk.sync_merger.record_flush();
-        }
         // The replicas are left to `process`, which may run on another core.
         self.flushed_groups.append(&mut self.staged_groups);
     }

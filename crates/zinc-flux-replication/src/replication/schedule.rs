@@ -94,7 +94,6 @@ impl Replication {
         timer
             .into_iter()
             .chain(silence)
-            .chain(self.context.disk.sync_merger.get_deadline())
             .fold(self.next_heartbeat_at, Duration::min)
     }
 
