@@ -19,7 +19,8 @@ Five messages and two syncs remain, none of them at the old leader. Where a sync
 still syncing the last record when the request arrives, which makes it four messages and three syncs. Both ends retransmit every
 2 ms, at a slowly growing interval and for at most 1 s. A node that shuts down stays until it has heard from the new leader.
 
-The directory's group, and a leader that hands over while it still proposes, use the earlier sequence.
+The directory's group, and a leader that had to hand over while it still proposed, at first kept the earlier sequence. That was a second
+mechanism for one job. Such a leader now reports the loss of its leadership first, which ends its proposals, and then uses this one.
 
 ## Safety
 

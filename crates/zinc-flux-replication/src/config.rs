@@ -20,14 +20,12 @@ pub struct ReplicationConfig {
     /// The minimum interval between appends to a follower outside the commit quorum. Zero sends
     /// every entry to every follower at once.
     pub lazy_follower_delay: Duration,
-    /// The longest time for which a write waits so that staged and received entries share a sync.
-    pub sync_merge_delay: Duration,
     /// The readiness of a replica's host before the first call of `set_host_ready`.
     pub is_host_initially_ready: bool,
 }
 
 impl ReplicationConfig {
-    /// Returns the default timeouts, with eager followers and immediate syncs.
+    /// Returns the default timeouts, with eager followers.
     pub fn new(node_id: NodeId, seed: u64) -> Self {
         Self {
             node_id,
@@ -36,7 +34,6 @@ impl ReplicationConfig {
             peer_timeout: Duration::from_millis(350),
             sync_timeout: Duration::from_secs(1),
             lazy_follower_delay: Duration::ZERO,
-            sync_merge_delay: Duration::ZERO,
             is_host_initially_ready: true,
         }
     }

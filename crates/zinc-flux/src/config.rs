@@ -236,13 +236,6 @@ impl NodeConfig {
             interval_ms,
             "0 to 50",
         )?;
-        let delay_us = self.tuning.sync_merge_delay_us;
-        check_value(
-            delay_us <= 5000,
-            "tuning.sync_merge_delay_us",
-            delay_us,
-            "0 to 5000",
-        )?;
         if let Some(byte_count) = self.wal_max_bytes {
             check_value(
                 byte_count >= MIN_WAL_BYTES,

@@ -54,7 +54,6 @@ impl NodeCore {
         let node_values = recovered.node_values.clone();
         let replication_config = ReplicationConfig {
             lazy_follower_delay: Duration::from_millis(config.tuning.lazy_follower_delay_ms),
-            sync_merge_delay: Duration::from_micros(config.tuning.sync_merge_delay_us),
             is_host_initially_ready: !config.requires_region_ready,
             ..ReplicationConfig::new(config.node_id, random.u64(..))
         };

@@ -17,8 +17,6 @@ use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId};
 
 /// The position of a group's initial snapshot.
 const INITIAL_LOG_ID: LogId = LogId { term: 1, index: 1 };
-/// A forced configuration skips this many terms, so that it outranks whatever a lost replica holds.
-const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
 /// The parts of a replica that depend on how it starts.
 pub(crate) struct InitialState {
@@ -135,7 +133,7 @@ impl InitialState {
             deliver_entry(context, group, entry);
         }
         let id = LogId {
-            term: raft.term + FORCED_TERM_INCREMENT,
+            term: raft.term + LogId::FORCED_TERM_INCREMENT,
             index: log.get_last_id().index + 1,
         };
         let (vote, membership) = mint_single_voter(context, id, nodes);

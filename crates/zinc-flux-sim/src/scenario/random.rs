@@ -97,9 +97,6 @@ fn randomize_options(options: &mut SimulationOptions, rng: &mut Rng) {
     };
     if rng.u8(..3) > 0 {
         options.tunings = (0..rng.u8(1..=3)).map(|_| draw_tuning(rng)).collect();
-        for tuning in &mut options.tunings {
-            tuning.sync_merge_delay_us = 20 * tuning.lazy_follower_delay_ms;
-        }
     }
     options.sync_latency = Duration::from_micros(choose_value(rng, &[50, 500, 3000, 15_000]));
     options.max_tick_duration = Duration::from_millis(choose_value(rng, &[0, 2, 15]));
