@@ -21,6 +21,12 @@ pub enum MessageError {
         /// The length of the incomplete message.
         remaining_bytes: usize,
     },
+    /// A packet was damaged before its encryption or after its decryption.
+    #[error("the packet of {packet_bytes} bytes fails its checksum")]
+    ChecksumMismatch {
+        /// The length of the packet.
+        packet_bytes: usize,
+    },
     /// The payload is not a message.
     #[error("replication message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
@@ -334,6 +340,11 @@ pub(crate) fn build_snapshot(id: LogId, membership: &Membership, data: Bytes) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn never_passes_raft_the_only_message_whose_entries_it_parses() {
+        assert!(!MESSAGE_TYPES.contains(&MessageType::MsgPropose));
+    }
 
     #[test]
     fn peeks_only_at_group_messages() {

@@ -1,6 +1,7 @@
 //! Packs all messages for one peer into one packet, so that a burst costs one write.
 //!
-//! A packet is a sequence of `[channel: u8][length: u32, little-endian][payload]`.
+//! A packet is a sequence of `[channel: u8][length: u32, little-endian][payload]`. The last payload is
+//! the CRC-32 of the bytes before its message. Concatenated packets form a valid packet.
 
 use std::collections::VecDeque;
 
@@ -24,6 +25,7 @@ const INITIAL_PACKET_CAPACITY: usize = 1000;
 const MAX_SPARE_BUFFER_COUNT: usize = 2;
 const MAX_SPARE_BUFFER_BYTES: usize = FULL_PACKET_BYTES;
 const HEADER_BYTES: usize = 5;
+const CHECKSUM_CHANNEL: u8 = u8::MAX;
 
 /// Outbound packets, in the order of their first message.
 #[derive(Debug, Default)]
@@ -72,17 +74,47 @@ impl Outbox {
 
     /// Removes the oldest packet.
     pub fn pop(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        let (peer, packet) = self.packets.pop_front()?;
+        let (peer, mut packet) = self.packets.pop_front()?;
         if self.open_packets.get(&peer) == Some(&self.popped_count) {
             self.open_packets.remove(&peer);
         }
         self.popped_count += 1;
+        let checksum = crc32fast::hash(&packet);
+        packet.extend_from_slice(&[CHECKSUM_CHANNEL, 4, 0, 0, 0]);
+        packet.extend_from_slice(&checksum.to_le_bytes());
         Some((peer, packet))
+    }
+
+    /// Checks that `packet` is as an outbox built it. TLS does not cover either node's memory, and a
+    /// follower that logs a damaged entry cannot apply it.
+    pub fn verify_packet(packet: &[u8]) -> Result<(), MessageError> {
+        let (mut verified_bytes, mut offset) = (0, 0);
+        for message in split_messages(packet) {
+            let (channel, payload) = message?;
+            let end_offset = offset + HEADER_BYTES + payload.len();
+            if channel == CHECKSUM_CHANNEL {
+                if payload != crc32fast::hash(&packet[verified_bytes..offset]).to_le_bytes() {
+                    break;
+                }
+                verified_bytes = end_offset;
+            }
+            offset = end_offset;
+        }
+        let packet_bytes = packet.len();
+        (verified_bytes == packet_bytes && packet_bytes > 0)
+            .then_some(())
+            .ok_or(MessageError::ChecksumMismatch { packet_bytes })
     }
 }
 
 /// Iterates over the `(channel, payload)` pairs of `packet`, ending at the first error.
 pub fn split_packet(
+    packet: &[u8],
+) -> impl Iterator<Item = Result<(u8, &[u8]), MessageError>> + Clone {
+    split_messages(packet).filter(|message| !matches!(message, Ok((CHECKSUM_CHANNEL, _))))
+}
+
+fn split_messages(
     mut packet: &[u8],
 ) -> impl Iterator<Item = Result<(u8, &[u8]), MessageError>> + Clone {
     std::iter::from_fn(move || {
@@ -145,8 +177,21 @@ mod tests {
         }
         for expected_capacity in [4000, 3000, INITIAL_PACKET_CAPACITY] {
             let (_, packet) = outbox.pop().unwrap();
-            assert_eq!(packet, [1, 1, 0, 0, 0, 7]);
+            assert_eq!(packet[..6], [1, 1, 0, 0, 0, 7]);
             assert_eq!(packet.capacity(), expected_capacity);
+        }
+    }
+
+    #[test]
+    fn verifies_concatenated_packets_and_rejects_every_changed_bit() {
+        let mut outbox = Outbox::default();
+        outbox.push(NodeId(0), 1, |buffer| buffer.extend([7, 8, 9]));
+        let packet = outbox.pop().unwrap().1.repeat(2);
+        Outbox::verify_packet(&packet).unwrap();
+        for bit in 0..8 * packet.len() {
+            let mut damaged_packet = packet.clone();
+            damaged_packet[bit / 8] ^= 1 << (bit % 8);
+            assert!(Outbox::verify_packet(&damaged_packet).is_err(), "bit {bit}");
         }
     }
 
