@@ -16,7 +16,13 @@ groups:
         expr: max by (job) (zinc_flux_cluster_blocked_regions) > 0
         for: 30s
         labels: { severity: critical }
-        annotations: { summary: "{{ $value }} regions cannot commit or tick" }
+        annotations: { summary: "{{ $value }} regions are not serving" }
+
+      - alert: ZincFluxRegionOverloaded
+        expr: max by (job) (zinc_flux_cluster_overloaded_regions) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} regions tick below 90% of their rate" }
 
       - alert: ZincFluxDirectoryUnavailable
         expr: count by (job) (up{job="zinc-flux"}) unless count by (job) (zinc_flux_cluster_nodes)
@@ -28,7 +34,7 @@ groups:
         expr: min by (job) (zinc_flux_audit_missing_regions) > 0
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} regions do not report to audits" }
+        annotations: { summary: "Regions do not report to audits" }
 
       - alert: ZincFluxAuditStale
         expr: time() - max by (job) (zinc_flux_audit_timestamp_seconds) > 600
@@ -45,7 +51,7 @@ groups:
         expr: zinc_flux_ready == 0
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} has not caught up" }
+        annotations: { summary: "{{ $labels.instance }} has not caught up, or is isolated" }
 
       - alert: ZincFluxUnderReplicated
         expr: max by (job) (zinc_flux_cluster_under_replicated_regions) > 0

@@ -74,7 +74,7 @@ pub struct TickRateRequest {
 }
 
 /// The options of a recovery.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoveryRequest {
     /// Whether to return the report without changing anything.
@@ -82,6 +82,10 @@ pub struct RecoveryRequest {
     /// Whether to recover from less than a quorum of replicas, which may discard commits.
     #[serde(default)]
     pub accept_data_loss: bool,
+    /// The nodes that the caller knows to be stopped or lost. A recovery that may discard commits
+    /// is refused while any other node is silent, because that node may still run the group.
+    #[serde(default)]
+    pub stopped_nodes: Vec<u32>,
 }
 
 /// The options of a reconciliation.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zinc_flux_ledger::world::GridLayout;
 
-use crate::Audit;
+use crate::{Audit, ClusterProblem};
 
 /// A world's settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -44,7 +44,7 @@ pub struct Quantity {
     pub escrow_bound: crate::Amount,
 }
 
-/// The state of the cluster.
+/// The state of the cluster, as one node observes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     /// The world, once its creation has begun.
@@ -57,6 +57,12 @@ pub struct ClusterStatus {
     pub regions: Vec<RegionStatus>,
     /// The latest audit, if the directory is reachable.
     pub last_audit: Option<Audit>,
+    /// The node that collected the reports.
+    pub observer: u32,
+    /// Whether the observer reaches no majority of the nodes. Another node may know more.
+    pub is_partial: bool,
+    /// What is wrong, most severe first. Each cause is listed once.
+    pub problems: Vec<ClusterProblem>,
 }
 
 /// The operator's intent for a node.
@@ -84,7 +90,7 @@ pub struct NodeStatus {
     pub rack: Option<String>,
     /// Whether the node may hold replicas.
     pub state: NodeState,
-    /// Whether the node has reported recently.
+    /// Whether the node has reported recently. If not, its figures are unknown and zero.
     pub is_live: bool,
     /// Whether the node is live and all its replicas have caught up.
     pub is_ready: bool,
@@ -92,13 +98,52 @@ pub struct NodeStatus {
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.
     pub replica_count: u32,
-    /// The time that the node spends in ticks, as a fraction of one core.
+    /// The cores that the node's ticks need at their nominal rates.
     pub tick_load: f64,
+    /// Whether a region that the node leads is overloaded.
+    pub is_overloaded: bool,
+}
+
+/// Whether a replica group works, as far as the observer can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupState {
+    /// The group has a leader and a quorum.
+    Serving,
+    /// The group serves commands, but repeated physics failures have paused its ticks.
+    Paused,
+    /// The world's creation is incomplete.
+    Creating,
+    /// The group has a quorum, but no leader has reported.
+    Electing,
+    /// The group has no quorum.
+    Blocked,
+    /// A majority of the replicas is silent. They are down, or serve behind a network partition.
+    Unreachable,
+    /// The observer reaches too few nodes to tell.
+    Unknown,
+}
+
+impl GroupState {
+    /// Returns the name that JSON uses.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Serving => "serving",
+            Self::Paused => "paused",
+            Self::Creating => "creating",
+            Self::Electing => "electing",
+            Self::Blocked => "blocked",
+            Self::Unreachable => "unreachable",
+            Self::Unknown => "unknown",
+        }
+    }
 }
 
 /// The state of one replica group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupStatus {
+    /// Whether the group works.
+    pub state: GroupState,
     /// The leader's node ID, or null.
     pub leader: Option<u32>,
     /// The nodes with a voting replica.
@@ -107,11 +152,18 @@ pub struct GroupStatus {
     pub target_replicas: Vec<u32>,
     /// The number of voting replicas that are live and have caught up.
     pub healthy_replica_count: u8,
-    /// Why the group cannot commit or tick, and the command that releases it.
+    /// Why `state` is not `serving`, and the command that releases the group.
     pub blocked_cause: Option<String>,
 }
 
-/// The state of one region. Its figures are zero until a leader has reported.
+impl GroupStatus {
+    /// Returns whether the group has fewer healthy replicas than intended.
+    pub fn is_under_replicated(&self) -> bool {
+        usize::from(self.healthy_replica_count) < self.target_replicas.len()
+    }
+}
+
+/// The state of one region. Without a `leader`, its figures are outdated or zero.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RegionStatus {
     /// The region's ID.
@@ -119,14 +171,21 @@ pub struct RegionStatus {
     /// The region's replica group.
     #[serde(flatten)]
     pub group: GroupStatus,
-    /// The tick rate.
+    /// The nominal tick rate.
     pub tick_hz: f64,
+    /// The measured tick rate, divided by the node's `clock_rate`. It is null until the leader has
+    /// run the region for 2 s and five periods.
+    pub achieved_tick_hz: Option<f64>,
+    /// Whether `achieved_tick_hz` is below 90% of `tick_hz`, although the region is serving.
+    pub is_overloaded: bool,
     /// The number of the latest committed tick.
     pub tick: u64,
     /// The regions that share a border with this one.
     pub neighbors: Vec<u32>,
     /// The smoothed duration of one tick, in microseconds.
     pub tick_cost_us: u64,
+    /// The cores that the region's ticks need at the nominal rate.
+    pub tick_load: f64,
     /// The number of resident accounts.
     pub account_count: u32,
     /// The highest ratio of escrow to its bound, over all outbound links and quantities.

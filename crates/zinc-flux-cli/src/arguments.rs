@@ -295,7 +295,7 @@ pub enum NodeCommand {
 
 #[derive(Subcommand)]
 pub enum RegionCommand {
-    /// Show each region's leader, replicas, rate and tick
+    /// Show each region's state, leader, replicas, rates and load
     List,
     /// Move a region and pin it to the given nodes
     Move {
@@ -324,17 +324,23 @@ pub enum RegionCommand {
         region: u32,
     },
     /// Release a blocked group without its unreachable replicas
-    Recover {
-        /// A region's ID, `directory`, or `all` for every blocked group that discards no commit
-        #[arg(value_name = "REGION", value_parser = parse_group)]
-        group: Group,
-        /// List what is at risk, and change nothing
-        #[arg(long)]
-        dry_run: bool,
-        /// Continue from a single replica, and discard the commits that only the others hold
-        #[arg(long)]
-        accept_data_loss: bool,
-    },
+    Recover(RecoverArguments),
+}
+
+#[derive(Args)]
+pub struct RecoverArguments {
+    /// A region's ID, `directory`, or `all` for every blocked group that discards no commit
+    #[arg(value_name = "REGION", value_parser = parse_group)]
+    pub group: Group,
+    /// List what is at risk, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Continue from a single replica, and discard the commits that only the others hold
+    #[arg(long)]
+    pub accept_data_loss: bool,
+    /// Declare that these silent nodes are stopped or lost, and not partitioned
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    pub stopped_nodes: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]

@@ -14,7 +14,7 @@ use zinc_flux_api::{
 use zinc_flux_ledger::world::WorldDefinition;
 
 use crate::transport::{ApiRequest, LONG_ATTEMPT_TIMEOUT};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, NodeReachability};
 
 impl Client {
     /// Begins or resumes the creation of the world.
@@ -71,6 +71,8 @@ impl Client {
 
     /// Returns the reasons why restarting `node` would stop a group; none if it is safe.
     pub async fn check_restart(&self, node: u32) -> Result<Vec<String>, ClientError> {
+        // This selects a node that is not isolated.
+        self.get_status().await?;
         let request = ApiRequest::new(Method::GET, format!("/v1/nodes/{node}/restart-check"));
         Ok(self
             .transport
@@ -116,7 +118,7 @@ impl Client {
         region: u32,
         request: RecoveryRequest,
     ) -> Result<RecoveryReport, ClientError> {
-        self.request_repair(format!("/v1/regions/{region}/recover"), &request)
+        self.request_recovery(format!("/v1/regions/{region}/recover"), request)
             .await
     }
 
@@ -125,8 +127,32 @@ impl Client {
         &self,
         request: RecoveryRequest,
     ) -> Result<RecoveryReport, ClientError> {
-        self.request_repair("/v1/directory/recover".into(), &request)
+        self.request_recovery("/v1/directory/recover".into(), request)
             .await
+    }
+
+    /// Before a recovery that may discard commits, checks `stopped_nodes` by contacting the nodes,
+    /// and adds those that refuse connections.
+    async fn request_recovery(
+        &self,
+        path: String,
+        mut request: RecoveryRequest,
+    ) -> Result<RecoveryReport, ClientError> {
+        if request.accept_data_loss {
+            let status = self.get_status().await?;
+            for (node, reachability) in self.probe_silent_nodes(&status).await {
+                match reachability {
+                    NodeReachability::Stopped => request.stopped_nodes.push(node),
+                    NodeReachability::Running if request.stopped_nodes.contains(&node) => {
+                        return Err(ClientError::Invalid(format!(
+                            "node {node} is declared stopped, but it answers requests; stop it or repair the network"
+                        )));
+                    }
+                    NodeReachability::Running | NodeReachability::Silent => {}
+                }
+            }
+        }
+        self.request_repair(path, &request).await
     }
 
     /// Resumes the halted border between `region` and `peer`.

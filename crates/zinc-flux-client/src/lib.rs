@@ -10,6 +10,7 @@ mod config;
 mod error;
 mod reads;
 mod routes;
+mod status;
 mod transport;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub use commands::generate_command_key;
 pub use config::ClientConfig;
 pub use error::ClientError;
 pub use reads::ChangeStream;
+pub use status::NodeReachability;
 pub use zinc_flux_api as api;
 
 /// A client of one cluster. Clones share connections, routes and batches.

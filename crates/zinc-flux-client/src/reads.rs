@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response};
 use zinc_flux_api::{
     Account, Audit, AuditList, AuditRequest, CellQuery, CellRange, ChangeQuery, ChangeSet,
-    ClusterStatus, FeedPage, FeedQuery, RegionCut, RegionList, RegionStatus, StateEntry, World,
+    FeedPage, FeedQuery, RegionCut, StateEntry, World,
 };
 
 use crate::routes::NodeUrl;
@@ -22,23 +22,6 @@ impl Client {
         self.transport
             .fetch_json(ApiRequest::new(Method::GET, "/v1/world"))
             .await
-    }
-
-    /// Returns the state of every node and region. It may lag.
-    pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
-        self.transport
-            .fetch_json(ApiRequest::new(Method::GET, "/v1/status"))
-            .await
-    }
-
-    /// Returns the state of every region. It may lag.
-    pub async fn list_regions(&self) -> Result<Vec<RegionStatus>, ClientError> {
-        let request = ApiRequest::new(Method::GET, "/v1/regions");
-        Ok(self
-            .transport
-            .fetch_json::<RegionList>(request)
-            .await?
-            .regions)
     }
 
     /// Reads `account` linearizably. Status 404 means that `region` does not hold it.

@@ -77,6 +77,15 @@ impl Routes {
         }
     }
 
+    /// Sends requests without a usable route to `url`.
+    pub fn set_default_node(&mut self, url: NodeUrl) {
+        let index = self.configured_urls.iter().position(|other| *other == url);
+        self.default_index = index.unwrap_or_else(|| {
+            self.configured_urls.push(url);
+            self.configured_urls.len() - 1
+        });
+    }
+
     pub fn set_leader(&mut self, region: u32, url: &str) {
         if self
             .leaders
@@ -103,7 +112,7 @@ impl Routes {
     }
 }
 
-fn parse_node_url(text: &str) -> Result<NodeUrl, ClientError> {
+pub(crate) fn parse_node_url(text: &str) -> Result<NodeUrl, ClientError> {
     let is_permitted = Url::parse(text).is_ok_and(|url| match (url.scheme(), url.host()) {
         ("https", _) | ("http", Some(Host::Domain("localhost"))) => true,
         ("http", Some(Host::Ipv4(address))) => address.is_loopback(),

@@ -191,7 +191,7 @@ impl Transport {
         }
     }
 
-    async fn probe_node(&self, url: &str, timeout: Duration) -> reqwest::Result<Response> {
+    pub async fn probe_node(&self, url: &str, timeout: Duration) -> reqwest::Result<Response> {
         let request = self.http_client.head(format!("{url}/healthz"));
         request.timeout(timeout).send().await
     }
@@ -207,7 +207,7 @@ impl Transport {
         }
     }
 
-    async fn send_unmonitored(
+    pub async fn send_unmonitored(
         &self,
         url: &str,
         request: &ApiRequest,

@@ -1,27 +1,36 @@
-// The HTTP API. After a failure, requests go to another node, so the page outlives its own node.
+// The HTTP API. Requests follow the node that knows most, so the page outlives its own node.
 
 /**
  * @typedef {{name: string, unit: string, scale: string}} Quantity
- * @typedef {{topology: string, column_count: number, row_count: number}} Grid
+ * @typedef {{topology: string, column_count: number, row_count: number,
+ *   cells: {rectangle?: {width: number, height: number}, uniform?: {cell_count: number}}}} Grid
  * @typedef {{id: string, name: string, region_count: number, quantities: Quantity[],
  *   grid: Grid | null}} World
  * @typedef {{peer: number, is_halted: boolean, cause: string}} DegradedLink
- * @typedef {{leader: number | null, replicas: number[], target_replicas: number[],
- *   healthy_replica_count: number, blocked_cause: string | null}} Group
+ * @typedef {{state: string, leader: number | null, replicas: number[],
+ *   blocked_cause: string | null}} Group
  * @typedef {Group & {id: number, tick: number, tick_hz: number, tick_cost_us: number,
+ *   achieved_tick_hz: number | null, is_overloaded: boolean, tick_load: number,
  *   neighbors: number[], account_count: number, escrow_fraction: number,
  *   degraded_links: DegradedLink[]}} Region
  * @typedef {{id: number, http_url: string, machine: string, state: string, is_live: boolean,
- *   is_ready: boolean, leader_count: number, replica_count: number, tick_load: number}} NodeStatus
+ *   is_ready: boolean, is_overloaded: boolean, leader_count: number, replica_count: number,
+ *   tick_load: number}} NodeStatus
+ * @typedef {{severity: string, message: string, nodes: number[], regions: number[],
+ *   links: number[][]}} Problem
  * @typedef {{cells: string, accounts: string, escrow: string, drift: string | null}} Balance
  * @typedef {{epoch: number, verdict: string, unix_time_ms: number, violations: string[],
  *   quantities: Record<string, Balance>}} Audit
  * @typedef {{world: World | null, directory: Group, nodes: NodeStatus[], regions: Region[],
- *   last_audit: Audit | null}} Status
+ *   last_audit: Audit | null, observer: number, is_partial: boolean, problems: Problem[]}} Status
  * @typedef {{region: number, width: number, cells: Record<string, string[]>}} MapTile
  */
 
 const REQUEST_TIMEOUT_MS = 7000;
+/** A node without the directory needs 2 s for a status. */
+const STATUS_TIMEOUT_MS = 3500;
+/** The number of other nodes that one refresh asks after a failure or a partial status. */
+const ALTERNATIVE_NODE_COUNT = 4;
 const AUDIT_TIMEOUT_MS = 20000;
 const AUDIT_HISTORY_LENGTH = 20;
 
@@ -31,19 +40,38 @@ export class AuthorizationError extends Error {}
 export class ApiClient {
   #token;
   #url = new URL(".", location.href).href.slice(0, -1);
-  #nodeUrls = [this.#url];
+  /** Every known node, least recently tried first. */
+  #nodeUrls = new Set([this.#url]);
 
   /** @param {string} token */
   constructor(token) {
     this.#token = token;
   }
 
+  /** Returns the best status on offer, and sends further requests to its node. */
   async getStatus() {
-    /** @type {Status} */
-    const status = await this.#fetchJson("GET", "/v1/status");
-    const liveNodes = status.nodes.filter((node) => node.is_live && node.http_url);
-    this.#nodeUrls = [this.#nodeUrls[0], ...liveNodes.map((node) => node.http_url)];
+    const attempts = [this.#fetchStatus(this.#url)];
+    const isComplete = await attempts[0].then(
+      ({ status }) => !status.is_partial,
+      (error) => error instanceof AuthorizationError,
+    );
+    if (!isComplete) {
+      const urls = [...this.#nodeUrls].filter((url) => url !== this.#url);
+      attempts.push(...urls.slice(0, ALTERNATIVE_NODE_COUNT).map((url) => this.#fetchStatus(url)));
+    }
+    const { url, status } = await selectBestAttempt(attempts);
+    this.#url = url;
+    for (const node of status.nodes) if (node.http_url) this.#nodeUrls.add(node.http_url);
     return status;
+  }
+
+  /** @param {string} url */
+  async #fetchStatus(url) {
+    this.#nodeUrls.delete(url);
+    this.#nodeUrls.add(url);
+    /** @type {Status} */
+    const status = await this.#fetchJson("GET", "/v1/status", STATUS_TIMEOUT_MS, url);
+    return { url, status };
   }
 
   /** @returns {Promise<Audit[]>} */
@@ -57,36 +85,57 @@ export class ApiClient {
 
   /**
    * @param {number[]} regions
-   * @param {string[]} quantities
+   * @param {string[] | undefined} quantities Undefined selects all.
    * @param {number} resolution
    * @returns {Promise<MapTile[]>}
    */
   async sampleMap(regions, quantities, resolution) {
-    const query = `regions=${regions}&quantities=${encodeURIComponent(quantities.join())}`;
-    return (await this.#fetchJson("GET", `/v1/map?${query}&resolution=${resolution}`)).tiles;
+    const selection = quantities ? `&quantities=${encodeURIComponent(quantities.join())}` : "";
+    const path = `/v1/map?regions=${regions}&resolution=${resolution}${selection}`;
+    return (await this.#fetchJson("GET", path)).tiles;
   }
 
   /**
    * @param {string} method
    * @param {string} path
    */
-  async #fetchJson(method, path, timeoutMs = REQUEST_TIMEOUT_MS) {
-    const url = this.#url;
-    try {
-      const response = await fetch(url + path, {
-        method,
-        headers: { Authorization: `Bearer ${this.#token}` },
-        signal: AbortSignal.timeout(timeoutMs),
-      });
-      const body = await response.json();
-      if (response.ok) return body;
-      throw [401, 403].includes(response.status)
-        ? new AuthorizationError(body.detail)
-        : new Error(body.detail);
-    } catch (error) {
-      const otherUrls = this.#nodeUrls.filter((otherUrl) => otherUrl !== url);
-      this.#url = otherUrls[Math.floor(Math.random() * otherUrls.length)] ?? url;
-      throw error;
-    }
+  async #fetchJson(method, path, timeoutMs = REQUEST_TIMEOUT_MS, url = this.#url) {
+    const response = await fetch(url + path, {
+      method,
+      headers: { Authorization: `Bearer ${this.#token}` },
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    const body = await response.json();
+    if (response.ok) return body;
+    throw [401, 403].includes(response.status)
+      ? new AuthorizationError(body.detail)
+      : new Error(body.detail);
   }
+}
+
+/**
+ * Returns the first status that is not partial, or else the one with most live nodes. If every
+ * attempt fails, it throws the error of the first.
+ * @param {Promise<{url: string, status: Status}>[]} attempts
+ */
+async function selectBestAttempt(attempts) {
+  try {
+    return await Promise.any(
+      attempts.map(async (attempt) =>
+        (await attempt).status.is_partial ? Promise.reject() : attempt,
+      ),
+    );
+  } catch {
+    const results = await Promise.allSettled(attempts);
+    const answers = results.flatMap((result) =>
+      result.status === "fulfilled" ? [result.value] : [],
+    );
+    answers.sort((left, right) => countLiveNodes(right.status) - countLiveNodes(left.status));
+    return answers[0] ?? attempts[0];
+  }
+}
+
+/** @param {Status} status */
+export function countLiveNodes(status) {
+  return status.nodes.filter((node) => node.is_live).length;
 }

@@ -5,8 +5,10 @@
  * @typedef {number[]} Color Red, green and blue, from 0 to 255.
  * @typedef {{label: string, quantities: string[], getColor: (levels: number[]) => Color}} Layer
  *   `levels` has one value per quantity, from 0 (lowest on the map) to 1 (highest).
- * @typedef {(region: Region) => {color: string, label: string}} Overlay
+ * @typedef {(region: Region) => {color: string, label: string, value: number}} Overlay
+ *   `value` orders the legend.
  */
+import { formatPercent, formatTickRate, UNKNOWN } from "./format.js";
 
 // biome-ignore format: one color per element
 const VIRIDIS = [[68, 1, 84], [59, 82, 139], [33, 145, 140], [94, 201, 98], [253, 231, 37]];
@@ -14,6 +16,7 @@ const VIRIDIS = [[68, 1, 84], [59, 82, 139], [33, 145, 140], [94, 201, 98], [253
 const HEAT_GRADIENT = [[226, 232, 238], [116, 146, 118], [88, 136, 72], [196, 168, 104]];
 const WATER_COLOR = [16, 58, 128];
 const ORE_COLOR = [168, 62, 36];
+export const UNKNOWN_COLOR = "#59636e";
 const GOLDEN_ANGLE_DEGREES = 137.5;
 
 /**
@@ -63,23 +66,35 @@ export function listLayers(quantities) {
   return isPlanet ? [PLANET_LAYER, ...layers] : layers;
 }
 
+/** @param {number} fraction From green at 0 to red at 1. */
+function createGaugeStyle(fraction) {
+  const color = `hsl(${140 * (1 - Math.min(fraction, 1))} 75% 58%)`;
+  return { color, label: formatPercent(fraction), value: fraction };
+}
+
 /** @type {Record<string, Overlay | undefined>} */
-export const OVERLAYS = {
-  leader: ({ leader }) =>
-    leader === null
-      ? { color: "#ff7b72", label: "no leader" }
-      : { color: getNodeColor(leader), label: `node ${leader}` },
-  tick_rate: (region) => ({
-    color: formatColor(interpolateColor(VIRIDIS, (Math.log10(region.tick_hz) + 2) / 3.8)),
-    label: `${region.tick_hz} Hz`,
+const OVERLAYS = {
+  leader: ({ leader }) => ({
+    color: getNodeColor(Number(leader)),
+    label: `node ${leader}`,
+    value: Number(leader),
   }),
-  escrow: (region) => ({
-    color: `hsl(${140 * (1 - Math.min(region.escrow_fraction, 1))} 75% 58%)`,
-    label: formatPercent(region.escrow_fraction),
-  }),
+  tick_rate(region) {
+    const hz = (region.is_overloaded ? region.achieved_tick_hz : null) ?? region.tick_hz;
+    const color = formatColor(interpolateColor(VIRIDIS, (Math.log10(hz) + 2) / 3.8));
+    return { color, label: formatTickRate(region), value: hz };
+  },
+  tick_load: (region) => createGaugeStyle(region.tick_load),
+  escrow: (region) => createGaugeStyle(region.escrow_fraction),
 };
 
-/** @param {number} fraction */
-export function formatPercent(fraction) {
-  return `${(100 * fraction).toFixed(1)}%`;
+/**
+ * Returns the overlay `name`, which shows no figure for a region without a leader.
+ * @param {string} name
+ * @returns {Overlay | undefined}
+ */
+export function getOverlay(name) {
+  const overlay = OVERLAYS[name];
+  const unknownStyle = { color: UNKNOWN_COLOR, label: UNKNOWN, value: Infinity };
+  return overlay && ((region) => (region.leader === null ? unknownStyle : overlay(region)));
 }

@@ -1,34 +1,37 @@
 // Connects the controls, and polls the cluster while the page is visible.
 
-/** @import {World} from "./api.js" */
+/** @import {Audit, MapTile, Status, World} from "./api.js" */
 import { ApiClient, AuthorizationError } from "./api.js";
-import { listLayers, OVERLAYS } from "./colors.js";
+import { getOverlay, listLayers } from "./colors.js";
+import { getElement } from "./elements.js";
+import { bindGestures } from "./gestures.js";
+import { renderAudits, renderHealth } from "./health.js";
 import { WorldMap } from "./map.js";
-import {
-  getElement,
-  renderAudits,
-  renderLegend,
-  renderRegionDetails,
-  renderStatus,
-} from "./panels.js";
+import { renderBusiestRegions, renderLegend, renderNodes } from "./panels.js";
+import { renderRegionDetails, sampleRegion } from "./region.js";
 
 const POLL_INTERVAL_MS = 1000;
 const TOKEN_STORAGE_KEY = "zinc-flux-token";
+const AUDIT_ACTION = "run an audit";
 
+const tokenInput = getElement("token", HTMLInputElement);
 const layerSelect = getElement("layer", HTMLSelectElement);
 const overlaySelect = getElement("overlay", HTMLSelectElement);
 const regionInput = getElement("region-id", HTMLInputElement);
 const auditButton = getElement("run-audit", HTMLButtonElement);
-const map = new WorldMap(getElement("map", HTMLCanvasElement), (region) => {
-  regionInput.value = `${region ?? ""}`;
-  updateSelection();
-});
+const canvas = getElement("map", HTMLCanvasElement);
+const map = new WorldMap(canvas);
 
 /** @type {ApiClient | undefined} */
 let activeClient;
+/** @type {Status | undefined} Undefined while no node answers. */
+let currentStatus;
 /** @type {World | undefined} */
 let currentWorld;
-let renderedAuditEpoch = 0;
+/** @type {Audit[]} */
+let audits = [];
+/** @type {MapTile | undefined} */
+let regionSample;
 /** @type {Map<string, string>} The latest error of each action that is failing. */
 const errors = new Map();
 
@@ -38,8 +41,8 @@ function setToken(token) {
   activeClient = token ? new ApiClient(token) : undefined;
   errors.clear();
   getElement("sign-in").hidden = Boolean(token);
-  getElement("sign-out").hidden = !token;
-  getElement("dashboard").hidden = !token;
+  for (const id of ["sign-out", "badges", "dashboard"]) getElement(id).hidden = !token;
+  (token ? canvas : tokenInput).focus();
 }
 
 /** Takes the token from the URL fragment, which no server receives, or from this tab's storage. */
@@ -49,11 +52,20 @@ function loadToken() {
   setToken(token ?? sessionStorage.getItem(TOKEN_STORAGE_KEY));
 }
 
-function updateSelection() {
+/** @param {number | undefined} region */
+function selectRegion(region) {
+  regionInput.value = `${region ?? ""}`;
+  renderMapPanel();
+  runAction("load the region", refreshRegion);
+}
+
+function renderMapPanel() {
   map.selectedRegion = regionInput.valueAsNumber;
-  map.overlay = OVERLAYS[overlaySelect.value];
-  renderRegionDetails(map.regions[map.selectedRegion]);
+  map.overlay = getOverlay(overlaySelect.value);
   map.scheduleDraw();
+  if (!currentWorld) return;
+  renderLegend(map, currentWorld.quantities);
+  renderRegionDetails(currentWorld, map.regions[map.selectedRegion], regionSample);
 }
 
 function updateLayers() {
@@ -65,29 +77,65 @@ function updateLayers() {
   runAction("load the map", refreshMap);
 }
 
+/** @param {World} world */
+function setWorld(world) {
+  const previousWorld = currentWorld;
+  currentWorld = world;
+  if (world.id !== previousWorld?.id || world.region_count !== previousWorld.region_count)
+    map.viewport.setWorld(world);
+  if (world.id !== previousWorld?.id || world.quantities.length !== previousWorld.quantities.length)
+    updateLayers();
+}
+
+/** @param {Status | undefined} status */
+function setStatus(status) {
+  currentStatus = status;
+  if (status?.world) {
+    map.setRegions(status.regions);
+    setWorld(status.world);
+  } else {
+    const unknownState = { state: "unknown", leader: null, is_overloaded: false };
+    map.setRegions(map.regions.map((region) => ({ ...region, ...unknownState })));
+  }
+  renderHealth(status);
+  renderAudits(audits, status, currentWorld?.quantities ?? []);
+  renderNodes(status?.nodes ?? []);
+  renderBusiestRegions(map.regions);
+  renderMapPanel();
+}
+
 /** @param {ApiClient} client */
 async function refreshStatus(client) {
-  const status = await client.getStatus();
-  renderStatus(status);
-  if (!status.world) return;
-  const previousWorld = currentWorld;
-  currentWorld = status.world;
-  map.regions = status.regions;
-  const isNewWorld = currentWorld.id !== previousWorld?.id;
-  if (isNewWorld) map.viewport.setWorld(currentWorld);
-  if (isNewWorld || currentWorld.quantities.length !== previousWorld?.quantities.length)
-    updateLayers();
-  updateSelection();
-  if (status.last_audit && status.last_audit.epoch !== renderedAuditEpoch) {
-    renderAudits(await client.listAudits());
-    renderedAuditEpoch = status.last_audit.epoch;
+  try {
+    setStatus(await client.getStatus());
+  } catch (error) {
+    if (!(error instanceof AuthorizationError)) setStatus(undefined);
+    throw error;
   }
+}
+
+/** @param {ApiClient} client */
+async function refreshAudits(client) {
+  const lastAudit = currentStatus?.last_audit;
+  if (!lastAudit || lastAudit.epoch === audits.at(-1)?.epoch) return;
+  audits = await client.listAudits();
+  errors.delete(AUDIT_ACTION);
+  renderAudits(audits, currentStatus, currentWorld?.quantities ?? []);
 }
 
 /** @param {ApiClient} client */
 async function refreshMap(client) {
   await map.refreshTiles(client);
-  renderLegend(map, currentWorld?.quantities ?? []);
+  renderMapPanel();
+}
+
+/** @param {ApiClient} client */
+async function refreshRegion(client) {
+  const region = map.regions[regionInput.valueAsNumber];
+  if (!currentWorld || !region || region.leader === null) return;
+  const sample = await sampleRegion(client, currentWorld, region);
+  if (region.id === regionInput.valueAsNumber) regionSample = sample;
+  renderMapPanel();
 }
 
 /**
@@ -110,7 +158,6 @@ async function runAction(description, action) {
     );
   }
   getElement("error").textContent = [...errors.values()].join(" ");
-  getElement("dashboard").classList.toggle("stale", errors.has("load the status"));
 }
 
 /** @type {typeof runAction} */
@@ -121,9 +168,8 @@ async function repeatAction(description, action) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  const input = getElement("token", HTMLInputElement);
-  setToken(input.value.trim());
-  input.value = "";
+  setToken(tokenInput.value.trim());
+  tokenInput.value = "";
 });
 getElement("sign-out").addEventListener("click", () => {
   setToken(null);
@@ -132,20 +178,27 @@ getElement("sign-out").addEventListener("click", () => {
 getElement("zoom-in").addEventListener("click", () => map.viewport.multiplyZoom(2));
 getElement("zoom-out").addEventListener("click", () => map.viewport.multiplyZoom(0.5));
 getElement("zoom-reset").addEventListener("click", () => map.viewport.fitWorld());
+getElement("dashboard").addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLElement) || !target.dataset.region) return;
+  map.viewport.centerRegion(Number(target.dataset.region));
+  selectRegion(Number(target.dataset.region));
+});
 layerSelect.addEventListener("change", updateLayers);
-overlaySelect.addEventListener("change", updateSelection);
+overlaySelect.addEventListener("change", renderMapPanel);
 regionInput.addEventListener("input", () => {
   map.viewport.centerRegion(regionInput.valueAsNumber);
-  updateSelection();
+  renderMapPanel();
 });
 auditButton.addEventListener("click", async () => {
   auditButton.disabled = true;
-  await runAction("run an audit", (client) => client.runAudit());
+  await runAction(AUDIT_ACTION, (client) => client.runAudit());
   auditButton.disabled = false;
 });
 window.addEventListener("hashchange", loadToken);
+bindGestures(canvas, map.viewport, selectRegion);
 
 loadToken();
-renderAudits([]);
 repeatAction("load the status", refreshStatus);
+repeatAction("load the audits", refreshAudits);
 repeatAction("load the map", refreshMap);
+repeatAction("load the region", refreshRegion);

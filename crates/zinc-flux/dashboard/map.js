@@ -8,6 +8,7 @@
  * @typedef {{width: number, height: number, columns: number[][]}} Tile
  * @typedef {{minimum: number, maximum: number}} ValueRange
  */
+import { UNKNOWN_COLOR } from "./colors.js";
 import { Viewport } from "./viewport.js";
 
 /** Samples per quantity in one refresh. */
@@ -23,7 +24,7 @@ export class WorldMap {
   overlay;
   /** @type {number | undefined} */
   selectedRegion;
-  /** @type {ValueRange[]} The range of each quantity of the layer. */
+  /** @type {ValueRange[]} The range of each quantity of the layer; empty while unknown. */
   ranges = [];
   /** @type {Layer | undefined} */
   layer;
@@ -32,13 +33,10 @@ export class WorldMap {
   #canvas;
   #isDrawScheduled = false;
 
-  /**
-   * @param {HTMLCanvasElement} canvas
-   * @param {(region: number | undefined) => void} handleSelection
-   */
-  constructor(canvas, handleSelection) {
+  /** @param {HTMLCanvasElement} canvas */
+  constructor(canvas) {
     this.#canvas = canvas;
-    this.viewport = new Viewport(canvas, () => this.scheduleDraw(), handleSelection);
+    this.viewport = new Viewport(canvas, () => this.scheduleDraw());
   }
 
   /** @param {Layer | undefined} layer */
@@ -49,22 +47,39 @@ export class WorldMap {
   }
 
   /**
-   * Reloads the visible regions. One that does not answer keeps its previous tile.
+   * Replaces the regions' states, and discards the cells of those without a leader.
+   * @param {Region[]} regions
+   */
+  setRegions(regions) {
+    this.regions = regions;
+    const tileCount = this.#tiles.size;
+    for (const { id, leader } of regions) if (leader === null) this.#tiles.delete(id);
+    if (this.#tiles.size !== tileCount) this.#updateRanges();
+  }
+
+  /**
+   * Reloads the visible regions that have a leader. One that answers late keeps its previous tile.
    * @param {ApiClient} client
    */
   async refreshTiles(client) {
     const layer = this.layer;
     if (!layer) return;
-    const regions = this.viewport.listVisiblePositions().map(({ id }) => id);
-    const resolution = selectResolution(regions.length);
+    const positions = this.viewport.listVisiblePositions();
+    const resolution = selectResolution(positions.length);
+    const regions = positions.map(({ id }) => id).filter((id) => this.regions[id].leader !== null);
     for (let start = 0; start < regions.length; start += MAX_TILES_PER_REQUEST) {
       const page = regions.slice(start, start + MAX_TILES_PER_REQUEST);
       const tiles = await client.sampleMap(page, layer.quantities, resolution);
       if (layer !== this.layer) return;
       for (const tile of tiles) this.#tiles.set(tile.region, decodeTile(tile, layer));
-      this.ranges = layer.quantities.map((_, index) => computeRange(this.#tiles.values(), index));
+      this.#updateRanges();
     }
     this.scheduleDraw();
+  }
+
+  #updateRanges() {
+    const quantities = this.#tiles.size > 0 ? (this.layer?.quantities ?? []) : [];
+    this.ranges = quantities.map((_, index) => computeRange(this.#tiles.values(), index));
   }
 
   scheduleDraw() {
@@ -147,6 +162,7 @@ export class WorldMap {
       context.lineWidth = width;
       context.strokeRect(x + width / 2, y + width / 2, size - width, size - width);
     };
+    if (!this.#tiles.has(region.id)) fillRegion(UNKNOWN_COLOR, 0.5);
     const style = this.overlay?.(region);
     if (style && size < MIN_LABELED_REGION_PIXELS) {
       fillRegion(style.color, 0.6);
@@ -159,8 +175,15 @@ export class WorldMap {
       context.fillStyle = "#fff";
       context.fillText(style.label, x + 12, y + 12);
     }
-    if (region.leader === null || region.blocked_cause) fillRegion("#f22", 0.6);
-    if (region.degraded_links.length > 0) outlineRegion("#f0c05a", Math.min(4, size / 4));
+    if (!["serving", "unknown"].includes(region.state)) fillRegion("#f22", 0.6);
+    if (region.is_overloaded) {
+      context.fillStyle = "#ff8c2e";
+      context.fill(
+        new Path2D(`M${x + size} ${y + size} h${-size / 2} l${size / 2} ${-size / 2} z`),
+      );
+    }
+    if (region.leader !== null && region.degraded_links.length > 0)
+      outlineRegion("#f0c05a", Math.min(4, size / 4));
     if (region.id === this.selectedRegion) outlineRegion("#fff", 2);
   }
 }
@@ -195,7 +218,7 @@ function computeRange(tiles, columnIndex) {
       range.maximum = Math.max(range.maximum, value);
     }
   }
-  return { ...range, minimum: Math.min(range.minimum, range.maximum) };
+  return range;
 }
 
 /**

@@ -5,9 +5,6 @@
  * @typedef {{id: number, x: number, y: number}} RegionPosition
  */
 
-const CLICK_TOLERANCE_PIXELS = 4;
-const WHEEL_PIXELS_PER_DOUBLING = 300;
-
 export class Viewport {
   /** @type {RegionPosition[]} */
   positions = [];
@@ -20,38 +17,45 @@ export class Viewport {
   /**
    * @param {HTMLCanvasElement} canvas
    * @param {() => void} handleChange
-   * @param {(region: number | undefined) => void} handleSelection
    */
-  constructor(canvas, handleChange, handleSelection) {
+  constructor(canvas, handleChange) {
     this.#canvas = canvas;
     this.#handleChange = handleChange;
-    let dragDistance = 0;
-    canvas.addEventListener("pointerdown", (event) => {
-      dragDistance = 0;
-      canvas.setPointerCapture(event.pointerId);
-    });
-    canvas.addEventListener("pointermove", ({ pointerId, movementX, movementY }) => {
-      if (!canvas.hasPointerCapture(pointerId)) return;
-      dragDistance += Math.hypot(movementX, movementY);
-      this.#moveCenter(-movementX / this.getScale(), -movementY / this.getScale());
-    });
-    canvas.addEventListener("click", (event) => {
-      if (dragDistance > CLICK_TOLERANCE_PIXELS) return;
-      const { x, y } = this.#toWorld(event.offsetX, event.offsetY);
-      handleSelection(
-        this.positions.find(
-          (position) => position.y === Math.floor(y) && Math.floor(x - position.x) === 0,
-        )?.id,
-      );
-    });
-    canvas.addEventListener("wheel", (event) => {
-      event.preventDefault();
-      const before = this.#toWorld(event.offsetX, event.offsetY);
-      this.multiplyZoom(2 ** (-event.deltaY / WHEEL_PIXELS_PER_DOUBLING));
-      const after = this.#toWorld(event.offsetX, event.offsetY);
-      this.#moveCenter(before.x - after.x, before.y - after.y);
-    });
     new ResizeObserver(handleChange).observe(canvas);
+  }
+
+  /**
+   * Returns the region at a point of the canvas.
+   * @param {number} screenX
+   * @param {number} screenY
+   */
+  findRegion(screenX, screenY) {
+    const { x, y } = this.#toWorld(screenX, screenY);
+    return this.positions.find(
+      (position) => position.y === Math.floor(y) && Math.floor(x - position.x) === 0,
+    )?.id;
+  }
+
+  /**
+   * Moves the map by a distance in CSS pixels.
+   * @param {number} offsetX
+   * @param {number} offsetY
+   */
+  panMap(offsetX, offsetY) {
+    this.#moveCenter(-offsetX / this.getScale(), -offsetY / this.getScale());
+  }
+
+  /**
+   * Zooms so that a point of the canvas stays where it is.
+   * @param {number} factor
+   * @param {number} screenX
+   * @param {number} screenY
+   */
+  zoomAtPoint(factor, screenX, screenY) {
+    const before = this.#toWorld(screenX, screenY);
+    this.multiplyZoom(factor);
+    const after = this.#toWorld(screenX, screenY);
+    this.#moveCenter(before.x - after.x, before.y - after.y);
   }
 
   /**

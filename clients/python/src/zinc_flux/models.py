@@ -76,11 +76,14 @@ class CellRange(BaseModel):
 
 
 class Region(BaseModel):
-    """The state of one region. It may lag."""
+    """The state of one region. It may lag. Without a `leader`, its figures are outdated or zero."""
 
     id: int
+    state: str
     leader: int | None
     tick_hz: float
+    achieved_tick_hz: float | None
+    is_overloaded: bool
     tick: int
     neighbors: list[int]
     blocked_cause: str | None

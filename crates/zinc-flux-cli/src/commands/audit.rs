@@ -223,6 +223,9 @@ fn print_audit(audit: &Audit) -> Result<()> {
         ],
         rows,
     )?;
+    if !audit.missing_regions.is_empty() {
+        print_line("The totals omit the regions that did not report.")?;
+    }
     audit.violations.iter().try_for_each(print_line)?;
     print_line(format!("Audit: {}", describe_audit(audit)))
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use zinc_flux_client::Client;
 
 use super::repair::recover_group;
+use super::status::{format_achieved_rate, format_percent};
 use crate::arguments::{Connected, RegionCommand};
 use crate::connection::ProgressTimer;
 use crate::output::{format_list, print_line, print_table, start_progress_bar};
@@ -34,25 +35,28 @@ pub async fn run_region_command(
             client.resume_region(region).await?;
             print_line(format!("Region {region} may tick."))
         }
-        RegionCommand::Recover {
-            group,
-            dry_run,
-            accept_data_loss,
-        } => recover_group(&client, group, dry_run, accept_data_loss).await,
+        RegionCommand::Recover(arguments) => recover_group(&client, arguments).await,
     }
 }
 
 async fn print_regions(client: &Client) -> Result<()> {
     let rows = client.list_regions().await?.into_iter().map(|region| {
+        let format_figure = |text: String| format_list(region.group.leader.map(|_| text));
         [
             region.id.to_string(),
             format_list(region.group.leader),
-            format_list(region.group.replicas),
-            region.tick_hz.to_string(),
-            region.tick.to_string(),
-            region.account_count.to_string(),
-            format!("{:.0}%", region.escrow_fraction * 100.0),
-            format_list(region.neighbors),
+            format_list(&region.group.replicas),
+            format_figure(region.tick_hz.to_string()),
+            format_figure(region.tick.to_string()),
+            format_figure(region.account_count.to_string()),
+            format_figure(format!("{:.0}%", region.escrow_fraction * 100.0)),
+            format_list(&region.neighbors),
+            format_achieved_rate(&region),
+            format_figure(format_percent(region.tick_load)),
+            match region.is_overloaded {
+                true => "overloaded".to_owned(),
+                false => region.group.state.as_str().to_owned(),
+            },
         ]
     });
     print_table(
@@ -65,6 +69,9 @@ async fn print_regions(client: &Client) -> Result<()> {
             "ACCOUNTS",
             "ESCROW",
             "NEIGHBORS",
+            "ACHIEVED HZ",
+            "TICK LOAD",
+            "STATE",
         ],
         rows,
     )

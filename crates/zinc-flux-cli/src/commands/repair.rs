@@ -2,36 +2,39 @@
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
-use zinc_flux_api::{RecoveryReport, RecoveryRequest};
+use zinc_flux_api::{ClusterStatus, RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError};
 
-use crate::arguments::{Connected, Group, LinkCommand};
+use crate::arguments::{Connected, Group, LinkCommand, RecoverArguments};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{print_line, print_table};
 
 const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
-pub async fn recover_group(
-    client: &Client,
-    group: Group,
-    is_dry_run: bool,
-    accepts_data_loss: bool,
-) -> Result<()> {
+pub async fn recover_group(client: &Client, arguments: RecoverArguments) -> Result<()> {
+    let (group, is_dry_run) = (arguments.group, arguments.dry_run);
     let is_single_group = !matches!(group, Group::All);
     ensure!(
-        is_single_group || !accepts_data_loss,
+        is_single_group || !arguments.accept_data_loss,
         "--accept-data-loss needs a region's ID or `directory`, not `all`"
     );
     let request = RecoveryRequest {
         dry_run: is_dry_run,
-        accept_data_loss: accepts_data_loss || (is_dry_run && is_single_group),
+        accept_data_loss: arguments.accept_data_loss || (is_dry_run && is_single_group),
+        stopped_nodes: arguments.stopped_nodes,
     };
+    // This also directs the following requests to a node that is not isolated.
+    let status = client.get_status().await?;
     match group {
-        Group::All => recover_leaderless_groups(client, request).await?,
+        Group::All => return recover_leaderless_groups(client, &status, request).await,
         Group::Directory => print_recovery(&client.recover_directory(request).await?)?,
         Group::Region(region) => print_recovery(&client.recover_region(region, request).await?)?,
     }
+    print_completion(is_dry_run)
+}
+
+fn print_completion(is_dry_run: bool) -> Result<()> {
     print_line(if is_dry_run {
         DRY_RUN_NOTICE
     } else {
@@ -40,8 +43,19 @@ pub async fn recover_group(
 }
 
 /// Prints one line per group. A failure does not prevent the recovery of the other groups.
-async fn recover_leaderless_groups(client: &Client, request: RecoveryRequest) -> Result<()> {
-    let status = client.get_status().await?;
+async fn recover_leaderless_groups(
+    client: &Client,
+    status: &ClusterStatus,
+    request: RecoveryRequest,
+) -> Result<()> {
+    let mut groups = status
+        .regions
+        .iter()
+        .map(|region| &region.group)
+        .chain([&status.directory]);
+    if groups.all(|group| group.leader.is_some()) {
+        return print_line("Every group has a leader; nothing was changed.");
+    }
     let mut failure_count = 0;
     let mut print_result = |name: &str, result: Result<RecoveryReport, ClientError>| match result {
         Ok(report) => print_line(format!("{name}: {}", report.risks.join(" "))),
@@ -51,14 +65,19 @@ async fn recover_leaderless_groups(client: &Client, request: RecoveryRequest) ->
         }
     };
     if status.directory.leader.is_none() {
-        print_result("directory", client.recover_directory(request).await)?;
+        print_result("directory", client.recover_directory(request.clone()).await)?;
     }
     let regions = status
         .regions
         .iter()
         .filter(|region| region.group.leader.is_none());
     let mut results = stream::iter(regions)
-        .map(async |region| (region.id, client.recover_region(region.id, request).await))
+        .map(async |region| {
+            (
+                region.id,
+                client.recover_region(region.id, request.clone()).await,
+            )
+        })
         .buffered(CONCURRENT_REQUEST_COUNT);
     while let Some((region, result)) = results.next().await {
         print_result(&format!("region {region}"), result)?;
@@ -67,7 +86,7 @@ async fn recover_leaderless_groups(client: &Client, request: RecoveryRequest) ->
         let message = format!("{failure_count} groups were not recovered; see `zinc-flux status`");
         return Err(Failure::Incomplete(message).into());
     }
-    Ok(())
+    print_completion(request.dry_run)
 }
 
 fn print_recovery(report: &RecoveryReport) -> Result<()> {

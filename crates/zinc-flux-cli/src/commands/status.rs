@@ -1,49 +1,39 @@
 //! `status`.
 
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use anyhow::Result;
-use zinc_flux_api::{ClusterStatus, GroupStatus, NodeState, NodeStatus};
+use zinc_flux_api::{
+    ClusterProblem, ClusterStatus, GroupState, NodeState, NodeStatus, RegionStatus, Severity,
+};
+use zinc_flux_client::NodeReachability;
 
 use super::audit::describe_audit;
 use crate::arguments::ReportArguments;
 use crate::output::{format_list, print_json, print_line, print_table};
 
 const MAX_LISTED_PROBLEM_COUNT: usize = 50;
+const LISTED_REGION_COUNT: usize = 5;
+
+/// What direct requests found out about the nodes that do not report.
+type Probes = BTreeMap<u32, NodeReachability>;
 
 pub async fn print_status(arguments: &ReportArguments) -> Result<()> {
-    let status = arguments.connection.create_client()?.get_status().await?;
+    let client = arguments.connection.create_client()?;
+    let status = client.get_status().await?;
     if arguments.json {
         return print_json(&status);
     }
+    let probes = client.probe_silent_nodes(&status).await;
     print_overview(&status)?;
-    let rows = status.nodes.iter().map(|node| {
-        let led_regions = status
-            .regions
-            .iter()
-            .filter(|region| region.group.leader == Some(node.id));
-        [
-            node.id.to_string(),
-            describe_node_state(node).to_owned(),
-            node.http_url.clone(),
-            format!("{:.1}%", node.tick_load * 100.0),
-            node.replica_count.to_string(),
-            format_list(led_regions.map(|region| region.id)),
-        ]
-    });
-    print_table(
-        &[
-            "NODE",
-            "STATE",
-            "URL",
-            "TICK LOAD",
-            "REPLICAS",
-            "LEADS REGIONS",
-        ],
-        rows,
-    )?;
-    let problems = list_problems(&status);
+    print_nodes(&status, &probes)?;
+    print_busiest_regions(&status)?;
+    let mut problems = list_probe_problems(&status, &probes);
+    problems.extend(status.problems);
     print_line(format!("\nProblems: {}", problems.len()))?;
     for problem in problems.iter().take(MAX_LISTED_PROBLEM_COUNT) {
-        print_line(format!("  {problem}"))?;
+        print_line(format!("  {}", describe_problem(problem)))?;
     }
     if problems.len() > MAX_LISTED_PROBLEM_COUNT {
         print_line("  --json lists the others.")?;
@@ -53,115 +43,186 @@ pub async fn print_status(arguments: &ReportArguments) -> Result<()> {
 
 fn print_overview(status: &ClusterStatus) -> Result<()> {
     let Some(world) = &status.world else {
-        // The directory's `blocked_cause` says whether other nodes may hold one.
+        // The problems say whether other nodes may hold one.
         return print_line("World: none on this node\n");
     };
-    let mut rates: Vec<_> = status
-        .regions
-        .iter()
-        .map(|region| region.tick_hz)
-        .filter(|&hz| hz > 0.0)
-        .collect();
-    rates.sort_by(|first, second| second.total_cmp(first));
-    let rate_counts: Vec<_> = rates
-        .chunk_by(f64::eq)
-        .map(|rates| format!("{} at {} Hz", rates.len(), rates[0]))
-        .collect();
     let creation_notice = if world.is_running {
         ""
     } else {
         "; its creation is incomplete"
     };
+    let directory = &status.directory;
     print_line(format!(
-        "World:       {:?}, ID {}{creation_notice}",
-        world.name, world.id
-    ))?;
-    print_line(format!(
-        "Quantities:  {}",
-        format_list(world.quantities.iter().map(|quantity| &quantity.name))
-    ))?;
-    print_line(format!(
-        "Regions:     {} ({})",
+        "World:       {:?}, ID {}{creation_notice}\n\
+         Quantities:  {}\n\
+         Regions:     {} ({})\n\
+         Directory:   leader {}, replicas {}\n\
+         Last audit:  {}\n",
+        world.name,
+        world.id,
+        format_list(world.quantities.iter().map(|quantity| &quantity.name)),
         world.region_count,
-        rate_counts.join(", ")
-    ))?;
-    let GroupStatus {
-        leader, replicas, ..
-    } = &status.directory;
-    print_line(format!(
-        "Directory:   leader {}, replicas {}",
-        format_list(leader),
-        format_list(replicas)
-    ))?;
-    print_line(format!(
-        "Last audit:  {}\n",
-        format_list(status.last_audit.iter().map(describe_audit))
+        summarize_rates(&status.regions),
+        format_list(directory.leader),
+        format_list(&directory.replicas),
+        describe_last_audit(status)
     ))
 }
 
-fn describe_node_state(node: &NodeStatus) -> &'static str {
-    match node.state {
-        _ if !node.is_live => "down",
-        NodeState::Draining => "draining",
-        NodeState::Removed => "removed",
-        NodeState::Active if node.is_ready => "ready",
-        NodeState::Active => "not ready",
+/// Counts the regions at each rate, and those that do not achieve theirs.
+fn summarize_rates(regions: &[RegionStatus]) -> String {
+    let mut regions: Vec<_> = regions.iter().collect();
+    regions.sort_by(|first, second| second.tick_hz.total_cmp(&first.tick_hz));
+    let mut counts: Vec<(String, usize)> = Vec::new();
+    for region in regions {
+        let label = match region.group.state {
+            _ if region.is_overloaded => format!("below {} Hz", region.tick_hz),
+            GroupState::Serving => format!("at {} Hz", region.tick_hz),
+            state => state.as_str().to_owned(),
+        };
+        match counts.iter_mut().rfind(|(other, _)| *other == label) {
+            Some((_, count)) => *count += 1,
+            None => counts.push((label, 1)),
+        }
+    }
+    let parts = counts
+        .iter()
+        .map(|(label, count)| format!("{count} {label}"));
+    parts.collect::<Vec<_>>().join(", ")
+}
+
+fn describe_last_audit(status: &ClusterStatus) -> String {
+    let Some(audit) = &status.last_audit else {
+        let is_known = status.directory.state == GroupState::Serving;
+        return if is_known { "-" } else { "unknown" }.to_owned();
+    };
+    let audit_time = UNIX_EPOCH + Duration::from_millis(audit.unix_time_ms);
+    let age = SystemTime::now().duration_since(audit_time);
+    let age_s = age.unwrap_or_default().as_secs();
+    format!("{}, {age_s} s ago", describe_audit(audit))
+}
+
+fn print_nodes(status: &ClusterStatus, probes: &Probes) -> Result<()> {
+    let rows = status.nodes.iter().map(|node| {
+        let led_regions = status
+            .regions
+            .iter()
+            .filter(|region| region.group.leader == Some(node.id));
+        [
+            node.id.to_string(),
+            describe_node_state(node, probes).to_owned(),
+            node.http_url.clone(),
+            format_list(node.is_live.then(|| format_percent(node.tick_load))),
+            format_list(node.is_live.then_some(node.replica_count)),
+            format_list(led_regions.map(|region| region.id)),
+        ]
+    });
+    let header = [
+        "NODE",
+        "STATE",
+        "URL",
+        "TICK LOAD",
+        "REPLICAS",
+        "LEADS REGIONS",
+    ];
+    print_table(&header, rows)
+}
+
+fn describe_node_state(node: &NodeStatus, probes: &Probes) -> &'static str {
+    match (probes.get(&node.id), node.state) {
+        (Some(NodeReachability::Stopped), _) => "down",
+        (Some(NodeReachability::Running), _) => "partitioned",
+        (Some(NodeReachability::Silent), _) => "unreachable",
+        (None, NodeState::Draining) => "draining",
+        (None, NodeState::Removed) => "removed",
+        (None, NodeState::Active) if !node.is_ready => "not ready",
+        (None, NodeState::Active) if node.is_overloaded => "overloaded",
+        (None, NodeState::Active) => "ready",
     }
 }
 
-/// Lists what needs an operator first, then what resolves by itself.
-fn list_problems(status: &ClusterStatus) -> Vec<String> {
-    let (mut blocking_problems, mut transient_problems) = (Vec::new(), Vec::new());
-    let groups = status.regions.iter().map(|region| &region.group);
-    let blocked_count = groups
-        .filter(|group| group.leader.is_none() && group.healthy_replica_count < 2)
-        .count();
-    if blocked_count > 1 && status.world.as_ref().is_some_and(|world| world.is_running) {
-        blocking_problems.push(format!(
-            "{blocked_count} regions have no quorum; if a node's data cannot return, run `zinc-flux region recover all --dry-run`"
-        ));
-    }
-    blocking_problems.extend(
-        status
-            .directory
-            .blocked_cause
-            .iter()
-            .map(|cause| format!("directory: {cause}")),
-    );
-    let is_degraded = |group: &GroupStatus| {
-        usize::from(group.healthy_replica_count) < group.target_replicas.len()
-    };
-    let degraded_regions: Vec<_> = status
-        .regions
-        .iter()
-        .filter(|region| is_degraded(&region.group))
-        .map(|region| region.id)
+/// Lists the overloaded regions with the highest load.
+fn print_busiest_regions(status: &ClusterStatus) -> Result<()> {
+    let mut regions: Vec<_> = (status.regions.iter())
+        .filter(|region| region.is_overloaded)
         .collect();
-    if is_degraded(&status.directory) {
-        transient_problems.push("directory: a replica is down or catching up".to_owned());
+    if regions.is_empty() {
+        return Ok(());
     }
-    if !degraded_regions.is_empty() {
-        transient_problems.push(format!(
-            "regions {}: a replica is down or catching up",
-            format_list(degraded_regions)
-        ));
-    }
-    for region in &status.regions {
-        blocking_problems.extend(
-            region
-                .group
-                .blocked_cause
-                .iter()
-                .map(|cause| format!("region {}: {cause}", region.id)),
-        );
-        for link in &region.degraded_links {
-            let problems = if link.is_halted {
-                &mut blocking_problems
-            } else {
-                &mut transient_problems
-            };
-            problems.push(format!("link {}->{}: {}", region.id, link.peer, link.cause));
-        }
-    }
-    [blocking_problems, transient_problems].concat()
+    regions.sort_by(|first, second| second.tick_load.total_cmp(&first.tick_load));
+    let rows = regions.iter().take(LISTED_REGION_COUNT).map(|region| {
+        [
+            region.id.to_string(),
+            format_list(region.group.leader),
+            region.tick_hz.to_string(),
+            format_achieved_rate(region),
+            format_percent(region.tick_load),
+        ]
+    });
+    print_line("")?;
+    let header = [
+        "OVERLOADED REGION",
+        "LEADER",
+        "HZ",
+        "ACHIEVED HZ",
+        "TICK LOAD",
+    ];
+    print_table(&header, rows)
+}
+
+/// Returns what this command knows and the observer cannot.
+fn list_probe_problems(status: &ClusterStatus, probes: &Probes) -> Vec<ClusterProblem> {
+    let list_nodes = |expected| -> Vec<u32> {
+        let probes = probes.iter().filter(|&(_, &actual)| actual == expected);
+        probes.map(|(&node, _)| node).collect()
+    };
+    let (running_nodes, stopped_nodes) = (
+        list_nodes(NodeReachability::Running),
+        list_nodes(NodeReachability::Stopped),
+    );
+    let (nodes, message) = if !running_nodes.is_empty() {
+        let message =
+            "running, but starting or partitioned; check the peer port and the node's log";
+        (running_nodes, message)
+    } else if status.is_partial && !probes.is_empty() && stopped_nodes.len() == probes.len() {
+        let message = "stopped, so their groups have no quorum; start them, or if their data cannot return, run `zinc-flux region recover all --dry-run`";
+        (stopped_nodes, message)
+    } else {
+        return Vec::new();
+    };
+    vec![ClusterProblem {
+        nodes,
+        ..ClusterProblem::new(Severity::Critical, message)
+    }]
+}
+
+fn describe_problem(problem: &ClusterProblem) -> String {
+    let links = (problem.links.iter()).map(|[region, peer]| format!("{region}->{peer}"));
+    let subjects = [
+        ("node", problem.nodes.len(), format_list(&problem.nodes)),
+        (
+            "region",
+            problem.regions.len(),
+            format_list(&problem.regions),
+        ),
+        ("link", problem.links.len(), format_list(links)),
+    ];
+    let prefix = subjects.map(|(noun, count, list)| match count {
+        0 => String::new(),
+        1 => format!("{noun} {list}: "),
+        _ => format!("{noun}s {list}: "),
+    });
+    prefix.concat() + &problem.message
+}
+
+pub fn format_achieved_rate(region: &RegionStatus) -> String {
+    format_list(region.achieved_tick_hz.map(|hz| match hz {
+        _ if hz == region.tick_hz => hz.to_string(),
+        1.0.. => format!("{hz:.1}"),
+        _ => format!("{hz:.4}"),
+    }))
+}
+
+pub fn format_percent(fraction: f64) -> String {
+    format!("{:.1}%", fraction * 100.0)
 }

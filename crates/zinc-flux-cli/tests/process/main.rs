@@ -7,5 +7,6 @@ mod harness;
 mod input_errors;
 mod lifecycle;
 mod operations;
+mod partitions;
 mod players;
 mod recovery;

@@ -15,6 +15,7 @@ use super::access::AccessMonitor;
 use super::executor::DirectiveExecutor;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, describe_group};
 use super::replica::{can_vote, summarize_replica};
+use super::tick_meter::TickMeter;
 use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
@@ -44,6 +45,7 @@ pub(super) struct Agent {
     pub access: AccessMonitor,
     cache: ViewCache,
     executor: DirectiveExecutor,
+    tick_meter: TickMeter,
     next_report_time: Duration,
     pending_report: Option<RequestId>,
     /// The whole views that peers have fetched, and when that count is reset.
@@ -63,6 +65,7 @@ impl Agent {
             access: AccessMonitor::default(),
             cache: ViewCache::new(context, node_values),
             executor: DirectiveExecutor::default(),
+            tick_meter: TickMeter::default(),
             next_report_time: context.now.monotonic,
             pending_report: None,
             shared_view_count: 0,
@@ -288,8 +291,13 @@ impl Agent {
                     is_reconfiguring: replica.is_reconfiguring,
                     reaches_all_voters: replica.reaches_all_voters,
                     status: regions.get_status(region),
+                    achieved_tick_hz: None,
                 });
             }
+        }
+        if self.has_started_regions {
+            self.tick_meter
+                .measure_rates(context, &mut report.led_groups);
         }
         report
     }

@@ -12,6 +12,7 @@ use zinc_flux_replication::NodeId;
 use super::Control;
 use super::observations::Observations;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
+use super::overview::build_status;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
@@ -59,7 +60,8 @@ impl Control {
         let cause = (view.world.is_none())
             .then(|| describe_missing_world(context.config.node_id, &survey))
             .flatten();
-        let mut status = collect_observations(survey).build_status(view);
+        let mut status = build_status(&collect_observations(survey), view, context.config.node_id);
+        status.is_partial |= cause.is_some();
         status.directory.blocked_cause = cause.or(status.directory.blocked_cause);
         self.finish_status(context, Ok(ControlResponse::Status(Arc::new(status))));
     }

@@ -12,10 +12,12 @@ mod handover_queue;
 mod inspection;
 mod observations;
 mod operation;
+mod overview;
 mod placement;
 mod protocol;
 mod recovery;
 mod replica;
+mod tick_meter;
 mod view_cache;
 
 use std::collections::BTreeMap;
@@ -31,7 +33,7 @@ use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult, Response};
 pub use crate::message::{
     AuditRecord, ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse,
-    CreationProgress, GroupOverview, Member, MemberState, NodeDescriptor, NodeOverview,
+    CreationProgress, GroupOverview, GroupState, Member, MemberState, NodeDescriptor, NodeOverview,
     RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, TokenRecord, WorldPlan,
     WorldSummary,
 };
@@ -178,11 +180,13 @@ impl Control {
                 group,
                 is_dry_run,
                 requires_quorum,
+                stopped_nodes,
             }) => {
                 let options = recovery::RecoveryOptions {
                     group,
                     is_dry_run,
                     requires_quorum,
+                    stopped_nodes,
                 };
                 self.begin_recovery(context, reply_to, options)
             }

@@ -6,16 +6,12 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::placement::is_same_node_set;
 use super::protocol::{describe_group, format_nodes};
 use crate::message::peer::{GroupReport, NodeReport};
-use crate::message::{
-    ClusterStatus, ClusterView, GroupOverview, NodeOverview, RegionOverview, RegionStatus,
-    ReplicaNodes,
-};
+use crate::message::{ClusterView, RegionStatus, ReplicaNodes};
 
 /// A node is live for this long after a report.
 pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -92,6 +88,11 @@ impl Observations {
         (self.now < observation.report_time + LIVENESS_TIMEOUT).then_some(&observation.report)
     }
 
+    pub fn count_live_members(&self, view: &ClusterView) -> usize {
+        let members = view.iter_members();
+        (members.filter(|&(node, _)| self.get_live_report(node).is_some())).count()
+    }
+
     pub fn get_led_groups(&self, node: NodeId) -> &[GroupId] {
         self.nodes
             .get(&node)
@@ -115,7 +116,7 @@ impl Observations {
         self.get_group_report(group)?.status.as_ref()
     }
 
-    /// Returns the time that a region spends in ticks, as a fraction of one core.
+    /// Returns the cores that a region's ticks need at the nominal rate.
     pub fn get_tick_load(&self, group: GroupId) -> f64 {
         self.get_region_status(group).map_or(0.0, |status| {
             status.tick_cost.as_secs_f64() * status.tick_rate.get_hz()
@@ -143,7 +144,7 @@ impl Observations {
         self.is_placed_on(group, nodes) && self.get_leader(group) == nodes.first().copied()
     }
 
-    fn get_voter_nodes<'a>(
+    pub fn get_voter_nodes<'a>(
         &'a self,
         group: GroupId,
         target_nodes: &'a ReplicaNodes,
@@ -182,103 +183,5 @@ impl Observations {
             }
         });
         blockers.collect()
-    }
-
-    pub fn build_status(&self, view: &ClusterView) -> ClusterStatus {
-        let mut leader_loads: FxHashMap<NodeId, (u32, f64)> = FxHashMap::default();
-        let regions = (0..).zip(&view.regions).map(|(id, placement)| {
-            let group = self.build_group_overview(GroupId(id), &placement.nodes, view);
-            if let Some(leader) = group.leader {
-                let (leader_count, tick_load) = leader_loads.entry(leader).or_default();
-                *leader_count += 1;
-                *tick_load += self.get_tick_load(GroupId(id));
-            }
-            let status = self.get_region_status(GroupId(id)).cloned();
-            RegionOverview {
-                id: RegionId(id),
-                group,
-                neighbors: placement.neighbors.clone(),
-                status,
-            }
-        });
-        let regions = regions.collect();
-        let nodes = view.iter_members().map(|(id, member)| {
-            let report = self.get_live_report(id);
-            let (leader_count, tick_load) = leader_loads.get(&id).copied().unwrap_or_default();
-            NodeOverview {
-                id,
-                member: member.clone(),
-                is_live: report.is_some(),
-                is_ready: report.is_some_and(|report| report.is_ready),
-                leader_count,
-                replica_count: report.map_or(0, |report| report.replica_count),
-                tick_load,
-            }
-        });
-        ClusterStatus {
-            world: view.world.clone(),
-            directory: self.build_group_overview(GroupId::DIRECTORY, &view.directory_nodes, view),
-            nodes: nodes.collect(),
-            regions,
-            last_audit: None,
-        }
-    }
-
-    fn build_group_overview(
-        &self,
-        group: GroupId,
-        target_nodes: &ReplicaNodes,
-        view: &ClusterView,
-    ) -> GroupOverview {
-        let leader = self.get_leader(group);
-        let voter_nodes = self.get_voter_nodes(group, target_nodes);
-        let unhealthy_nodes: Vec<_> = voter_nodes
-            .iter()
-            .copied()
-            .filter(|&node| !self.is_healthy(group, node))
-            .collect();
-        let healthy_count = voter_nodes.len() - unhealthy_nodes.len();
-        let blocked_cause = if let Err(error) = view.require_running() {
-            Some(error.to_string())
-        } else if healthy_count * 2 <= voter_nodes.len() {
-            Some(self.describe_lost_quorum(group, &unhealthy_nodes))
-        } else if leader.is_none() {
-            Some("no leader has reported; an election is in progress".to_owned())
-        } else {
-            let is_paused = self
-                .get_region_status(group)
-                .is_some_and(|status| status.is_paused);
-            is_paused.then(|| format!("paused after repeated physics failures; `zinc-flux region resume {group}` resumes it"))
-        };
-        GroupOverview {
-            leader,
-            replica_nodes: voter_nodes.clone(),
-            target_nodes: target_nodes.clone(),
-            healthy_replica_count: healthy_count as u8,
-            blocked_cause,
-        }
-    }
-
-    fn describe_lost_quorum(&self, group: GroupId, unhealthy_nodes: &[NodeId]) -> String {
-        let (lagging_nodes, silent_nodes): (Vec<_>, Vec<_>) = unhealthy_nodes
-            .iter()
-            .partition(|&&node| self.get_live_report(node).is_some());
-        let causes: Vec<_> = [
-            (silent_nodes, "are unreachable"),
-            (lagging_nodes, "wait to rejoin"),
-        ]
-        .into_iter()
-        .filter(|(nodes, _)| !nodes.is_empty())
-        .map(|(nodes, state)| format!("nodes {} {state}", format_nodes(nodes)))
-        .collect();
-        let argument = if group == GroupId::DIRECTORY {
-            "directory".to_owned()
-        } else {
-            group.to_string()
-        };
-        format!(
-            "no quorum: {}; if their data cannot return, run `zinc-flux region recover {argument} --dry-run`",
-            causes.join(" and ")
-        )
     }
 }

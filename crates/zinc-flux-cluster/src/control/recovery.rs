@@ -1,8 +1,10 @@
 //! Releases a group that has lost more replicas than the fault model allows, without the directory.
 //!
 //! Invariant: a recovery keeps the longest reachable log, and is refused while a quorum can vote.
-//! If the reachable replicas are a quorum that only waits to rejoin, no entry is discarded.
+//! If the reachable replicas are a quorum that only waits to rejoin, no entry is discarded. Otherwise
+//! every silent node must be declared stopped: behind a partition, any of them may run the group.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
@@ -24,11 +26,11 @@ use crate::request::ReplyTo;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The fields of [`RecoverGroup`](super::ControlRequest::RecoverGroup).
-#[derive(Clone, Copy)]
 pub(super) struct RecoveryOptions {
     pub group: GroupId,
     pub is_dry_run: bool,
     pub requires_quorum: bool,
+    pub stopped_nodes: Vec<NodeId>,
 }
 
 struct RecoveryPlan {
@@ -52,16 +54,13 @@ impl Control {
             )));
         }
         view.get_group_nodes(options.group)?;
-        let (nodes, purpose) = (
-            self.list_surveyed_nodes(context),
-            SurveyPurpose::RecoverGroup(reply_to, options),
-        );
+        let nodes = self.list_surveyed_nodes(context);
         self.operations.start_survey(
             context,
             &nodes,
             &PeerRequest::ProbeReplica(options.group),
             SURVEY_TIMEOUT,
-            purpose,
+            SurveyPurpose::RecoverGroup(reply_to, options),
         );
         Ok(None)
     }
@@ -73,7 +72,7 @@ impl Control {
         options: RecoveryOptions,
         survey: &SurveyResult,
     ) -> Outcome {
-        let plan = plan_recovery(self.agent.get_view(), options, survey)?;
+        let plan = plan_recovery(self.agent.get_view(), &options, survey)?;
         if options.is_dry_run {
             return Ok(Some(ControlResponse::Recovery(plan.report)));
         }
@@ -146,13 +145,10 @@ pub(super) fn confirm_recovery(report: RecoveryReport, survey: &SurveyResult) ->
 
 fn plan_recovery(
     view: &ClusterView,
-    RecoveryOptions {
-        group,
-        requires_quorum,
-        ..
-    }: RecoveryOptions,
+    options: &RecoveryOptions,
     survey: &SurveyResult,
 ) -> Result<RecoveryPlan, ControlError> {
+    let group = options.group;
     let name = describe_group(group);
     let replicas: Vec<_> = survey
         .iter_probes()
@@ -206,12 +202,13 @@ fn plan_recovery(
             recipients: voter_nodes,
         });
     }
-    if requires_quorum {
+    if options.requires_quorum {
         return Err(ControlError::Conflict(format!(
-            "{name} has no quorum without nodes {}, so its recovery may discard commits and needs --accept-data-loss",
+            "{name} needs nodes {} for a quorum; a recovery without them may discard commits, and needs --accept-data-loss",
             format_nodes(&lost_nodes)
         )));
     }
+    require_stopped_nodes(options, survey)?;
     view.get_member(survivor)?;
     let (last_log_id, nodes) = (
         newest.last_log_id,
@@ -228,6 +225,23 @@ fn plan_recovery(
         },
         recipients: vec![survivor],
     })
+}
+
+fn require_stopped_nodes(
+    options: &RecoveryOptions,
+    survey: &SurveyResult,
+) -> Result<(), ControlError> {
+    let undeclared_nodes: BTreeSet<_> = (survey.silent_nodes.iter())
+        .filter(|node| !options.stopped_nodes.contains(node))
+        .collect();
+    if undeclared_nodes.is_empty() {
+        return Ok(());
+    }
+    Err(ControlError::Conflict(format!(
+        "nodes {} are silent and may be running {} behind a network partition; once you have made sure that they are stopped or lost, list them in stopped_nodes (--stopped-nodes)",
+        format_nodes(undeclared_nodes),
+        describe_group(options.group)
+    )))
 }
 
 /// Returns whether `nodes` hold a majority of each voter set that `replica` knows.
@@ -286,7 +300,7 @@ fn list_risks(
             last_log_id.index
         ),
         format!(
-            "If nodes {nodes} are partitioned and not lost, they may still run the group. Empty their data directories before they return."
+            "Nodes {nodes} would run the discarded history again. Empty their data directories before they return."
         ),
     ];
     risks.extend(region.into_iter().flat_map(|region| &region.neighbors).map(|neighbor| {

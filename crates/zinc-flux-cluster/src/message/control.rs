@@ -71,6 +71,9 @@ pub enum ControlRequest {
         is_dry_run: bool,
         /// Whether to refuse unless a quorum is reachable, so that no entry is discarded.
         requires_quorum: bool,
+        /// The nodes that the caller knows to be stopped. No entry is discarded while any other
+        /// node is silent.
+        stopped_nodes: Vec<NodeId>,
     },
     /// Appends a quantity to the registry. Returns `Quantity`.
     AddQuantity {

@@ -81,6 +81,7 @@ pub(crate) struct GroupReport {
     pub reaches_all_voters: bool,
     /// `None` for the directory.
     pub status: Option<RegionStatus>,
+    pub achieved_tick_hz: Option<f64>,
 }
 
 /// The next step towards a group's intended placement, for its leader to execute.

@@ -22,6 +22,10 @@ pub struct ClusterStatus {
     pub regions: Vec<RegionOverview>,
     /// The latest audit, if the directory is reachable.
     pub last_audit: Option<AuditRecord>,
+    /// The node that collected the reports.
+    pub observer: NodeId,
+    /// Whether the observer reaches no majority of the members.
+    pub is_partial: bool,
 }
 
 /// The state of one node.
@@ -39,14 +43,37 @@ pub struct NodeOverview {
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.
     pub replica_count: u32,
-    /// The time that the node spends in ticks, as a fraction of one core.
+    /// The cores that the node's ticks need at their nominal rates.
     pub tick_load: f64,
+    /// Whether a region that the node leads is overloaded.
+    pub is_overloaded: bool,
+}
+
+/// Whether a replica group works, as far as the observer can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupState {
+    /// The group has a leader and a quorum.
+    Serving,
+    /// The group serves commands, but repeated physics failures have paused its ticks.
+    Paused,
+    /// The world's creation is incomplete.
+    Creating,
+    /// The group has a quorum, but no leader has reported.
+    Electing,
+    /// The group has no quorum.
+    Blocked,
+    /// A majority of the replicas is silent. They are down, or serve behind a network partition.
+    Unreachable,
+    /// The observer reaches too few nodes to tell.
+    Unknown,
 }
 
 /// The state of one replica group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupOverview {
-    /// The leader, if a live node claims to be it.
+    /// Whether the group works.
+    pub state: GroupState,
+    /// The leader, if a live node claims to be it and has a quorum.
     pub leader: Option<NodeId>,
     /// The nodes with a voting replica, as last reported.
     pub replica_nodes: ReplicaNodes,
@@ -54,7 +81,7 @@ pub struct GroupOverview {
     pub target_nodes: ReplicaNodes,
     /// The number of voting replicas that are live and have caught up.
     pub healthy_replica_count: u8,
-    /// Why the group cannot commit or tick, and the command that releases it.
+    /// Why `state` is not `Serving`, and the command that releases the group.
     pub blocked_cause: Option<String>,
 }
 
@@ -67,6 +94,12 @@ pub struct RegionOverview {
     pub group: GroupOverview,
     /// The regions that share a border with this one.
     pub neighbors: SmallVec<[RegionId; 6]>,
+    /// The measured tick rate, divided by the leader's `clock_rate`, once it is known.
+    pub achieved_tick_hz: Option<f64>,
+    /// Whether the region is serving, but ticks below 90% of its nominal rate.
+    pub is_overloaded: bool,
+    /// The cores that the region's ticks need at the nominal rate.
+    pub tick_load: f64,
     /// What the most recent leader reported: tick, rate, and throttled or halted links.
     pub status: Option<RegionStatus>,
 }

@@ -9,20 +9,26 @@ use zinc_flux_ledger::RegionId;
 use crate::harness::TestCluster;
 use crate::operator::start_world;
 
+fn build_request(group: GroupId, is_dry_run: bool, stopped_nodes: &[u32]) -> ControlRequest {
+    ControlRequest::RecoverGroup {
+        group,
+        is_dry_run,
+        requires_quorum: false,
+        stopped_nodes: stopped_nodes.iter().copied().map(NodeId).collect(),
+    }
+}
+
+/// Declares every unreachable node stopped.
 fn recover_group(
     cluster: &mut TestCluster,
     node: u32,
     group: GroupId,
     is_dry_run: bool,
 ) -> RecoveryReport {
-    match cluster.execute_control(
-        node,
-        ControlRequest::RecoverGroup {
-            group,
-            is_dry_run,
-            requires_quorum: false,
-        },
-    ) {
+    let running_nodes = cluster.list_reachable_nodes();
+    let mut stopped_nodes: Vec<_> = (0..cluster.nodes.len() as u32).collect();
+    stopped_nodes.retain(|node| !running_nodes.contains(node));
+    match cluster.execute_control(node, build_request(group, is_dry_run, &stopped_nodes)) {
         Ok(ControlResponse::Recovery(report)) if report.is_applied != is_dry_run => report,
         other => panic!("expected a recovery report: {other:?}"),
     }
@@ -32,15 +38,33 @@ fn recover_group(
 fn refuses_to_recover_a_group_that_has_a_quorum() {
     let mut cluster = start_world(3, 1);
     cluster.kill_node(0);
-    let request = ControlRequest::RecoverGroup {
-        group: GroupId(0),
-        is_dry_run: false,
-        requires_quorum: false,
-    };
     assert!(matches!(
-        cluster.expect_refusal(1, request),
+        cluster.expect_refusal(1, build_request(GroupId(0), false, &[0])),
         ControlError::Conflict(_)
     ));
+}
+
+#[test]
+fn refuses_to_discard_replicas_that_may_serve_behind_a_partition() {
+    // Node 2 is in the cluster's minority with 3 nodes, and in its majority with 5.
+    for node_count in [3, 5] {
+        let mut cluster = start_world(node_count, 1);
+        (0..2).for_each(|node| cluster.nodes[node].partition_index = 1);
+        cluster.run_for(Duration::from_secs(5));
+        for group in [GroupId(0), GroupId::DIRECTORY] {
+            for (is_dry_run, stopped_nodes, expected_text) in [
+                (true, &[][..], "nodes [0, 1] are silent"),
+                (false, &[], "nodes [0, 1] are silent"),
+                (false, &[0], "nodes [1] are silent"),
+            ] {
+                let request = build_request(group, is_dry_run, stopped_nodes);
+                let message = cluster.expect_refusal(2, request).to_string();
+                assert!(message.contains(expected_text), "{message}");
+            }
+        }
+        (0..2).for_each(|node| cluster.nodes[node].partition_index = 0);
+        cluster.assert_balanced(2);
+    }
 }
 
 #[test]
@@ -79,6 +103,7 @@ fn releases_a_rejoin_that_waits_for_a_lost_node() {
 fn restarts_regions_and_the_directory_from_one_replica() {
     let mut cluster = start_world(5, 1);
     cluster.assert_balanced(0);
+    let first_epoch = cluster.run_audit(0, false).result.epoch;
     cluster.run_for(Duration::from_secs(2));
     cluster.wipe_node(0);
     cluster.wipe_node(1);
@@ -92,5 +117,6 @@ fn restarts_regions_and_the_directory_from_one_replica() {
     recover_group(&mut cluster, 4, GroupId::DIRECTORY, false);
     cluster.wait_for_full_replication(4, 30);
     cluster.assert_balanced(4);
-    assert_eq!(cluster.run_audit(3, false).result.epoch, 3);
+    // The recovered directory has taken one audit by itself.
+    assert_eq!(cluster.run_audit(3, false).result.epoch, first_epoch + 3);
 }

@@ -219,11 +219,16 @@ async fn recover_group(simulation: &Simulation, group: GroupId) {
         return;
     }
     for _ in 0..MAX_RECOVERY_ATTEMPT_COUNT {
+        let stopped_nodes = (simulation.get_cluster().get_nodes().iter())
+            .filter(|node| node.get_core().is_none())
+            .map(|node| node.context.id)
+            .collect();
         let result = simulation
             .submit_control_request(ControlRequest::RecoverGroup {
                 group,
                 is_dry_run: false,
                 requires_quorum: false,
+                stopped_nodes,
             })
             .await;
         tracing::info!(?group, ?result, "recovery");

@@ -11,21 +11,36 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 const SECURITY_POLICY: &str = "default-src 'self'; connect-src *; img-src data:; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+macro_rules! embed_script {
+    ($name:literal) => {
+        (
+            concat!("/dashboard/", $name),
+            SCRIPT,
+            include_str!(concat!("../../dashboard/", $name)),
+        )
+    };
+}
+
 #[rustfmt::skip]
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: &[(&str, &str, &str)] = &[
     ("/", HTML, include_str!("../../dashboard/index.html")),
     ("/dashboard/style.css", CSS, include_str!("../../dashboard/style.css")),
-    ("/dashboard/api.js", SCRIPT, include_str!("../../dashboard/api.js")),
-    ("/dashboard/colors.js", SCRIPT, include_str!("../../dashboard/colors.js")),
-    ("/dashboard/main.js", SCRIPT, include_str!("../../dashboard/main.js")),
-    ("/dashboard/map.js", SCRIPT, include_str!("../../dashboard/map.js")),
-    ("/dashboard/panels.js", SCRIPT, include_str!("../../dashboard/panels.js")),
-    ("/dashboard/viewport.js", SCRIPT, include_str!("../../dashboard/viewport.js")),
+    embed_script!("api.js"),
+    embed_script!("colors.js"),
+    embed_script!("elements.js"),
+    embed_script!("format.js"),
+    embed_script!("gestures.js"),
+    embed_script!("health.js"),
+    embed_script!("main.js"),
+    embed_script!("map.js"),
+    embed_script!("panels.js"),
+    embed_script!("region.js"),
+    embed_script!("viewport.js"),
 ];
 
 pub(super) fn build_asset_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let mut router = Router::new();
-    for (path, content_type, text) in ASSETS {
+    for &(path, content_type, text) in ASSETS {
         let headers = [
             (CONTENT_TYPE, content_type),
             (CONTENT_SECURITY_POLICY, SECURITY_POLICY),

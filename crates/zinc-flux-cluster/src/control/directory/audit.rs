@@ -12,6 +12,7 @@ use zinc_flux_replication::{GroupId, encode_value};
 
 use crate::config::Now;
 use crate::context::Context;
+use crate::control::observations::Observations;
 use crate::message::{
     AnyRequest, AuditRecord, ClusterView, ControlResponse, Destination, RegionPeerRequest,
     RegionResponse, RequestError, RequestId, RequestResult, Response,
@@ -25,6 +26,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_BATCH_COUNT: usize = 32;
 const MIN_BATCH_LENGTH: usize = 32;
+/// The shortest time from an audit to one that a fault causes.
+const MIN_FAULT_AUDIT_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of violations and of missing regions that a stored record lists.
 const STORED_DETAIL_COUNT: usize = 16;
 
@@ -53,6 +56,11 @@ pub(super) struct AuditCoordinator {
     /// The result for `active_callers`, while its record is being committed.
     pending_record: Option<AuditRecord>,
     next_scheduled_time: Option<Duration>,
+    /// When the latest audit began.
+    last_start_time: Option<Duration>,
+    /// Whether no audit has completed since this leader began, or since the latest fault.
+    is_outdated: bool,
+    live_node_count: usize,
     /// Each region's latest report to this leader, for the check that counters never decrease.
     /// They are stored encoded, which takes about a sixth of the memory.
     previous_reports: FxHashMap<RegionId, Box<[u8]>>,
@@ -66,6 +74,9 @@ impl AuditCoordinator {
             collection: None,
             pending_record: None,
             next_scheduled_time: get_scheduled_time(context),
+            last_start_time: None,
+            is_outdated: true,
+            live_node_count: 0,
             previous_reports: FxHashMap::default(),
         }
     }
@@ -75,6 +86,30 @@ impl AuditCoordinator {
             (Some(_), _) => self.collection.as_ref()?.next_batch_time,
             (None, Some(_)) => Some(Duration::ZERO),
             (None, None) => self.next_scheduled_time,
+        }
+    }
+
+    /// Advances the scheduled audit after the world's start, a node's failure or return, or an
+    /// incomplete audit, as soon as every region has a leader.
+    pub fn watch_for_faults(
+        &mut self,
+        context: &Context,
+        view: &ClusterView,
+        observations: &Observations,
+    ) {
+        let live_node_count = observations.count_live_members(view);
+        self.is_outdated |= live_node_count != self.live_node_count;
+        self.live_node_count = live_node_count;
+        let has_leader = |(group, _)| observations.get_leader(group).is_some();
+        if self.is_outdated
+            && view.is_running()
+            && let Some(scheduled_time) = &mut self.next_scheduled_time
+            && view.iter_groups().all(has_leader)
+        {
+            let earliest_time = (self.last_start_time).map_or(context.now.monotonic, |time| {
+                time + MIN_FAULT_AUDIT_INTERVAL
+            });
+            *scheduled_time = earliest_time.min(*scheduled_time);
         }
     }
 
@@ -121,6 +156,8 @@ impl AuditCoordinator {
     }
 
     pub fn begin_collection(&mut self, context: &mut Context, epoch: u64, region_count: usize) {
+        (self.last_start_time, self.is_outdated) = (Some(context.now.monotonic), false);
+        self.next_scheduled_time = get_scheduled_time(context);
         self.collection = Some(Collection {
             epoch,
             start_time: context.now,
@@ -189,6 +226,7 @@ impl AuditCoordinator {
             collection.pending_requests.is_empty() && collection.next_batch_time.is_none()
         })?;
         let mut record = collection.into_record(context.now, view);
+        self.is_outdated |= !record.result.missing_regions.is_empty();
         self.pending_record = Some(record.clone());
         record.result.violations.truncate(STORED_DETAIL_COUNT);
         record.result.missing_regions.truncate(STORED_DETAIL_COUNT);

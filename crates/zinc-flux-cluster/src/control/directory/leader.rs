@@ -33,6 +33,7 @@ pub(super) struct DirectoryLeader {
     pub observations: Observations,
     pub audits: AuditCoordinator,
     pub scheduler: Scheduler,
+    pub start_time: Duration,
     /// The requests that are answered when the entry with this ID is applied.
     waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
     next_round_time: Duration,
@@ -51,6 +52,7 @@ impl DirectoryLeader {
             observations: Observations::default(),
             audits: AuditCoordinator::new(context),
             scheduler: Scheduler::new(now),
+            start_time: now,
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,
             round_count: 0,
@@ -123,6 +125,8 @@ impl DirectoryLeader {
                 },
             );
         }
+        self.audits
+            .watch_for_faults(context, view, &self.observations);
         self.round_count += 1;
         if self
             .round_count

@@ -8,6 +8,8 @@ use zinc_flux_replication::{GroupId, NodeId};
 use super::leader::{DirectoryLeader, propose_command};
 use super::state::{DirectoryCommand, DirectoryState};
 use crate::context::Context;
+use crate::control::observations::LIVENESS_TIMEOUT;
+use crate::control::overview::build_status;
 use crate::control::placement::{
     REPLICA_COUNT, Topology, choose_directory_nodes, form_replica_sets,
 };
@@ -62,10 +64,27 @@ impl DirectoryLeader {
             Public(ControlRequest::RevokeToken(ref name)) => {
                 DirectoryCommand::RevokeToken(name.clone())
             }
+            Peer(PeerRequest::GetStatus) => return self.report_status(context, state),
             _ => return self.build_response(state, &request).map(Some),
         };
         self.propose_for_request(context, reply_to, request, &command);
         Ok(None)
+    }
+
+    /// Refuses while a member may merely not have found this leader yet. The caller then asks the
+    /// members itself.
+    fn report_status(&self, context: &Context, state: &DirectoryState) -> Outcome {
+        let (view, observations) = (&state.view, &self.observations);
+        if observations.now < self.start_time + LIVENESS_TIMEOUT
+            && observations.count_live_members(view) < view.iter_members().count()
+        {
+            let message = "the directory's new leader awaits the nodes' reports";
+            return Err(ControlError::Unavailable(message.to_owned()));
+        }
+        Ok(Some(ControlResponse::Status(Arc::new(ClusterStatus {
+            last_audit: state.audits.back().cloned(),
+            ..build_status(observations, view, context.config.node_id)
+        }))))
     }
 
     /// Returns the response to a read, or to a request whose command has been applied.
@@ -89,13 +108,6 @@ impl DirectoryLeader {
                     is_running,
                     missing_regions,
                 })
-            }
-            Peer(PeerRequest::GetStatus) => {
-                let last_audit = state.audits.back().cloned();
-                ControlResponse::Status(Arc::new(ClusterStatus {
-                    last_audit,
-                    ..observations.build_status(view)
-                }))
             }
             Public(ControlRequest::GetWorldDefinition) => {
                 ControlResponse::WorldDefinition(Arc::new(state.build_definition()?))

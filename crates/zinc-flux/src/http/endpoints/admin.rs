@@ -143,6 +143,7 @@ async fn recover_group(
         group,
         is_dry_run: body.dry_run,
         requires_quorum: !body.accept_data_loss,
+        stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
     };
     expect_response!(ControlResponse::Recovery(report) = session.call_control(request).await?);
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {

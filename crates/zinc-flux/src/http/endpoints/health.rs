@@ -18,11 +18,12 @@ pub async fn check_liveness(State(server): State<Arc<ServerState>>) -> ApiResult
     Ok("ok\n")
 }
 
-/// Succeeds once the world runs and every replica of the node has rejoined and caught up.
+/// Succeeds once the world runs and the node's replicas have caught up, unless the node is isolated.
 #[utoipa::path(get, path = "/readyz", responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
 pub async fn check_readiness(State(server): State<Arc<ServerState>>) -> ApiResult<&'static str> {
     let now = server.node.get_time().monotonic;
-    if server.node.inspect_core(|core| core.get_access_status(now)) == AccessStatus::Removed {
+    let access_status = server.node.inspect_core(|core| core.get_access_status(now));
+    if access_status == AccessStatus::Removed {
         return Err(create_removal_error());
     }
     let response = server
@@ -32,6 +33,9 @@ pub async fn check_readiness(State(server): State<Arc<ServerState>>) -> ApiResul
     expect_response!(Response::Control(ControlResponse::Blockers(blockers)) = response);
     if !blockers.is_empty() {
         return Err(ApiError::from_unavailable(blockers.join("; ")));
+    }
+    if access_status == AccessStatus::Unconfirmed {
+        return Err(ApiError::from_unavailable("the node reaches no other node"));
     }
     Ok("ok\n")
 }

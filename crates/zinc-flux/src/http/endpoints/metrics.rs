@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
-use zinc_flux_api::{Audit, ClusterStatus, DegradedLink, RegionStatus};
+use zinc_flux_api::{Audit, ClusterStatus, DegradedLink, GroupState, RegionStatus};
 use zinc_flux_cluster::{CoreMetrics, GroupId};
 
 use super::audits::fetch_audits;
@@ -163,7 +163,7 @@ fn register_audit_metrics(registry: &mut Registry, audit: &Audit) {
         ("audit_epoch", "The epoch of the latest audit", audit.epoch),
         ("audit_timestamp_seconds", "When the latest audit began", audit.unix_time_ms / 1000),
         ("audit_violations", "Failed checks in the latest audit", audit.violation_count),
-        ("audit_missing_regions", "Regions without a report", audit.missing_regions.len() as u64),
+        ("audit_missing_regions", "Regions without a report, up to 16", audit.missing_regions.len() as u64),
     ]);
 }
 
@@ -191,16 +191,18 @@ fn register_cluster_metrics(registry: &mut Registry, status: &ClusterStatus) {
             ("cluster_regions", "Regions", status.regions.len() as u64),
             (
                 "cluster_blocked_regions",
-                "Regions that cannot commit or tick",
-                count_regions(|region| region.is_paused || region.group.blocked_cause.is_some()),
+                "Regions that are not known to commit and tick",
+                count_regions(|region| region.group.state != GroupState::Serving),
+            ),
+            (
+                "cluster_overloaded_regions",
+                "Regions that tick below 90% of their nominal rate",
+                count_regions(|region| region.is_overloaded),
             ),
             (
                 "cluster_under_replicated_regions",
                 "Regions with fewer healthy replicas than intended",
-                count_regions(|region| {
-                    usize::from(region.group.healthy_replica_count)
-                        < region.group.target_replicas.len()
-                }),
+                count_regions(|region| region.group.is_under_replicated()),
             ),
             (
                 "cluster_throttled_links",

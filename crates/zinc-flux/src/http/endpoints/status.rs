@@ -2,10 +2,11 @@
 
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    ClusterStatus, DegradedLink, GroupStatus, NodeState, NodeStatus, RegionList, RegionStatus,
+    ClusterStatus, DegradedLink, GroupState, GroupStatus, NodeState, NodeStatus, RegionList,
+    RegionStatus,
 };
 use zinc_flux_cluster::control::{
-    ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview, RegionOverview,
+    self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview, RegionOverview,
 };
 
 use super::audits::encode_audit;
@@ -31,7 +32,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
     let response = session.call_control(ControlRequest::GetStatus).await?;
     expect_response!(ControlResponse::Status(status) = response);
     let registry = Registry(status.world.as_ref().map_or(&[], |world| &world.quantities));
-    Ok(ClusterStatus {
+    let mut encoded_status = ClusterStatus {
         world: status
             .world
             .as_ref()
@@ -44,11 +45,25 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
             .map(|region| encode_region(registry, region))
             .collect(),
         last_audit: status.last_audit.as_ref().map(encode_audit),
-    })
+        observer: status.observer.0,
+        is_partial: status.is_partial,
+        problems: Vec::new(),
+    };
+    encoded_status.problems = encoded_status.list_problems();
+    Ok(encoded_status)
 }
 
 fn encode_group(group: &GroupOverview) -> GroupStatus {
     GroupStatus {
+        state: match group.state {
+            control::GroupState::Serving => GroupState::Serving,
+            control::GroupState::Paused => GroupState::Paused,
+            control::GroupState::Creating => GroupState::Creating,
+            control::GroupState::Electing => GroupState::Electing,
+            control::GroupState::Blocked => GroupState::Blocked,
+            control::GroupState::Unreachable => GroupState::Unreachable,
+            control::GroupState::Unknown => GroupState::Unknown,
+        },
         leader: group.leader.map(|node| node.0),
         replicas: encode_nodes(&group.replica_nodes),
         target_replicas: encode_nodes(&group.target_nodes),
@@ -78,6 +93,7 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         leader_count: node.leader_count,
         replica_count: node.replica_count,
         tick_load: node.tick_load,
+        is_overloaded: node.is_overloaded,
     }
 }
 
@@ -88,9 +104,12 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
         id: region.id.0,
         group: encode_group(&region.group),
         tick_hz: status.map_or(0.0, |status| status.tick_rate.get_hz()),
+        achieved_tick_hz: region.achieved_tick_hz,
+        is_overloaded: region.is_overloaded,
         tick: status.map_or(0, |status| status.tick),
         neighbors: region.neighbors.iter().map(|neighbor| neighbor.0).collect(),
         tick_cost_us: status.map_or(0, |status| status.tick_cost.as_micros() as u64),
+        tick_load: region.tick_load,
         account_count: status.map_or(0, |status| status.account_count),
         escrow_fraction: status.map_or(0.0, |status| status.escrow_fraction),
         is_paused: status.is_some_and(|status| status.is_paused),

@@ -1,0 +1,196 @@
+//! The problems that a status implies, for the command line and the dashboard.
+//!
+//! Invariant: a group in the state `unknown` is never reported as faulty.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{AuditVerdict, ClusterStatus, GroupState, NodeStatus, RegionStatus};
+
+/// How urgent a [`ClusterProblem`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// A part of the world may be unavailable or not conserved.
+    Critical,
+    /// The world runs, with less speed or redundancy.
+    Warning,
+}
+
+/// One cause, with everything that it affects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterProblem {
+    /// How urgent the problem is.
+    pub severity: Severity,
+    /// The cause and its remedy, for operators.
+    pub message: String,
+    /// The affected nodes.
+    pub nodes: Vec<u32>,
+    /// The affected regions.
+    pub regions: Vec<u32>,
+    /// The affected links, each as a region and its peer.
+    pub links: Vec<[u32; 2]>,
+}
+
+impl ClusterProblem {
+    /// Returns a problem that names no node, region or link.
+    pub fn new(severity: Severity, message: impl Into<String>) -> Self {
+        Self {
+            severity,
+            message: message.into(),
+            nodes: Vec::new(),
+            regions: Vec::new(),
+            links: Vec::new(),
+        }
+    }
+}
+
+impl ClusterStatus {
+    /// Derives [`problems`](Self::problems) from the other fields.
+    pub fn list_problems(&self) -> Vec<ClusterProblem> {
+        let mut problems = Vec::new();
+        if !self.world.as_ref().is_some_and(|world| world.is_running) {
+            let causes = self.directory.blocked_cause.iter();
+            problems.extend(causes.map(|cause| ClusterProblem::new(Severity::Critical, cause)));
+            return problems;
+        }
+        problems.extend(self.iter_audit_problems());
+        problems.extend(self.iter_node_problems());
+        problems.extend(self.find_directory_problem());
+        problems.extend(self.iter_region_problems());
+        problems.extend(self.iter_link_problems());
+        problems.sort_by_key(|problem| problem.severity);
+        problems
+    }
+
+    fn iter_audit_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        self.last_audit.iter().filter_map(|audit| {
+            let (severity, finding) = match audit.verdict {
+                AuditVerdict::Balanced => return None,
+                AuditVerdict::Incomplete => (Severity::Warning, "is incomplete".to_owned()),
+                AuditVerdict::Violation => (
+                    Severity::Critical,
+                    format!(
+                        "has violation_count {}: {}",
+                        audit.violation_count,
+                        audit.violations.first()?
+                    ),
+                ),
+            };
+            let message = format!("the audit at epoch {} {finding}", audit.epoch);
+            Some(ClusterProblem::new(severity, message))
+        })
+    }
+
+    fn iter_node_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let select_nodes = |severity, message: String, predicate: fn(&&NodeStatus) -> bool| {
+            let nodes: Vec<_> = (self.nodes.iter().filter(predicate))
+                .map(|node| node.id)
+                .collect();
+            (!nodes.is_empty()).then(|| ClusterProblem {
+                nodes,
+                ..ClusterProblem::new(severity, message)
+            })
+        };
+        let mut silence = format!("no report reaches node {}", self.observer);
+        let mut severity = Severity::Warning;
+        if self.is_partial {
+            silence += ", which is in a minority; they are down, or it is partitioned from them";
+            severity = Severity::Critical;
+        }
+        [
+            select_nodes(severity, silence, |node| !node.is_live),
+            select_nodes(Severity::Warning, "not ready".to_owned(), |node| {
+                node.is_live && !node.is_ready
+            }),
+        ]
+        .into_iter()
+        .flatten()
+    }
+
+    fn find_directory_problem(&self) -> Option<ClusterProblem> {
+        let (severity, cause) = match &self.directory.blocked_cause {
+            Some(cause) => (get_severity(self.directory.state), cause.as_str()),
+            None if self.directory.is_under_replicated() => (Severity::Warning, DEGRADED_MESSAGE),
+            None => return None,
+        };
+        Some(ClusterProblem::new(severity, format!("directory: {cause}")))
+    }
+
+    fn iter_region_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut regions_by_cause: BTreeMap<_, Vec<&RegionStatus>> = BTreeMap::new();
+        for region in &self.regions {
+            let group = &region.group;
+            let is_degraded = group.leader.is_some() && group.is_under_replicated();
+            let causes = [
+                summarize_state(group.state).map(|text| (get_severity(group.state), text, true)),
+                (region.is_overloaded).then_some((Severity::Warning, OVERLOAD_MESSAGE, false)),
+                is_degraded.then_some((Severity::Warning, DEGRADED_MESSAGE, false)),
+            ];
+            for cause in causes.into_iter().flatten() {
+                regions_by_cause.entry(cause).or_default().push(region);
+            }
+        }
+        let causes = regions_by_cause.into_iter();
+        causes.map(|((severity, summary, has_own_cause), regions)| {
+            let message = match regions[..] {
+                [region] if has_own_cause => region.group.blocked_cause.as_deref(),
+                _ => None,
+            };
+            ClusterProblem {
+                regions: regions.iter().map(|region| region.id).collect(),
+                ..ClusterProblem::new(severity, message.unwrap_or(summary))
+            }
+        })
+    }
+
+    fn iter_link_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut links_by_cause: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        // Without a leader, only a halt is certain to persist.
+        for region in &self.regions {
+            for link in &region.degraded_links {
+                let severity = match (link.is_halted, region.group.leader) {
+                    (true, _) => Severity::Critical,
+                    (false, Some(_)) => Severity::Warning,
+                    (false, None) => continue,
+                };
+                let links = links_by_cause.entry((severity, &link.cause)).or_default();
+                links.push([region.id, link.peer]);
+            }
+        }
+        (links_by_cause.into_iter()).map(|((severity, cause), links)| ClusterProblem {
+            links,
+            ..ClusterProblem::new(severity, cause)
+        })
+    }
+}
+
+const DEGRADED_MESSAGE: &str = "a replica is down or catching up";
+const OVERLOAD_MESSAGE: &str = "overloaded: ticks run below 90% of the nominal rate";
+
+fn get_severity(state: GroupState) -> Severity {
+    match state {
+        GroupState::Serving | GroupState::Electing => Severity::Warning,
+        _ => Severity::Critical,
+    }
+}
+
+/// Returns a cause that holds for every region in `state`.
+fn summarize_state(state: GroupState) -> Option<&'static str> {
+    Some(match state {
+        GroupState::Serving | GroupState::Creating => return None,
+        GroupState::Paused => {
+            "paused after repeated physics failures; `zinc-flux region resume ID` resumes each"
+        }
+        GroupState::Electing => "no leader has reported; an election may be in progress",
+        GroupState::Blocked => {
+            "no quorum; start the missing nodes, or if their data cannot return, run `zinc-flux region recover all --dry-run`"
+        }
+        GroupState::Unreachable => {
+            "unreachable: a majority of the replicas is silent; start or reconnect their nodes, or if their data cannot return, run `zinc-flux region recover ID --dry-run`"
+        }
+        GroupState::Unknown => "the state is unknown, because too few nodes report",
+    })
+}

@@ -1,0 +1,94 @@
+//! What operators are told, and may do, when they reach more nodes than one node does.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::json;
+use zinc_flux::{CertificateAuthority, NodeId};
+
+use crate::harness::{Cluster, FAST_REGION, wait_until};
+
+/// Restarts `node` with another authority, so that it serves HTTP but reaches no peer.
+fn isolate_node(cluster: &mut Cluster, node: usize) {
+    cluster.stop_nodes(&[node], Signal::TERM);
+    let authority = CertificateAuthority::generate().unwrap();
+    let issued = (authority.issue_certificate(NodeId(node as u32), "127.0.0.1")).unwrap();
+    for (name, contents) in [
+        ("ca.pem", authority.certificate_pem),
+        ("certificate.pem", issued.certificate_pem),
+        ("private-key.pem", issued.private_key_pem),
+    ] {
+        let path = format!("zinc-flux-data/config/node-{node}/{name}");
+        fs::write(cluster.workspace.get_path(&path), contents).unwrap();
+    }
+    cluster.restart_nodes(&[node]);
+}
+
+#[test]
+fn an_isolated_node_neither_reports_nor_recovers_a_live_majority() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let api = cluster.connect_api();
+    isolate_node(&mut cluster, 2);
+    let mut cluster_file = cluster.read_cluster_file();
+    cluster_file["nodes"] = json!([cluster_file["nodes"][2]]);
+    let workspace = &cluster.workspace;
+    fs::write(
+        workspace.get_path("isolated.json"),
+        cluster_file.to_string(),
+    )
+    .unwrap();
+
+    wait_until("the command finds the majority", || {
+        let output = workspace.run_command("status --cluster isolated.json");
+        assert!(
+            !output.contains("quorum") && !output.contains("recover"),
+            "{output}"
+        );
+        output.contains("partitioned  ") && output.contains("(1 at 60 Hz, 5 at 1 Hz, 3 at 0.1 Hz)")
+    });
+    assert_eq!(api.try_request(2, "/readyz", None).unwrap().0, 503);
+    for options in ["--dry-run", "--accept-data-loss --stopped-nodes 0,1"] {
+        let command = format!("region recover 5 {options} --cluster isolated.json");
+        workspace.assert_failure(&command, 2, "has a quorum and needs no recovery");
+    }
+    let output = workspace.run_command("region recover all --cluster isolated.json");
+    assert!(output.contains("nothing was changed"), "{output}");
+
+    // Now the majority is silent to the command too, as it is to an operator beside node 2.
+    (0..2).for_each(|node| cluster.signal_node(node, Signal::STOP));
+    let output = workspace.run_command("status --cluster isolated.json");
+    let recovery = workspace.try_command("region recover 5 --dry-run --cluster isolated.json");
+    (0..2).for_each(|node| cluster.signal_node(node, Signal::CONT));
+    assert!(
+        output.contains("(9 unknown)") && output.contains("Last audit:  unknown"),
+        "{output}"
+    );
+    assert!(
+        !output.contains("quorum") && !output.contains("recover"),
+        "{output}"
+    );
+    let message = String::from_utf8(recovery.stderr).unwrap();
+    assert!(message.contains("nodes [0, 1] are silent"), "{message}");
+    api.wait_for_tick(FAST_REGION);
+}
+
+#[test]
+fn a_recovery_from_one_replica_needs_each_other_node_stopped_or_declared() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    cluster.stop_nodes(&[0, 1], Signal::KILL);
+    wait_until("status names the recovery", || {
+        (cluster.workspace.run_command("status")).contains("nodes 0,1: stopped")
+    });
+    cluster.workspace.run_command("region recover 4 --dry-run");
+
+    // A listener that never answers stands for a lost machine.
+    let url = cluster.read_cluster_file()["nodes"][1]["http_url"].take();
+    let address = url.as_str().unwrap().trim_start_matches("http://");
+    let _listener = std::net::TcpListener::bind(address).unwrap();
+    let (workspace, command) = (&cluster.workspace, "region recover 4 --accept-data-loss");
+    workspace.assert_failure(command, 2, "nodes [1] are silent");
+    workspace.run_command(&format!("{command} --stopped-nodes 1"));
+    wait_until("the survivor leads the region", || {
+        workspace.run_json_command("status")["regions"][4]["leader"] == 2
+    });
+}

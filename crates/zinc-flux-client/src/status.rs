@@ -1,0 +1,136 @@
+//! The cluster's status, from a node that knows it.
+//!
+//! A node cannot tell stopped peers from a partition that isolates it. A client often can, because
+//! it reaches both sides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+use std::io;
+use std::time::Duration;
+
+use reqwest::Method;
+use tokio::task::JoinSet;
+use zinc_flux_api::{ClusterStatus, RegionStatus};
+
+use crate::routes::{NodeUrl, parse_node_url};
+use crate::transport::{ApiRequest, decode_json};
+use crate::{Client, ClientError};
+
+/// The number of further nodes that are asked after a partial status.
+const MAX_ALTERNATIVE_NODE_COUNT: usize = 8;
+/// A node without the directory needs 2 s for a status.
+const ALTERNATIVE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The result of a direct request to a node's HTTP API.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeReachability {
+    /// The node runs.
+    Running,
+    /// The node's machine refuses the connection, so the node does not run.
+    Stopped,
+    /// Nothing answers. The node may be lost, paused or partitioned.
+    Silent,
+}
+
+impl Client {
+    /// Returns the state of every node and region. It may lag.
+    ///
+    /// If the node that answers is in a minority, others are asked too. The one that reaches most
+    /// nodes provides the result, and receives further requests about the cluster.
+    pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
+        let mut status: ClusterStatus = self.transport.fetch_json(build_status_request()).await?;
+        if !status.is_partial {
+            return Ok(status);
+        }
+        let mut requests = JoinSet::new();
+        for url in self.select_alternative_urls(&status) {
+            let client = self.clone();
+            requests.spawn(async move { Some((client.fetch_status_from(&url).await?, url)) });
+        }
+        let rank_status = |status: &ClusterStatus| {
+            let live_nodes = status.nodes.iter().filter(|node| node.is_live);
+            (!status.is_partial, live_nodes.count())
+        };
+        while status.is_partial
+            && let Some(result) = requests.join_next().await
+        {
+            if let Ok(Some((alternative, url))) = result
+                && rank_status(&alternative) > rank_status(&status)
+            {
+                status = alternative;
+                self.transport.routes.lock().set_default_node(url);
+            }
+        }
+        Ok(status)
+    }
+
+    /// Returns the state of every region. It may lag.
+    pub async fn list_regions(&self) -> Result<Vec<RegionStatus>, ClientError> {
+        Ok(self.get_status().await?.regions)
+    }
+
+    /// Contacts each node that has not reported to the observer of `status`.
+    pub async fn probe_silent_nodes(
+        &self,
+        status: &ClusterStatus,
+    ) -> BTreeMap<u32, NodeReachability> {
+        let mut probes = JoinSet::new();
+        for node in status.nodes.iter().filter(|node| !node.is_live) {
+            let (client, id, url) = (self.clone(), node.id, node.http_url.clone());
+            probes.spawn(async move { (id, client.probe_url(&url).await) });
+        }
+        probes.join_all().await.into_iter().collect()
+    }
+
+    async fn probe_url(&self, url: &str) -> NodeReachability {
+        let config = &self.transport.config;
+        let is_configured = |url: &NodeUrl| parse_urls(&config.urls).any(|other| other == *url);
+        let url = parse_node_url(url).ok();
+        let Some(url) = url.filter(|url| config.routes_to_leaders || is_configured(url)) else {
+            return NodeReachability::Silent;
+        };
+        match self.transport.probe_node(&url, PROBE_TIMEOUT).await {
+            Ok(response) if response.status().is_success() => NodeReachability::Running,
+            // From this machine, an advertised URL may lead to another host.
+            Err(error) if is_connection_refused(&error) && is_configured(&url) => {
+                NodeReachability::Stopped
+            }
+            _ => NodeReachability::Silent,
+        }
+    }
+
+    /// Returns a random sample of the nodes that the observer of `status` does not reach.
+    fn select_alternative_urls(&self, status: &ClusterStatus) -> Vec<NodeUrl> {
+        let config = &self.transport.config;
+        let mut urls: BTreeSet<_> = parse_urls(&config.urls).collect();
+        for node in &status.nodes {
+            match parse_node_url(&node.http_url) {
+                Ok(url) if node.is_live => urls.remove(&url),
+                Ok(url) if config.routes_to_leaders => urls.insert(url),
+                _ => false,
+            };
+        }
+        fastrand::choose_multiple(urls, MAX_ALTERNATIVE_NODE_COUNT)
+    }
+
+    async fn fetch_status_from(&self, url: &str) -> Option<ClusterStatus> {
+        let request = build_status_request().with_timeout(ALTERNATIVE_TIMEOUT);
+        let response = self.transport.send_unmonitored(url, &request).await.ok()?;
+        decode_json(&response.error_for_status().ok()?.bytes().await.ok()?).ok()
+    }
+}
+
+fn build_status_request() -> ApiRequest {
+    ApiRequest::new(Method::GET, "/v1/status")
+}
+
+fn parse_urls(urls: &[String]) -> impl Iterator<Item = NodeUrl> {
+    urls.iter().filter_map(|url| parse_node_url(url).ok())
+}
+
+fn is_connection_refused(error: &(dyn Error + 'static)) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    kind == Some(io::ErrorKind::ConnectionRefused)
+        || error.source().is_some_and(is_connection_refused)
+}

@@ -1,0 +1,85 @@
+// The details of the selected region.
+
+/** @import {ApiClient, MapTile, Quantity, Region, World} from "./api.js" */
+import { createElement, createRegionButton, updateChildren } from "./elements.js";
+import { formatAmount, formatPercent, formatTickRate, UNKNOWN } from "./format.js";
+
+/** Samples of all quantities in one refresh. */
+const MAX_SAMPLE_COUNT = 50000;
+const HELP_TEXT =
+  "Click a region for details. Drag or use the arrow keys to pan; scroll, pinch or press + and − to zoom. " +
+  "Red: not serving. Gray: unknown. Orange corner: overloaded. Yellow border: a throttled or halted link.";
+
+/**
+ * Returns evenly spaced cells of every quantity, or undefined if `region` does not answer.
+ * @param {ApiClient} client
+ * @param {World} world
+ * @param {Region} region
+ * @returns {Promise<MapTile | undefined>}
+ */
+export async function sampleRegion(client, world, region) {
+  const resolution = Math.floor(Math.sqrt(MAX_SAMPLE_COUNT / world.quantities.length));
+  return (await client.sampleMap([region.id], undefined, resolution))[0];
+}
+
+/**
+ * @param {World} world
+ * @param {Region | undefined} region
+ * @param {MapTile | undefined} sample
+ */
+export function renderRegionDetails(world, region, sample) {
+  if (!region) return updateChildren("region-details", [createElement("p", [HELP_TEXT], "muted")]);
+  const heading = [
+    `Region ${region.id}`,
+    `leader ${region.leader ?? UNKNOWN}`,
+    `replicas ${region.replicas.join(", ")}`,
+    ...describeActivity(region),
+    "neighbors ",
+  ];
+  const cells = sample?.region === region.id && region.leader !== null ? sample.cells : {};
+  const amounts = world.quantities.map((quantity) =>
+    createElement("span", [
+      `${quantity.name}: ${describeAmounts(world, quantity, cells[quantity.name])}`,
+    ]),
+  );
+  const links = region.degraded_links.map(({ peer, cause, is_halted: isHalted }) =>
+    createElement(
+      "p",
+      ["Link to ", createRegionButton(peer), `: ${cause}`],
+      isHalted ? "critical" : "warning",
+    ),
+  );
+  updateChildren("region-details", [
+    createElement("p", [
+      heading.join(" · "),
+      ...region.neighbors.map((id) => createRegionButton(id)),
+    ]),
+    createElement("p", amounts, "toolbar"),
+    createElement("p", [region.blocked_cause ?? ""], "critical"),
+    ...links,
+  ]);
+}
+
+/** @param {Region} region */
+function describeActivity(region) {
+  if (region.leader === null) return [];
+  return [
+    `tick ${region.tick} at ${formatTickRate(region)}, ${region.tick_cost_us} µs each`,
+    `escrow use ${formatPercent(region.escrow_fraction)}`,
+    `${region.account_count} accounts`,
+  ];
+}
+
+/**
+ * @param {World} world
+ * @param {Quantity} quantity
+ * @param {string[] | undefined} samples
+ */
+function describeAmounts({ grid }, quantity, samples) {
+  if (!samples) return UNKNOWN;
+  const mean = samples.reduce((sum, sample) => sum + Number(sample), 0) / samples.length;
+  const { rectangle, uniform } = grid?.cells ?? {};
+  const cellCount = rectangle ? rectangle.width * rectangle.height : uniform?.cell_count;
+  const perCell = `${cellCount === samples.length ? "" : "about "}${formatAmount(mean, quantity)} per cell`;
+  return cellCount ? `${perCell}, ${formatAmount(mean * cellCount, quantity)} in all` : perCell;
+}
