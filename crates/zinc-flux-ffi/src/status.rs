@@ -104,7 +104,9 @@ impl From<CommandError> for Failure {
         let status = match error {
             CommandError::KeyReused { .. } => ZfStatus::KeyReused,
             CommandError::KeyExpired { .. } => ZfStatus::KeyExpired,
-            CommandError::KeyTableFull { .. } => ZfStatus::Unavailable,
+            CommandError::KeyTableFull { .. } | CommandError::AccountUnresolved { .. } => {
+                ZfStatus::Unavailable
+            }
             CommandError::InvalidSize { .. } | CommandError::KeyInFuture { .. } => {
                 ZfStatus::InvalidArgument
             }

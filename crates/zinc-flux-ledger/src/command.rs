@@ -16,7 +16,7 @@ use crate::{Account, AccountId, CommandKey, QuantityId, RegionId, StateEntry};
 pub enum Location {
     /// The cell with this index.
     Cell(u32),
-    /// The account with this ID. A credit creates it.
+    /// The account with this ID. A credit creates it, unless it exists in another region.
     Account(AccountId),
 }
 
@@ -211,7 +211,7 @@ pub enum Refusal {
     UnknownQuantity { quantity: QuantityId },
     #[error("account {account} is not in this region")]
     AccountNotFound { account: AccountId },
-    #[error("account {account} was carried to region {to_region}")]
+    #[error("account {account} is in region {to_region}, or on its way there")]
     AccountMoved {
         account: AccountId,
         to_region: RegionId,
@@ -264,6 +264,10 @@ pub enum CommandError {
     },
     #[error("the results of recent commands fill their limit of {max_bytes} bytes; retry later")]
     KeyTableFull { max_bytes: usize },
+    #[error(
+        "the region lacks account {account}, and the account registry has not answered yet; retry with the same key"
+    )]
+    AccountUnresolved { account: AccountId },
 }
 
 /// One committed command in a region's feed.
@@ -316,8 +320,21 @@ pub enum AccountLookup {
         to_region: RegionId,
         account: Account,
     },
-    /// The account was carried to `to_region`, which has credited it.
+    /// The account is in `to_region`, or on its way there from another region.
     Moved { to_region: RegionId },
-    /// The region has never held the account.
+    /// The region does not know the account. In the response to a request, no region holds it.
     Unknown,
+}
+
+/// Whether a region may create an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum ClaimStatus {
+    /// A command can create the account, until the region's leader changes or another region claims
+    /// the ID.
+    Claimed,
+    /// The account exists in `region`, or is on its way there.
+    Exists { region: RegionId },
+    /// The account registry has not answered. Retry later.
+    Unresolved,
 }

@@ -36,10 +36,10 @@ pub use exchange::{
     DeferrableRecord, FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame,
 };
 pub use ids::*;
-pub use leader::RegionLeader;
+pub use leader::{MissingAccount, RegionLeader};
 pub use state::{
-    AppliedRecord, Arrival, Cut, CutError, CutMarker, Direction, HaltCause, HistoryContext,
-    LinkCounters, LoggedColumn, ReceiverState, ReconcileError, Reconciliation, RecordError,
-    RegionState,
+    AccountPointer, AccountPresence, AccountTrace, AppliedRecord, Arrival, Cut, CutError,
+    CutMarker, Direction, HaltCause, HistoryContext, KnownAccount, LinkCounters, LoggedColumn,
+    ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
 };
 pub use tick::{Flux, OpenTick, SealedTick, SendSummary};

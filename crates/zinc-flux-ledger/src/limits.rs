@@ -25,8 +25,8 @@ pub const MAX_REASON_COUNT: usize = 1024;
 pub const MAX_OPERATION_COUNT: usize = 64;
 /// Accounts in a region.
 pub const MAX_ACCOUNT_COUNT: usize = 1 << 20;
-/// Accounts that have left a region and not returned. Further carries are refused.
-pub const MAX_DEPARTED_ACCOUNT_COUNT: usize = 1 << 24;
+/// Unused claims of account IDs that a region's leader is certain to retain.
+pub const MAX_CLAIM_COUNT: usize = 1 << 17;
 /// Non-zero balances in a region's accounts.
 pub const MAX_BALANCE_COUNT: usize = 1 << 24;
 /// Parcels arrive until a region's accounts, balances or state bytes reach this multiple of their

@@ -12,7 +12,7 @@ use crate::codec::{
 };
 use crate::state::{KeyClock, NumberSkip, Parcel};
 use crate::{
-    CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
+    AccountId, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
     ReceiverState, RegionState, TickRate,
 };
 
@@ -136,6 +136,8 @@ pub(crate) enum Event {
     },
     KeyClock(KeyClock),
     SkipNumbers(NumberSkip),
+    DropDepartures(Vec<AccountId>),
+    SetReportedRecoveryCount(u64),
 }
 
 impl<'a> Entry<'a> {

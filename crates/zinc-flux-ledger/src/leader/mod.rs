@@ -5,6 +5,7 @@
 //! conserving interior flow that awaits a field checkpoint. Neither is ever exposed as a
 //! [`RegionState`], so neither can reach a frame or a cut.
 
+mod accounts;
 mod administration;
 mod checkpoint;
 mod commands;
@@ -13,6 +14,8 @@ mod inbound;
 mod key_clock;
 mod prefetch;
 
+use accounts::AccountClaims;
+pub use accounts::MissingAccount;
 use bytes::Bytes;
 use checkpoint::FieldStatus;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, RecordArena};
@@ -97,6 +100,7 @@ pub struct RegionLeader {
     pub(crate) spare_output: Vec<u8>,
     sealed_records: RecordArena,
     pub(crate) undo_log: Vec<Undo>,
+    account_claims: AccountClaims,
     /// `None` until the first [`set_time`](Self::set_time).
     clock: Option<key_clock::LeaderClock>,
 }
@@ -128,6 +132,7 @@ impl RegionLeader {
             spare_output: Vec::new(),
             sealed_records: RecordArena::default(),
             undo_log: Vec::new(),
+            account_claims: AccountClaims::default(),
             clock: None,
         }
     }

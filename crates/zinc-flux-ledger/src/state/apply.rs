@@ -113,7 +113,7 @@ fn apply_entries(
                 feed_entry,
                 bytes,
             } => {
-                state.apply_command(fingerprint, &feed_entry, bytes)?;
+                state.apply_command(fingerprint, &feed_entry, bytes, reader.get_version())?;
                 summary.command_count += 1;
             }
             Entry::Event(event) => state.apply_event(*event, summary)?,
@@ -221,11 +221,12 @@ impl RegionState {
         fingerprint: u64,
         entry: &FeedEntry,
         bytes: &[u8],
+        format_version: u8,
     ) -> Result<(), RecordError> {
         let key = entry.command.key;
         (self.keys).apply_result(key, fingerprint, entry.tick, &entry.outcome);
         if matches!(entry.outcome, CommandOutcome::Applied { .. }) {
-            let mut execution = Execution::for_replica(self);
+            let mut execution = Execution::for_replica(self, format_version);
             execution
                 .execute_operations(&entry.command.operations)
                 .map_err(|(_, refusal)| refusal)?;
@@ -248,7 +249,12 @@ impl RegionState {
         let check_bound = |bound| check_field(bound <= MAX_ESCROW_BOUND, "bound", bound as usize);
         summary.has_configuration_change |= !matches!(
             event,
-            Event::Marker(_) | Event::Arrival { .. } | Event::KeyClock(_) | Event::SkipNumbers(_)
+            Event::Marker(_)
+                | Event::Arrival { .. }
+                | Event::KeyClock(_)
+                | Event::SkipNumbers(_)
+                | Event::DropDepartures(_)
+                | Event::SetReportedRecoveryCount(_)
         );
         match event {
             Event::Marker(marker) => {
@@ -258,6 +264,12 @@ impl RegionState {
             }
             Event::KeyClock(clock) => self.keys.advance_clock(clock),
             Event::SkipNumbers(skip) => self.skip_numbers(skip),
+            Event::DropDepartures(accounts) => {
+                for account in accounts {
+                    self.departures.remove(&account);
+                }
+            }
+            Event::SetReportedRecoveryCount(count) => self.reported_recovery_count = count,
             Event::SetTickRate(tick_rate) => self.tick_rate = tick_rate,
             Event::SetBound {
                 link,

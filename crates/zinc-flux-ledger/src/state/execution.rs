@@ -3,9 +3,12 @@
 //! Invariant: only the leader decides. It validates cell writes against live values, so a replica
 //! writes logged cells unchecked and relies on the record's balance check.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
 use super::{RegionState, Undo};
+use crate::codec::FORMAT_VERSION;
 use crate::limits::{
     MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_COMMAND_STATE_BYTES,
     MAX_REASON_COUNT, MAX_REGION_STATE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
@@ -81,11 +84,15 @@ impl Account {
     }
 }
 
+/// The IDs that a leader may create, each with the tick until whose end it is reserved, if it is.
+pub(crate) type Claims = BTreeMap<AccountId, Option<u64>>;
+
 /// The context in which operations run.
 pub(crate) struct Execution<'a> {
     state: &'a mut RegionState,
     live_columns: Option<&'a mut [Vec<u64>]>,
     undo_log: Option<&'a mut Vec<Undo>>,
+    format_version: u8,
 }
 
 impl<'a> Execution<'a> {
@@ -98,14 +105,16 @@ impl<'a> Execution<'a> {
             state,
             live_columns: Some(live_columns),
             undo_log: Some(undo_log),
+            format_version: FORMAT_VERSION,
         }
     }
 
-    pub fn for_replica(state: &'a mut RegionState) -> Self {
+    pub fn for_replica(state: &'a mut RegionState, format_version: u8) -> Self {
         Self {
             state,
             live_columns: None,
             undo_log: None,
+            format_version,
         }
     }
 
@@ -309,7 +318,7 @@ impl<'a> Execution<'a> {
     }
 
     fn carry_account(&mut self, account_id: AccountId, to_region: RegionId) -> Result<(), Refusal> {
-        let link = self.state.send_parcel(account_id, to_region)?;
+        let link = (self.state).send_parcel(account_id, to_region, self.format_version)?;
         self.record_undo(|| Undo::Carry { link });
         Ok(())
     }
@@ -400,8 +409,11 @@ impl RegionState {
     }
 
     fn explain_missing_account(&self, account: AccountId) -> Refusal {
-        match self.departures.get(account) {
-            Some(to_region) => Refusal::AccountMoved { account, to_region },
+        match self.departures.get(&account) {
+            Some(pointer) => Refusal::AccountMoved {
+                account,
+                to_region: pointer.region,
+            },
             None => Refusal::AccountNotFound { account },
         }
     }

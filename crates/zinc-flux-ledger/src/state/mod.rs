@@ -30,7 +30,8 @@ use bytes::Bytes;
 use columns::Columns;
 pub(crate) use columns::{find_wrap_bit, sum_values};
 pub use cut::{Cut, CutError, CutMarker};
-pub(crate) use execution::Execution;
+pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
+pub(crate) use execution::{Claims, Execution};
 pub use history::HistoryContext;
 pub(crate) use history::NumberSkip;
 pub(crate) use keys::KeyClock;
@@ -43,8 +44,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use undo::Undo;
 
 use crate::{
-    Account, AccountId, AccountLookup, ApplicationState, FeedPage, LinkId, QuantityDefinition,
-    QuantityId, RegionId, TickRate,
+    Account, AccountId, ApplicationState, FeedPage, LinkId, QuantityDefinition, QuantityId,
+    RegionId, TickRate,
 };
 
 /// The cumulative sources and sinks of one quantity with one reason.
@@ -72,8 +73,10 @@ pub struct RegionState {
     pub(crate) links: Vec<Link>,
     pub(crate) accounts: BTreeMap<AccountId, Account>,
     pub(crate) departures: departures::Departures,
+    reported_recovery_count: u64,
     pub(crate) application_state: ApplicationState,
-    /// The greatest version that any application state entry has had here.
+    /// At least the greatest version that any application state entry has had here. It also orders
+    /// carries.
     pub(crate) state_version: u64,
     pub(crate) state_bytes: usize,
     /// The number of non-zero balances in `accounts`.
@@ -188,32 +191,6 @@ impl RegionState {
     /// Returns the accounts that the region holds.
     pub fn get_accounts(&self) -> &BTreeMap<AccountId, Account> {
         &self.accounts
-    }
-
-    /// Returns the number of accounts that have left the region and not returned.
-    pub fn count_departed_accounts(&self) -> usize {
-        self.departures.account_count
-    }
-
-    /// Returns `account`, or where it went.
-    pub fn find_account(&self, account: AccountId) -> AccountLookup {
-        if let Some(contents) = self.accounts.get(&account) {
-            return AccountLookup::Present(contents.clone());
-        }
-        let Some(to_region) = self.departures.get(account) else {
-            return AccountLookup::Unknown;
-        };
-        let links = self.links.iter().filter(|link| link.peer == to_region);
-        match links
-            .flat_map(|link| &link.parcels)
-            .rfind(|parcel| parcel.account_id == account)
-        {
-            Some(parcel) => AccountLookup::InTransit {
-                to_region,
-                account: parcel.account.clone(),
-            },
-            None => AccountLookup::Moved { to_region },
-        }
     }
 
     /// Returns the region's own application state.

@@ -2,21 +2,22 @@
 //!
 //! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
 
+use super::departures::FORMAT_1_VERSION;
 use super::execution::{check_limit, measure_state};
 use super::{Parcel, RegionState, Undo};
 use crate::limits::{
-    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_DEPARTED_ACCOUNT_COUNT,
-    MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES,
+    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
+    MAX_STATE_KEY_BYTES,
 };
 use crate::record::Sign;
-use crate::{Account, AccountId, ApplicationState, Location, Refusal, RegionId};
+use crate::{Account, AccountId, AccountPointer, ApplicationState, Location, Refusal, RegionId};
 
 /// What an arrival replaced.
 pub(crate) struct ArrivalUndo {
     link: usize,
     parcel: Parcel,
     previous: Option<Account>,
-    destination: Option<RegionId>,
+    departure: Option<AccountPointer>,
     state_version: u64,
 }
 
@@ -26,6 +27,7 @@ impl RegionState {
         &mut self,
         account_id: AccountId,
         to_region: RegionId,
+        format_version: u8,
     ) -> Result<usize, Refusal> {
         let account = self.require_account(account_id)?;
         let link = usize::from(
@@ -39,22 +41,24 @@ impl RegionState {
         if !self.links[link].has_parcel_capacity(account) {
             return Err(Refusal::ParcelEscrowFull { to_region });
         }
-        check_limit(
-            "the departed account count",
-            self.departures.account_count + 1,
-            MAX_DEPARTED_ACCOUNT_COUNT,
-        )?;
         let account = self
             .replace_account(account_id, None)
             .expect("the account was found above");
-        self.departures.insert(account_id, to_region);
+        let mut version = FORMAT_1_VERSION;
+        if format_version > 1 {
+            self.state_version = self.state_version.saturating_add(1);
+            version = self.get_pointer_version();
+        }
+        let region = to_region;
+        (self.departures).insert(account_id, AccountPointer { region, version });
         self.links[link].push_parcel(account_id, account, self.state_version);
         Ok(link)
     }
 
     pub(super) fn revert_carry(&mut self, link: usize) {
         let parcel = self.links[link].pop_parcel();
-        self.departures.remove(parcel.account_id);
+        self.departures.remove(&parcel.account_id);
+        self.state_version = parcel.state_version - 1;
         self.replace_account(parcel.account_id, Some(parcel.account));
     }
 
@@ -82,7 +86,7 @@ impl RegionState {
             link,
             parcel: parcel.clone(),
             previous: self.replace_account(account_id, Some(merged)),
-            destination: self.departures.remove(account_id),
+            departure: self.departures.remove(&account_id),
             state_version: self.state_version,
         };
         self.state_version = self.state_version.max(parcel.state_version);
@@ -121,8 +125,8 @@ impl RegionState {
             .counters
             .count_parcel(&undo.parcel, Sign::Debit);
         self.replace_account(undo.parcel.account_id, undo.previous);
-        if let Some(to_region) = undo.destination {
-            self.departures.insert(undo.parcel.account_id, to_region);
+        if let Some(pointer) = undo.departure {
+            self.departures.insert(undo.parcel.account_id, pointer);
         }
         self.state_version = undo.state_version;
     }
@@ -170,7 +174,8 @@ mod tests {
     use super::super::execution::Execution;
     use super::*;
     use crate::{
-        LinkDefinition, Operation, QuantityDefinition, QuantityId, RegionDefinition, TickRate,
+        FORMAT_VERSION, LinkDefinition, Operation, QuantityDefinition, QuantityId,
+        RegionDefinition, TickRate,
     };
 
     const ORE: QuantityId = QuantityId(0);
@@ -201,7 +206,7 @@ mod tests {
             amount: 1,
             reason: "test".into(),
         };
-        let result = Execution::for_replica(state).execute_operations(&[source]);
+        let result = Execution::for_replica(state, FORMAT_VERSION).execute_operations(&[source]);
         result.map(drop).map_err(|(_, refusal)| refusal)
     }
 
@@ -215,28 +220,10 @@ mod tests {
             credit_account(&mut state, 2),
             Err(Refusal::LimitExceeded { .. })
         ));
-        state.send_parcel(AccountId(1), RegionId(1)).unwrap();
+        state
+            .send_parcel(AccountId(1), RegionId(1), FORMAT_VERSION)
+            .unwrap();
         credit_account(&mut state, 2).unwrap();
-    }
-
-    #[test]
-    fn full_departure_table_refuses_carries_until_an_account_returns() {
-        let mut state = create_state();
-        credit_account(&mut state, 1).unwrap();
-        credit_account(&mut state, 2).unwrap();
-        let link = state.send_parcel(AccountId(1), RegionId(1)).unwrap();
-        state.departures.account_count = MAX_DEPARTED_ACCOUNT_COUNT;
-        assert!(matches!(
-            state.send_parcel(AccountId(2), RegionId(1)),
-            Err(Refusal::LimitExceeded { .. })
-        ));
-        assert!(matches!(
-            credit_account(&mut state, 1),
-            Err(Refusal::AccountMoved { .. })
-        ));
-        let parcel = state.links[link].pop_parcel();
-        state.credit_parcel(link, &parcel).unwrap();
-        state.send_parcel(AccountId(2), RegionId(1)).unwrap();
     }
 
     #[test]
@@ -250,7 +237,9 @@ mod tests {
         ] {
             let mut state = create_state();
             credit_account(&mut state, 1).unwrap();
-            let link = state.send_parcel(AccountId(1), RegionId(1)).unwrap();
+            let link = state
+                .send_parcel(AccountId(1), RegionId(1), FORMAT_VERSION)
+                .unwrap();
             let parcel = state.links[link].pop_parcel();
             (state.balance_count, state.state_bytes) = (balance_count, state_bytes);
             assert_eq!(state.credit_parcel(link, &parcel).is_ok(), is_accepted);

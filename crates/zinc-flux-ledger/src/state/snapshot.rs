@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::dense_link::DenseLink;
+use super::departures::decode_departures;
 use super::execution::measure_state;
 use super::keys::KeyTable;
 use super::link::measure_parcel;
@@ -55,6 +56,7 @@ impl RegionState {
             state_version,
             accounts,
             departures: Default::default(),
+            reported_recovery_count: 0,
             application_state,
             state_bytes: 0,
             balance_count: 0,
@@ -126,6 +128,7 @@ impl RegionState {
         write_value(&self.links, &mut snapshot);
         write_value(&self.accounts, &mut snapshot);
         write_value(&self.departures, &mut snapshot);
+        write_value(&self.reported_recovery_count, &mut snapshot);
         write_value(&self.application_state, &mut snapshot);
         write_value(&self.state_version, &mut snapshot);
         write_value(&self.initial_totals, &mut snapshot);
@@ -157,7 +160,11 @@ impl RegionState {
             marker: reader.read_value()?,
             links: read_links(&mut reader)?,
             accounts: reader.read_value()?,
-            departures: reader.read_value()?,
+            departures: decode_departures(&mut reader)?,
+            reported_recovery_count: match reader.get_version() {
+                1 => 0,
+                _ => reader.read_value()?,
+            },
             application_state: reader.read_value()?,
             state_version: reader.read_value()?,
             initial_totals: reader.read_value()?,
@@ -195,6 +202,7 @@ impl RegionState {
         self.marker = CutMarker::default();
         self.cuts.clear();
         self.history.is_restored = true;
+        self.reported_recovery_count = 0;
     }
 
     /// Checks that the region stays within the size limits with `quantity_count` quantities.

@@ -113,10 +113,13 @@ pub struct Region {
 }
 
 impl Region {
+    /// There is no registry, so every leader has a claim on each ID up to `PLAYER`.
     pub fn new(state: RegionState, config: LedgerConfig) -> Self {
+        let mut leader = Box::new(RegionLeader::new(&state, config));
+        (0..=PLAYER.0).for_each(|id| leader.add_claim(AccountId(id), false));
         Self {
             exchange: LinkExchange::new(&state, config, 1),
-            leader: Some(Box::new(RegionLeader::new(&state, config))),
+            leader: Some(leader),
             uncommitted_records: VecDeque::new(),
             deferrable_records: VecDeque::new(),
             backlog: Vec::new(),

@@ -1,5 +1,6 @@
 //! Tests of regions and links through the public API, without replication or I/O.
 
+mod accounts;
 mod checkpoints;
 mod commands;
 mod cuts;

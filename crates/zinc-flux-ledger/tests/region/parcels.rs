@@ -148,6 +148,7 @@ fn parcel_escrow_is_bounded_by_count_and_by_bytes() {
         let mut world = World::create_pair();
         let carry_new_account = |world: &mut World, number: usize| {
             let account = AccountId(number as u64);
+            world.regions[0].get_leader().add_claim(account, false);
             let (key, value) = ("map".to_owned(), vec![0; value_bytes].into());
             let put = Operation::Put {
                 account: Some(account),

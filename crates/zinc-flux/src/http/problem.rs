@@ -104,6 +104,9 @@ impl From<CommandError> for ApiError {
             CommandError::InvalidSize { .. } => return Self::from_invalid(error),
             CommandError::KeyReused { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
             CommandError::KeyExpired { .. } => (StatusCode::GONE, "key_expired"),
+            CommandError::AccountUnresolved { .. } => {
+                (StatusCode::SERVICE_UNAVAILABLE, "account_unresolved")
+            }
             CommandError::KeyTableFull { .. } => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
             CommandError::KeyInFuture { .. } => (StatusCode::BAD_REQUEST, "key_in_future"),
         };

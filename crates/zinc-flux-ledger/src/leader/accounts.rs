@@ -1,0 +1,212 @@
+//! What a leader knows from the account registry.
+//!
+//! Invariant: a leader creates an account only under a claim. Claims are volatile, so they end with
+//! the term. A claim has no effect while the region holds the account or its forwarding record, and
+//! it is removed with that record, so it creates at most one account.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::RegionLeader;
+use crate::limits::MAX_CLAIM_COUNT;
+use crate::record::Event;
+use crate::state::Claims;
+use crate::{AccountId, AccountPointer, ClaimStatus, Command, Location, Operation, RegionId};
+
+/// An account that a command names, and that the region neither holds nor has claimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingAccount {
+    /// Whether a command would create the account.
+    pub needs_claim: bool,
+    /// The region's forwarding record, which proves that the account exists.
+    pub departure: Option<AccountPointer>,
+}
+
+#[derive(Default)]
+pub(super) struct AccountClaims {
+    pub claims: Claims,
+    /// By missing account, its region, or `None` if it does not exist.
+    locations: BTreeMap<AccountId, Option<RegionId>>,
+    /// The accounts for which the host's ticks await the registry.
+    tick_misses: BTreeMap<AccountId, MissingAccount>,
+}
+
+impl Operation {
+    /// Iterates over the accounts that the operation names, each with whether it would be created.
+    fn list_accounts(&self) -> impl Iterator<Item = (AccountId, bool)> + Clone {
+        let select_account = |location| match location {
+            Location::Account(account) => Some(account),
+            Location::Cell(_) => None,
+        };
+        let (required, created) = match *self {
+            Self::Move { from, to, .. } => (select_account(from), select_account(to)),
+            Self::Source { to, .. } => (None, select_account(to)),
+            Self::Sink { from, .. } => (select_account(from), None),
+            Self::Carry { account, .. } | Self::RequireAccount { account } => (Some(account), None),
+            Self::Get { account, .. } | Self::Delete { account, .. } => (account, None),
+            Self::Put { account, .. } => (None, account),
+        };
+        let required = required.map(|account| (account, false));
+        required
+            .into_iter()
+            .chain(created.map(|account| (account, true)))
+    }
+}
+
+impl Command {
+    /// Returns whether the first operation that names `account` would create it.
+    fn creates_account(&self, account: AccountId) -> bool {
+        (self.operations.iter().flat_map(Operation::list_accounts))
+            .find(|&(named_account, _)| named_account == account)
+            .is_some_and(|(_, is_created)| is_created)
+    }
+}
+
+impl RegionLeader {
+    /// Returns whether the region holds `account`, uncommitted changes included.
+    fn holds_account(&self, account: AccountId) -> bool {
+        self.logged.accounts.contains_key(&account)
+    }
+
+    /// Returns `None` if the region holds `account`, has claimed it or retains its parcel. A command
+    /// then needs nothing from the registry.
+    pub fn find_missing_account(
+        &self,
+        account: AccountId,
+        is_created: bool,
+    ) -> Option<MissingAccount> {
+        if self.holds_account(account) {
+            return None;
+        }
+        let departure = self.logged.departures.get(&account);
+        let is_known = match departure {
+            Some(pointer) => self.logged.find_parcel(account, pointer.region).is_some(),
+            None => self.account_claims.claims.contains_key(&account),
+        };
+        (!is_known).then_some(MissingAccount {
+            needs_claim: is_created && departure.is_none(),
+            departure: departure.copied(),
+        })
+    }
+
+    /// Adds the accounts that `command` lacks to `accounts`. Returns whether it lacks any. An invalid
+    /// command or a retry lacks none, because it is not executed.
+    pub fn collect_missing_accounts(
+        &mut self,
+        command: &Command,
+        accounts: &mut BTreeMap<AccountId, MissingAccount>,
+    ) -> bool {
+        let named_accounts = command.operations.iter().flat_map(Operation::list_accounts);
+        if named_accounts
+            .clone()
+            .all(|(account, _)| self.holds_account(account))
+            || command.validate().is_err()
+            || self.logged.keys.find_reply(command.key, 0) != Ok(None)
+        {
+            return false;
+        }
+        named_accounts.fold(false, |lacks_account, (account, _)| {
+            let missing = self.find_missing_account(account, command.creates_account(account));
+            if let Some(missing) = missing {
+                accounts.entry(account).or_insert(missing).needs_claim |= missing.needs_claim;
+            }
+            lacks_account || missing.is_some()
+        })
+    }
+
+    /// Lets a command create `account`. The caller must hold the registry's only grant for it.
+    /// A claim for the host is not revoked before the end of the next tick, which can thus use it.
+    /// While more than [`MAX_CLAIM_COUNT`] claims are unused, any of them may be dropped.
+    pub fn add_claim(&mut self, account: AccountId, is_for_host: bool) {
+        let claims = &mut self.account_claims.claims;
+        if claims.len() >= 2 * MAX_CLAIM_COUNT {
+            claims.retain(|account, _| !self.logged.accounts.contains_key(account));
+            while claims.len() > MAX_CLAIM_COUNT {
+                claims.pop_first();
+            }
+        }
+        claims.insert(account, is_for_host.then_some(self.logged.tick + 1));
+    }
+
+    /// Returns whether a command can create `account` here, and if not, why.
+    pub fn get_claim_status(&self, account: AccountId) -> ClaimStatus {
+        let held_region = self.holds_account(account).then_some(self.logged.id);
+        let known_region = self
+            .account_claims
+            .locations
+            .get(&account)
+            .copied()
+            .flatten();
+        let departure = self.logged.departures.get(&account);
+        match held_region
+            .or(known_region)
+            .or(departure.map(|pointer| pointer.region))
+        {
+            Some(region) => ClaimStatus::Exists { region },
+            None if self.account_claims.claims.contains_key(&account) => ClaimStatus::Claimed,
+            None => ClaimStatus::Unresolved,
+        }
+    }
+
+    /// Returns whether the claim of `account` is unused and awaits the host's next tick.
+    pub fn is_claim_reserved(&self, account: AccountId) -> bool {
+        let last_tick = self.account_claims.claims.get(&account).copied().flatten();
+        last_tick.is_some_and(|tick| self.logged.tick < tick) && !self.holds_account(account)
+    }
+
+    /// Removes the claim of `account`.
+    pub fn revoke_claim(&mut self, account: AccountId) {
+        self.account_claims.claims.remove(&account);
+    }
+
+    /// Removes the claims that `is_selected` accepts.
+    pub fn revoke_claims(&mut self, is_selected: impl Fn(AccountId) -> bool) {
+        (self.account_claims.claims).retain(|&account, _| !is_selected(account));
+    }
+
+    /// Makes commands that lack `account` name `region`, or with `None` report that it does not exist.
+    pub fn set_account_location(&mut self, account: AccountId, region: Option<RegionId>) {
+        self.account_claims.locations.insert(account, region);
+    }
+
+    /// Reverts [`set_account_location`](Self::set_account_location).
+    pub fn clear_account_location(&mut self, account: AccountId) {
+        self.account_claims.locations.remove(&account);
+    }
+
+    /// Removes the accounts for which commands have failed with `AccountUnresolved` inside ticks.
+    pub fn take_tick_misses(&mut self) -> BTreeMap<AccountId, MissingAccount> {
+        std::mem::take(&mut self.account_claims.tick_misses)
+    }
+
+    /// Returns whether [`take_tick_misses`](Self::take_tick_misses) has any.
+    pub fn has_tick_misses(&self) -> bool {
+        !self.account_claims.tick_misses.is_empty()
+    }
+
+    /// Drops the forwarding records that have the given versions, which the registry has committed.
+    pub fn drop_departures(&mut self, mut departures: Vec<(AccountId, u64)>) {
+        departures.retain(|(account, version)| {
+            (self.logged.departures.get(account)).is_some_and(|record| record.version == *version)
+        });
+        let accounts: Vec<_> = departures.into_iter().map(|(account, _)| account).collect();
+        for &account in &accounts {
+            self.revoke_claim(account);
+            self.clear_account_location(account);
+        }
+        if !accounts.is_empty() {
+            self.append_event(&Event::DropDepartures(accounts));
+        }
+    }
+
+    /// Adds an entry without effect. Its commit proves that no later leader existed at this call.
+    pub fn append_barrier(&mut self) {
+        self.append_event(&Event::DropDepartures(Vec::new()));
+    }
+
+    /// Records that the registry is being rebuilt because of this region's latest lossy recovery.
+    pub fn set_reported_recovery_count(&mut self, recovery_count: u64) {
+        self.append_event(&Event::SetReportedRecoveryCount(recovery_count));
+    }
+}
