@@ -45,3 +45,11 @@ The two listeners admitted 8,192 and 2,048 connections whatever the open file li
 connections took every descriptor, the log could not open its next segment, and the node stopped. The limits are now
 shares of the open file limit: a half for HTTP and an eighth for peer handshakes. A host can still take the rest, so
 a failed accept closes an unauthenticated connection, and the log extends its current segment while it cannot open another.
+
+## Damaged packets
+
+TLS protects the wire, but not the buffers at either end. Of 200 packets damaged before encryption, 124 stopped the
+receiver, because a follower logs an entry without decoding it and must stop when it cannot apply a committed one.
+Validating entries on receipt would decode each twice and still accept a changed amount. Each packet now ends with a
+CRC-32, which is checked before any of its messages. A message that is wrong under a valid checksum is outside the
+fault model; the `message` fuzz target found two panics for those, in the directory, which are now fatal errors.

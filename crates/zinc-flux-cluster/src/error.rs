@@ -37,4 +37,6 @@ pub enum FatalError {
         index: u64,
         source: RecordError,
     },
+    #[error("the directory's snapshot or entry at index {index} cannot be decoded: {source}")]
+    InvalidDirectory { index: u64, source: postcard::Error },
 }

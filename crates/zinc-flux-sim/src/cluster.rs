@@ -25,6 +25,9 @@ const MIN_PARALLEL_NODE_COUNT: usize = 16;
 /// Busy nodes have adjacent IDs, so larger tasks would leave most threads idle.
 const MAX_NODES_PER_TASK: usize = 2;
 
+/// Takes a packet's sender, receiver and contents.
+pub(crate) type PacketEditor = Box<dyn FnMut(NodeId, NodeId, &Bytes) -> Option<Bytes> + Send>;
+
 pub(crate) struct Cluster {
     pub environment: Environment,
     /// The true time since the start of the simulation.
@@ -33,8 +36,8 @@ pub(crate) struct Cluster {
     /// Observations that the executor has not yet passed on.
     pub observations: Vec<Observation>,
     pub coverage: Coverage,
-    /// If set, receives a copy of every delivered packet.
-    pub captured_packets: Option<Vec<Bytes>>,
+    /// If set, may precede each packet with a damaged copy.
+    pub packet_editor: Option<PacketEditor>,
     /// Indexed by node ID. Processes with a duplicated identity follow the regular nodes.
     nodes: Vec<Node>,
     /// Indexed like `nodes`.
@@ -53,7 +56,7 @@ impl Cluster {
             environment,
             observations: Vec::new(),
             coverage: Coverage::default(),
-            captured_packets: None,
+            packet_editor: None,
             nodes: Vec::new(),
             next_event_times: Vec::new(),
             duplicates: BTreeMap::new(),
@@ -107,14 +110,16 @@ impl Cluster {
     }
 
     pub fn deliver_input(&mut self, arrival: Duration, destination: NodeId, input: Input) {
-        if let (Some(packets), Input::Packet(_, packet)) = (&mut self.captured_packets, &input) {
-            packets.push(packet.clone());
-        }
         let duplicate = self
             .duplicates
             .get(&destination)
             .filter(|_| self.rng.bool());
         let index = duplicate.copied().unwrap_or(destination.0 as usize);
+        if let (Some(edit_packet), Input::Packet(peer, packet)) = (&mut self.packet_editor, &input)
+            && let Some(copy) = edit_packet(*peer, destination, packet)
+        {
+            self.nodes[index].push_input(arrival, Input::DamagedPacket(*peer, copy));
+        }
         self.nodes[index].push_input(arrival, input);
         self.next_event_times[index] = self.next_event_times[index].min(arrival);
     }

@@ -1,5 +1,6 @@
 //! Runs each fuzz target on a fixed sample of random inputs.
 
+use rayon::prelude::*;
 use zinc_flux_sim::fuzz;
 
 fn check_target(target: fn(&[u8])) {
@@ -14,9 +15,24 @@ fn check_target(target: fn(&[u8])) {
     }
 }
 
+/// Runs `target` on `input_count` clusters, whose counts of damaged packets must reach `min_copy_count`.
+fn check_cluster_target(target: fn(&[u8]) -> usize, input_count: u16, min_copy_count: usize) {
+    let run_input = |input: u16| {
+        let result = std::panic::catch_unwind(|| target(&input.to_le_bytes()));
+        result.unwrap_or_else(|_| panic!("input {input}"))
+    };
+    let copy_count: usize = (0..input_count).into_par_iter().map(run_input).sum();
+    assert!(copy_count >= min_copy_count, "copy_count {copy_count}");
+}
+
 #[test]
-fn packet_decoder_never_panics() {
-    check_target(fuzz::fuzz_packet);
+fn damaged_packets_change_nothing() {
+    check_cluster_target(fuzz::fuzz_packet, 10, 20_000);
+}
+
+#[test]
+fn damaged_messages_cause_no_panic() {
+    check_cluster_target(fuzz::fuzz_message, 100, 20_000);
 }
 
 #[test]

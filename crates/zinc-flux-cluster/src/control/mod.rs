@@ -149,8 +149,12 @@ impl Control {
         access.handle_message(context, view, peer, payload)
     }
 
-    pub(crate) fn handle_directory_event(&mut self, context: &mut Context, event: GroupEvent) {
-        self.directory.handle_event(context, event);
+    pub(crate) fn handle_directory_event(
+        &mut self,
+        context: &mut Context,
+        event: GroupEvent,
+    ) -> Result<(), crate::error::FatalError> {
+        self.directory.handle_event(context, event)
     }
 
     pub(crate) fn handle_request(

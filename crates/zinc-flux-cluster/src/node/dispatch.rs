@@ -56,7 +56,7 @@ impl NodeCore {
             };
             if group == GroupId::DIRECTORY {
                 self.control
-                    .handle_directory_event(&mut self.context, event);
+                    .handle_directory_event(&mut self.context, event)?;
             } else {
                 self.regions
                     .handle_event(&mut self.context, RegionId(group.0), event)?;

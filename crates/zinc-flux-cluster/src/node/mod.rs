@@ -12,7 +12,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_replication::{NodeId, RecoveryError, Replication, ReplicationConfig, split_packet};
+use zinc_flux_replication::{
+    NodeId, Outbox, RecoveryError, Replication, ReplicationConfig, split_packet,
+};
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
 use crate::account_lookup::AccountLocator;
@@ -88,6 +90,7 @@ impl NodeCore {
         from: NodeId,
         packet: Bytes,
     ) -> Result<(), PacketError> {
+        Outbox::verify_packet(&packet)?;
         if self.is_removed(from) {
             return Ok(());
         }

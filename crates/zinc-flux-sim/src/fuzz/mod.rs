@@ -3,19 +3,16 @@
 //! Invariant checked: no input makes a decoder panic. An input is a list of edits to a valid
 //! sample, so that a fuzzer reaches the inner fields without a stored corpus.
 
+mod packets;
 mod samples;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::{CoreConfig, NodeCore, Now};
-use zinc_flux_ledger::{
-    LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState, WorldId,
-};
-use zinc_flux_replication::NodeId;
-use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, decode_batch_payload};
+use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState};
+use zinc_flux_storage::decode_batch_payload;
 
-use samples::{LEDGER_SAMPLES, LOG_SAMPLE, PACKET_SAMPLES};
+pub use packets::{fuzz_message, fuzz_packet};
+use samples::{LEDGER_SAMPLES, LOG_SAMPLE};
 
 /// Selects a sample with the first two bytes of `input`, and returns it with the remaining bytes.
 fn select_sample<'a, T>(samples: &'a [T], input: &'a [u8]) -> (&'a T, &'a [u8]) {
@@ -44,25 +41,6 @@ fn apply_edits(sample: &[u8], edits: &[u8]) -> Vec<u8> {
         }
     }
     bytes
-}
-
-/// Passes a packet to an empty node.
-pub fn fuzz_packet(input: &[u8]) {
-    let (packet, edits) = select_sample(&PACKET_SAMPLES, input);
-    let (wal, _, recovered) = zinc_flux_storage::open(
-        Arc::new(SimulatedFileSystem::new()),
-        StorageConfig::new(0, 0),
-    )
-    .expect("an empty disk opens");
-    let mut core = NodeCore::new(
-        CoreConfig::new(WorldId(0), NodeId(0), 0),
-        wal,
-        recovered,
-        Now::default(),
-    )
-    .expect("an empty log is valid");
-    drop(core.handle_packet(Now::default(), NodeId(1), apply_edits(packet, edits).into()));
-    core.process(Now::default());
 }
 
 /// Passes a frame to a region's leader. If it is accepted, the next tick must still balance.

@@ -3,7 +3,6 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use zinc_flux_ledger::{
     AccountId, Command, CommandKey, CutMarker, LedgerConfig, LinkExchange, Location, OpenTick,
     Operation, QuantityId, RegionId, RegionLeader, RegionState,
@@ -13,8 +12,6 @@ use zinc_flux_workload::Plan;
 
 use crate::Scenario;
 
-pub(super) static PACKET_SAMPLES: LazyLock<Vec<Bytes>> =
-    LazyLock::new(|| Scenario::new(0).capture_packets());
 pub(super) static LEDGER_SAMPLES: LazyLock<LedgerSamples> = LazyLock::new(build_ledger_samples);
 pub(super) static LOG_SAMPLE: LazyLock<Vec<u8>> = LazyLock::new(build_log_sample);
 

@@ -43,6 +43,8 @@ pub(crate) type ReplySender = oneshot::Sender<RequestResult>;
 
 pub(crate) enum Input {
     Packet(NodeId, Bytes),
+    /// A packet that the node may reject.
+    DamagedPacket(NodeId, Bytes),
     Disconnected(NodeId),
     Request(Box<Request>, ReplySender),
 }

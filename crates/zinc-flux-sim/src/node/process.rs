@@ -196,6 +196,7 @@ impl Process {
                     ));
                 }
             }
+            Input::DamagedPacket(peer, packet) => drop(self.core.handle_packet(now, peer, packet)),
             Input::Disconnected(peer) => self.core.handle_peer_disconnected(now, peer),
             Input::Request(request, sender) => {
                 self.pending_replies

@@ -6,7 +6,6 @@ mod random_faults;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use zinc_flux_cluster::Tuning;
@@ -19,7 +18,7 @@ use zinc_flux_workload::{
     WorkloadError, check_history,
 };
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PacketEditor};
 use crate::node::{Environment, Node};
 use crate::simulation::Simulation;
 use crate::{Action, Coverage, SimulationOptions, tasks};
@@ -120,8 +119,16 @@ impl Scenario {
     /// # Panics
     /// If an assertion in a node fails.
     pub fn run(self) -> Result<Outcome, WorkloadError> {
+        self.run_with_editor(None)
+    }
+
+    pub(crate) fn run_with_editor(
+        self,
+        packet_editor: Option<PacketEditor>,
+    ) -> Result<Outcome, WorkloadError> {
         let plan = Arc::new(Plan::new(self.workload.clone())?);
-        let cluster = start_cluster(plan.clone(), self.options.clone(), self.spare_node_count);
+        let mut cluster = start_cluster(plan.clone(), self.options.clone(), self.spare_node_count);
+        cluster.packet_editor = packet_editor;
         let mut history = History::default();
         let record_observation = |observation| history.record(observation);
         let (coverage, trace_checksum) =
@@ -136,19 +143,22 @@ impl Scenario {
         })
     }
 
-    /// Runs the scenario and returns its packets.
-    pub(crate) fn capture_packets(self) -> Vec<Bytes> {
+    /// Runs the scenario for `duration`, and then passes its cluster to `inspect_cluster`.
+    pub(crate) fn run_prefix(
+        self,
+        packet_editor: PacketEditor,
+        duration: Duration,
+        inspect_cluster: impl FnOnce(&mut Cluster) + 'static,
+    ) {
         let plan = Arc::new(Plan::new(self.workload.clone()).expect("the workload is valid"));
         let mut cluster = start_cluster(plan, self.options.clone(), self.spare_node_count);
-        cluster.captured_packets = Some(Vec::new());
+        cluster.packet_editor = Some(packet_editor);
         Simulation::run_to_completion(cluster, drop, async move |simulation| {
-            self.run_phases(&simulation).await;
             simulation
-                .get_cluster()
-                .captured_packets
-                .take()
-                .unwrap_or_default()
-        })
+                .run_with_timeout(duration, self.run_phases(&simulation))
+                .await;
+            inspect_cluster(&mut simulation.get_cluster());
+        });
     }
 
     async fn run_phases(&self, simulation: &Simulation) {

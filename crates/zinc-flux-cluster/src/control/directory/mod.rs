@@ -17,6 +17,7 @@ use zinc_flux_replication::{GroupEvent, GroupId, encode_value};
 
 use crate::context::Context;
 use crate::control::protocol::send_outcome;
+use crate::error::FatalError;
 use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
 use leader::DirectoryLeader;
@@ -29,17 +30,24 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) {
+    pub fn handle_event(
+        &mut self,
+        context: &mut Context,
+        event: GroupEvent,
+    ) -> Result<(), FatalError> {
         match event {
-            GroupEvent::StateLoaded { data, .. } => {
-                self.state =
-                    postcard::from_bytes(&data).expect("a checksummed directory snapshot decodes");
+            GroupEvent::StateLoaded { index, data, .. } => {
+                self.state = postcard::from_bytes(&data)
+                    .map_err(|source| FatalError::InvalidDirectory { index, source })?;
                 // The directory needs nothing from the host.
                 context.replication.set_host_ready(GroupId::DIRECTORY, true);
             }
             GroupEvent::Committed { id, data, .. } => {
                 let command =
-                    postcard::from_bytes(&data).expect("a checksummed directory entry decodes");
+                    postcard::from_bytes(&data).map_err(|source| FatalError::InvalidDirectory {
+                        index: id.index,
+                        source,
+                    })?;
                 match &mut self.leader {
                     Some(leader) => leader.apply_command(context, &mut self.state, id, command),
                     // Only the leader has a caller that needs the refusal.
@@ -60,6 +68,7 @@ impl Directory {
             GroupEvent::ReplicaRemoved { .. } => self.state = DirectoryState::default(),
             _ => {}
         }
+        Ok(())
     }
 
     pub fn handle_request(
