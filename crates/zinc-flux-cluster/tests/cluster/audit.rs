@@ -24,7 +24,7 @@ fn download_region(cluster: &mut TestCluster, region: u32, epoch: u64) -> Option
 }
 
 /// Returns each region's state at a new cut, prepared for a restore.
-fn take_backup(cluster: &mut TestCluster) -> Vec<Bytes> {
+pub fn take_backup(cluster: &mut TestCluster) -> Vec<Bytes> {
     let result = cluster.run_audit(0, true).result;
     let snapshots = (0..result.region_count).map(|region| {
         let mut state = download_region(cluster, region, result.epoch).unwrap();

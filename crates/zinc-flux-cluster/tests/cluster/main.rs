@@ -9,6 +9,7 @@ mod failover;
 mod handover;
 mod harness;
 mod healing;
+mod history;
 mod operator;
 mod physics_failures;
 mod player;

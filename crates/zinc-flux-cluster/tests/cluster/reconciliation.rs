@@ -131,3 +131,21 @@ fn refuses_regions_without_a_common_border() {
         "region 2 is not a neighbor of region 0"
     );
 }
+
+#[test]
+fn an_error_does_not_reveal_an_uncommitted_reconciliation() {
+    let mut cluster = TestCluster::with_world(6, 4, 60.0);
+    halt_border(&mut cluster);
+    cluster.is_ticking = false;
+    cluster.run_for(Duration::from_millis(200));
+    (cluster.nodes.iter_mut()).for_each(|node| node.is_disk_stalled = true);
+    let request = RegionRequest::ReconcileLink {
+        peer: ROLLED_BACK_REGION,
+        is_dry_run: false,
+    };
+    let request = Request::Region(INTACT_REGION, request);
+    for id in [0, 1].map(|node| cluster.submit_request(node, request.clone())) {
+        let message = cluster.wait_for_response(id).unwrap_err().to_string();
+        assert!(!message.contains("another reconciliation"), "{message}");
+    }
+}

@@ -9,6 +9,7 @@ use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::StopMode;
 
+use super::keys::{check_keys, send_large_reads};
 use crate::FaultPath;
 use crate::node::{Node, PhysicsFault};
 use crate::simulation::Simulation;
@@ -36,6 +37,10 @@ pub enum Action {
     PanicPhysics(RegionId, Duration),
     /// Makes the next tick of the region's leader take the duration.
     HangPhysics(RegionId, Duration),
+    /// Sends this many reads of a large value, from a client whose clock is ahead by the duration.
+    SendLargeReads(RegionId, Duration, u32),
+    /// Sends commands for the duration, and checks that their keys are accepted and retained.
+    CheckKeys(RegionId, Duration),
 }
 
 impl Action {
@@ -70,6 +75,10 @@ impl Action {
                     escrow_bound: 1000,
                 },
             ),
+            Self::SendLargeReads(region, ahead, read_count) => {
+                send_large_reads(simulation, region, ahead, read_count).await
+            }
+            Self::CheckKeys(region, duration) => check_keys(simulation, region, duration).await,
             Self::JoinNode(node) => simulation
                 .get_cluster()
                 .update_node(node.0 as usize, Node::start_process),

@@ -4,6 +4,7 @@ mod actions;
 mod audits;
 mod creation;
 mod faults;
+mod keys;
 mod liveness;
 mod players;
 mod register;

@@ -14,6 +14,7 @@ use zinc_flux_ledger::{
     Command, CommandError, CommandKey, CommandOutcome, Operation, OperationOutput, RegionId,
 };
 
+use super::keys::send_until_answered;
 use crate::FaultPath;
 use crate::node::UNIX_ORIGIN;
 use crate::simulation::Simulation;
@@ -102,15 +103,9 @@ async fn execute_with_retries(
 ) -> Result<CommandOutcome, CommandError> {
     const RETRY_TIMEOUT: Duration = Duration::from_millis(200);
     loop {
-        let request = RegionRequest::ExecuteCommands(vec![command.clone()]);
-        let response = simulation.submit_region_request(simulation.choose_node(), region, request);
-        if let Some(Ok(RegionResponse::Commands(mut results))) =
-            simulation.run_with_timeout(RETRY_TIMEOUT, response).await
-        {
-            match results.remove(0) {
-                Err(CommandError::KeyInFuture { .. }) => {}
-                result => return result.map(|reply| reply.outcome),
-            }
+        match send_until_answered(simulation, region, &command, RETRY_TIMEOUT).await {
+            Err(CommandError::KeyInFuture { .. }) => {}
+            result => return result.map(|reply| reply.outcome),
         }
         simulation
             .sleep(Duration::from_millis(MAX_REQUEST_INTERVAL_MS))
