@@ -82,17 +82,29 @@ def test_a_batch_retries_only_commands_without_a_final_answer() -> None:
     ]
 
 
-def test_the_feed_reports_evicted_entries() -> None:
-    key = str(zf.generate_command_key())
+def create_page(sequence: int) -> dict[str, object]:
     entry = {
-        "sequence": 9,
+        "sequence": sequence,
         "unix_time_ms": 0,
         "tick": 0,
-        "key": key,
+        "key": str(zf.generate_command_key()),
         "caller": "",
         "operations": [],
     }
-    page = {"entries": [entry], "first_retained_sequence": 9, "last_sequence": 9}
+    return {"entries": [entry], "first_retained_sequence": sequence, "last_sequence": sequence}
+
+
+def test_the_feed_reports_discarded_entries_and_crosses_a_skipped_range() -> None:
+    page = create_page(900) | {"skipped_ranges": [{"first_sequence": 2, "last_sequence": 899}]}
+    with connect_to_mock([(200, page)] * 3) as client:
+        for position, valid_position in [(10, 1), (901, 900)]:
+            with pytest.raises(zf.FeedGapError, match=f"after {valid_position}$"):
+                list(client.iterate_feed(0, position))
+        assert [entry.sequence for entry in client.iterate_feed(0, 1)] == [900]
+
+
+def test_the_feed_reports_evicted_entries() -> None:
+    page = create_page(9)
     with connect_to_mock([(200, page), (200, page)]) as client:
         with pytest.raises(zf.FeedGapError, match="4 to 8"):
             list(client.iterate_feed(0, 3))

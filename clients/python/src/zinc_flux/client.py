@@ -184,15 +184,27 @@ class Client:
     ) -> Iterator[FeedEntry]:
         """Yields the commands after `after_sequence`, and with `follow` waits for further ones.
 
-        Raises `FeedGapError` at an entry that is no longer retained, unless `allow_gaps` is true.
+        Raises `FeedGapError` at an entry that is no longer retained, and if a restore or a recovery
+        has discarded the command at `after_sequence`, unless `allow_gaps` is true.
         """
         while True:
             page = self.read_feed(region, after_sequence)
+            skipped = page.find_skipped_range(after_sequence)
+            if skipped or after_sequence > page.last_sequence:
+                valid_sequence = skipped.first_sequence - 1 if skipped else page.last_sequence
+                if not allow_gaps:
+                    raise FeedGapError(
+                        f"command {after_sequence} is not in the history of region {region}: a "
+                        f"restore or a recovery has discarded any commands after {valid_sequence}"
+                    )
+                after_sequence = valid_sequence
             for entry in page.entries:
-                if entry.sequence != after_sequence + 1 and not allow_gaps:
+                skipped = page.find_skipped_range(after_sequence + 1)
+                expected_sequence = (skipped.last_sequence if skipped else after_sequence) + 1
+                if entry.sequence != expected_sequence and not allow_gaps:
                     raise FeedGapError(
                         f"region {region} no longer retains the sequence numbers "
-                        f"{after_sequence + 1} to {entry.sequence - 1}"
+                        f"{expected_sequence} to {entry.sequence - 1}"
                     )
                 after_sequence = entry.sequence
                 yield entry

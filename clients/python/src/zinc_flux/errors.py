@@ -40,4 +40,4 @@ class OutcomeUnknownError(ZincFluxError):
 
 
 class FeedGapError(ZincFluxError):
-    """The region no longer retains the next entry of its feed."""
+    """The region no longer retains the next entry of its feed, or has discarded the last one."""

@@ -101,12 +101,27 @@ class FeedEntry(BaseModel):
     refusal: str | None = None
 
 
+class SkippedRange(BaseModel):
+    """Sequence numbers that a feed skipped after a restore or a lossy recovery."""
+
+    first_sequence: int
+    last_sequence: int
+
+
 class FeedPage(BaseModel):
-    """A range of a region's feed. It has no gaps from `first_retained_sequence` on."""
+    """A range of a region's feed. No entry is evicted from `first_retained_sequence` on."""
 
     entries: list[FeedEntry]
     first_retained_sequence: int
     last_sequence: int
+    skipped_ranges: list[SkippedRange] = []
+
+    def find_skipped_range(self, sequence: int) -> SkippedRange | None:
+        """Returns the skipped range that holds `sequence`, if there is one."""
+        for skipped in self.skipped_ranges:
+            if skipped.first_sequence <= sequence <= skipped.last_sequence:
+                return skipped
+        return None
 
 
 class QuantityBalance(BaseModel):

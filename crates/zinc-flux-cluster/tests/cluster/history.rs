@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::control::ControlRequest;
-use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse};
+use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{Command, CommandOutcome, FeedPage, Operation, OperationOutput};
 use zinc_flux_storage::SimulatedFileSystem;
 
@@ -118,6 +118,7 @@ fn a_lossy_recovery_reuses_no_number_and_a_failover_skips_none() {
         group: GroupId(0),
         is_dry_run: false,
         requires_quorum: false,
+        stopped_nodes: vec![NodeId(0), NodeId(1)],
     };
     cluster.execute_control(4, request).unwrap();
     cluster.wait_for_ticks(5);
