@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use reqwest::Method;
 use tokio::task::JoinSet;
-use zinc_flux_api::{ClusterStatus, RegionStatus};
+use zinc_flux_api::{ClusterStatus, NodeStatus, RegionStatus};
 
 use crate::routes::{NodeUrl, parse_node_url};
 use crate::transport::{ApiRequest, decode_json};
 use crate::{Client, ClientError};
 
-/// The number of further nodes that are asked after a partial status.
+/// The number of further nodes that are asked after a late or partial status.
 const MAX_ALTERNATIVE_NODE_COUNT: usize = 8;
 /// A node without the directory needs 2 s for a status.
+const HEDGE_DELAY: Duration = Duration::from_millis(2500);
 const ALTERNATIVE_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -36,15 +37,27 @@ pub enum NodeReachability {
 impl Client {
     /// Returns the state of every node and region. It may lag.
     ///
-    /// If the node that answers is in a minority, others are asked too. The one that reaches most
+    /// If the first node is silent or in a minority, others are asked too. The one that reaches most
     /// nodes provides the result, and receives further requests about the cluster.
     pub async fn get_status(&self) -> Result<ClusterStatus, ClientError> {
-        let mut status: ClusterStatus = self.transport.fetch_json(build_status_request()).await?;
-        if !status.is_partial {
-            return Ok(status);
-        }
+        let hedged_request = async {
+            tokio::time::sleep(HEDGE_DELAY).await;
+            self.improve_status(None).await
+        };
+        let status: ClusterStatus = tokio::select! {
+            result = self.transport.fetch_json(build_status_request()) => result?,
+            Some(status) = hedged_request => return Ok(status),
+        };
+        Ok(match status.is_partial {
+            true => self.improve_status(Some(&status)).await.unwrap_or(status),
+            false => status,
+        })
+    }
+
+    /// Asks other nodes for a status that is better than `status`.
+    async fn improve_status(&self, status: Option<&ClusterStatus>) -> Option<ClusterStatus> {
         let mut requests = JoinSet::new();
-        for url in self.select_alternative_urls(&status) {
+        for url in self.select_alternative_urls(status.map_or(&[], |status| &status.nodes)) {
             let client = self.clone();
             requests.spawn(async move { Some((client.fetch_status_from(&url).await?, url)) });
         }
@@ -52,17 +65,18 @@ impl Client {
             let live_nodes = status.nodes.iter().filter(|node| node.is_live);
             (!status.is_partial, live_nodes.count())
         };
-        while status.is_partial
+        let mut best: Option<ClusterStatus> = None;
+        while best.as_ref().is_none_or(|best| best.is_partial)
             && let Some(result) = requests.join_next().await
         {
             if let Ok(Some((alternative, url))) = result
-                && rank_status(&alternative) > rank_status(&status)
+                && Some(rank_status(&alternative)) > best.as_ref().or(status).map(rank_status)
             {
-                status = alternative;
+                best = Some(alternative);
                 self.transport.routes.lock().set_default_node(url);
             }
         }
-        Ok(status)
+        best
     }
 
     /// Returns the state of every region. It may lag.
@@ -100,11 +114,11 @@ impl Client {
         }
     }
 
-    /// Returns a random sample of the nodes that the observer of `status` does not reach.
-    fn select_alternative_urls(&self, status: &ClusterStatus) -> Vec<NodeUrl> {
+    /// Returns a random sample of the known URLs, except those of the live ones of `nodes`.
+    fn select_alternative_urls(&self, nodes: &[NodeStatus]) -> Vec<NodeUrl> {
         let config = &self.transport.config;
         let mut urls: BTreeSet<_> = parse_urls(&config.urls).collect();
-        for node in &status.nodes {
+        for node in nodes {
             match parse_node_url(&node.http_url) {
                 Ok(url) if node.is_live => urls.remove(&url),
                 Ok(url) if config.routes_to_leaders => urls.insert(url),
