@@ -106,6 +106,9 @@ pub struct Tuning {
     /// Whether the node reports its tick latency, so that the directory moves its fast regions
     /// away when that is an outlier.
     pub avoid_slow_nodes: bool,
+    /// The longest time between a node's reports of moved accounts to the registry. A longer one
+    /// saves commits, and makes lookups follow more forwarding records.
+    pub location_report_interval_ms: u64,
 }
 
 impl Tuning {
@@ -137,6 +140,7 @@ impl Default for Tuning {
             busy_tick_count: 8,
             sync_merge_delay_us: 0,
             avoid_slow_nodes: true,
+            location_report_interval_ms: 20_000,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{NodeId, Outbox, REPLICATION_CHANNEL, Replication};
+use zinc_flux_replication::{GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication};
 
 use crate::clocks::PeerClocks;
 use crate::config::{CoreConfig, Now};
@@ -101,6 +101,14 @@ impl Context {
             });
             packet.extend(outbox.pop().into_iter().flat_map(|(_, message)| message));
         }
+    }
+
+    /// Returns whether a leader of `group` may act. A group that is still growing from one voter
+    /// would commit to one disk only.
+    pub(crate) fn is_replicated(&self, group: GroupId) -> bool {
+        let is_one_node_world = self.config.seed_peers.is_empty();
+        is_one_node_world
+            || (self.replication.get_route(group)).is_some_and(|route| route.voters.len() >= 2)
     }
 
     pub(crate) fn emit_event(&mut self, region: RegionId, kind: HostEventKind) {

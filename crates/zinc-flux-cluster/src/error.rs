@@ -3,6 +3,8 @@
 use zinc_flux_ledger::{DecodeError, FrameError, RecordError, RegionId};
 use zinc_flux_replication::{MessageError, NodeId};
 
+use crate::message::ShardId;
+
 /// Why a message was dropped, together with the rest of its packet.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
@@ -39,4 +41,12 @@ pub enum FatalError {
     },
     #[error("the directory's snapshot or entry at index {index} cannot be decoded: {source}")]
     InvalidDirectory { index: u64, source: postcard::Error },
+    #[error(
+        "the snapshot or entry at index {index} of registry shard {shard} cannot be decoded: {source}"
+    )]
+    InvalidShard {
+        shard: ShardId,
+        index: u64,
+        source: postcard::Error,
+    },
 }

@@ -4,7 +4,6 @@
 //! plane. Time, randomness, disk and network are inputs, so the same code runs in a real process
 //! and in the deterministic simulator.
 
-mod account_lookup;
 mod clocks;
 mod config;
 mod context;
@@ -16,6 +15,7 @@ mod message;
 mod metrics;
 mod node;
 mod region;
+mod registry;
 mod request;
 mod route;
 
@@ -25,10 +25,11 @@ pub use context::has_only_frames;
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
 pub use message::{
-    AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink, LinkDiscrepancy,
-    MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, ReconciliationReport, RegionRequest, RegionResponse, RegionStatus,
-    Request, RequestError, RequestId, RequestResult, Response,
+    AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink,
+    DuplicateAccount, LinkDiscrepancy, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
+    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, ReconciliationReport, RegionRequest,
+    RegionResponse, RegionStatus, Request, RequestError, RequestId, RequestResult, Response,
+    ShardId, ShardStatus,
 };
 pub use metrics::CoreMetrics;
 pub use node::NodeCore;

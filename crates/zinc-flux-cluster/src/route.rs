@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::world::MAX_REGION_COUNT;
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupId, NodeId};
 
@@ -124,8 +125,12 @@ impl RouteTable {
         self.get_route_mut(GroupId::DIRECTORY).placed_nodes = NodeList::from_slice(nodes);
     }
 
+    pub(crate) fn get_view(&self) -> &ClusterView {
+        &self.view
+    }
+
     /// Returns the size of the world, once it is known.
-    pub(crate) fn get_region_count(&self) -> Option<u32> {
+    fn get_region_count(&self) -> Option<u32> {
         self.view
             .world
             .is_some()
@@ -134,7 +139,7 @@ impl RouteTable {
 
     /// Whether `region` is known not to exist.
     pub(crate) fn is_unknown_region(&self, region: RegionId) -> bool {
-        region.0 >= self.get_region_count().unwrap_or(GroupId::DIRECTORY.0)
+        region.0 >= self.get_region_count().unwrap_or(MAX_REGION_COUNT as u32)
     }
 
     /// Returns the node that most likely leads `group`.

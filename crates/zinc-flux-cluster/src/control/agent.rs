@@ -23,8 +23,9 @@ use crate::message::peer::{GroupReport, NodeReport, PeerRequest, PeerResponse, R
 use crate::message::view_pages::{PageKey, ViewUpdate};
 use crate::message::{
     AnyRequest, ClusterView, ControlResponse, Destination, NodeDescriptor, RegionPeerRequest,
-    RequestError, RequestId,
+    RequestError, RequestId, ShardId, is_region_group,
 };
+use crate::registry::ShardHost;
 
 /// The time between two reports when nothing changes.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -122,7 +123,12 @@ impl Agent {
         self.next_report_time = context.now.monotonic;
     }
 
-    pub fn process(&mut self, context: &mut Context, regions: &mut dyn LocalRegions) {
+    pub fn process(
+        &mut self,
+        context: &mut Context,
+        regions: &mut dyn LocalRegions,
+        shards: &ShardHost,
+    ) {
         if !self.has_started_regions && self.cache.view.is_running() {
             self.has_started_regions = true;
             regions.start_world();
@@ -132,12 +138,17 @@ impl Agent {
             self.schedule_report(context);
         }
         if self.pending_report.is_none() && context.now.monotonic >= self.next_report_time {
-            self.send_report(context, regions);
+            self.send_report(context, regions, shards);
         }
     }
 
-    fn send_report(&mut self, context: &mut Context, regions: &dyn LocalRegions) {
-        let report = self.build_report(context, regions);
+    fn send_report(
+        &mut self,
+        context: &mut Context,
+        regions: &dyn LocalRegions,
+        shards: &ShardHost,
+    ) {
+        let report = self.build_report(context, regions, shards);
         self.add_missing_quantities(context, &report);
         let config = &context.config;
         let descriptor = Box::new(NodeDescriptor {
@@ -261,7 +272,12 @@ impl Agent {
         }
     }
 
-    pub fn build_report(&mut self, context: &Context, regions: &dyn LocalRegions) -> NodeReport {
+    pub fn build_report(
+        &mut self,
+        context: &Context,
+        regions: &dyn LocalRegions,
+        shards: &ShardHost,
+    ) -> NodeReport {
         let mut report = NodeReport {
             view_version: self.cache.view.version,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
@@ -276,7 +292,7 @@ impl Agent {
         groups.dedup();
         for group in groups {
             let replica = summarize_replica(context, group);
-            report.replica_count += u32::from(replica.is_some() && group != GroupId::DIRECTORY);
+            report.replica_count += u32::from(replica.is_some() && is_region_group(group));
             let Some(replica) = replica.filter(|replica| replica.can_vote) else {
                 report.lagging_groups.push(group);
                 continue;
@@ -290,6 +306,9 @@ impl Agent {
                     voter_nodes: replica.voter_nodes,
                     is_reconfiguring: replica.is_reconfiguring,
                     reaches_all_voters: replica.reaches_all_voters,
+                    shard_status: (ShardId::from_group(group)
+                        .and_then(|shard| shards.get_status(shard)))
+                    .map(Box::new),
                     status: regions.get_status(region),
                     achieved_tick_hz: None,
                 });

@@ -1,6 +1,6 @@
-//! Creates the first replica of the directory and of each region.
+//! Creates the first replica of the directory, of each region and of each registry shard.
 //!
-//! Invariant: a group is created only on an operator's request, and only after every node that could
+//! Invariant: a group is created only on an operator's request, or a shard on the directory's, and only after every node that could
 //! hold an earlier group of that ID has answered that it holds none. An empty disk alone therefore
 //! never starts a second copy of a region or of a world.
 
@@ -16,13 +16,14 @@ use super::directory::DirectoryState;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
 use super::placement::REPLICA_COUNT;
 use super::protocol::{DIRECTORY_LEADER, Outcome, format_nodes};
-use super::replica::summarize_replica;
+use super::replica::{log_refusal, summarize_replica};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
-use crate::message::peer::PeerRequest;
+use crate::message::peer::{Directive, PeerRequest, ShardPlan};
 use crate::message::{
     ClusterView, ControlError, ControlRequest, ControlResponse, Destination, WorldPlan,
 };
+use crate::registry::encode_empty_shard;
 use crate::request::ReplyTo;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(4);
@@ -181,6 +182,49 @@ impl Control {
             create_group(context, group, snapshot, view.get_group_nodes(group)?)?;
         }
         Ok(Some(ControlResponse::Done))
+    }
+
+    /// Probes the nodes of each shard that `directives` tell this node to create. The directory
+    /// repeats them until the shard exists.
+    pub(super) fn begin_shards(&mut self, context: &mut Context, directives: &[Directive]) {
+        for directive in directives {
+            if let Directive::CreateShard(plan) = directive
+                && !plan.nodes.is_empty()
+                && summarize_replica(context, plan.shard.get_group()).is_none()
+            {
+                let request = PeerRequest::ProbeReplica(plan.shard.get_group());
+                let purpose = SurveyPurpose::CreateShard(plan.clone());
+                (self.operations).start_survey(
+                    context,
+                    &plan.nodes,
+                    &request,
+                    STEP_TIMEOUT,
+                    purpose,
+                );
+            }
+        }
+    }
+
+    pub(super) fn finish_shard_survey(
+        &self,
+        context: &mut Context,
+        plan: &ShardPlan,
+        survey: &SurveyResult,
+    ) {
+        let placement = self.agent.get_view().shards.get(plan.shard.0 as usize);
+        if survey.silent_nodes.is_empty()
+            && survey
+                .iter_probes()
+                .all(|(_, probe)| probe.replica.is_none())
+            && placement.is_none_or(|placement| !placement.is_created)
+        {
+            let snapshot = encode_empty_shard(plan.shard_count);
+            log_refusal((context.replication).create_group(
+                plan.shard.get_group(),
+                snapshot,
+                &plan.nodes,
+            ));
+        }
     }
 
     pub(super) fn require_boot_id(

@@ -13,8 +13,8 @@ use super::placement::is_same_node_set;
 use super::replica::{log_refusal, summarize_replica};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
-use crate::message::ReplicaNodes;
 use crate::message::peer::Directive;
+use crate::message::{ReplicaNodes, is_region_group};
 
 const MAX_ACTIVE_CHANGE_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -52,12 +52,9 @@ impl DirectiveExecutor {
                     self.handovers.cancel_handover(group);
                     self.queued_changes.push_back((group, nodes));
                 }
-                Directive::TransferLeadership(GroupId::DIRECTORY, node) => {
-                    log_refusal(
-                        context
-                            .replication
-                            .hand_over_leadership(GroupId::DIRECTORY, Some(node)),
-                    );
+                Directive::CreateShard(_) => {}
+                Directive::TransferLeadership(group, node) if !is_region_group(group) => {
+                    log_refusal(context.replication.hand_over_leadership(group, Some(node)));
                 }
                 Directive::TransferLeadership(group, node) => {
                     self.handovers

@@ -34,9 +34,10 @@ use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult, 
 pub use crate::message::{
     AuditRecord, ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse,
     CreationProgress, GroupOverview, GroupState, Member, MemberState, NodeDescriptor, NodeOverview,
-    RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, TokenRecord, WorldPlan,
-    WorldSummary,
+    RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, ShardOverview, ShardPlacement,
+    TokenRecord, WorldPlan, WorldSummary,
 };
+use crate::registry::ShardHost;
 use crate::request::ReplyTo;
 pub use access::AccessStatus;
 use agent::Agent;
@@ -63,8 +64,13 @@ impl Control {
     }
 
     /// Runs the timers that are due.
-    pub(crate) fn process(&mut self, context: &mut Context, regions: &mut dyn LocalRegions) {
-        self.agent.process(context, regions);
+    pub(crate) fn process(
+        &mut self,
+        context: &mut Context,
+        regions: &mut dyn LocalRegions,
+        shards: &ShardHost,
+    ) {
+        self.agent.process(context, regions, shards);
         self.directory.process(context);
     }
 
@@ -161,6 +167,7 @@ impl Control {
         &mut self,
         context: &mut Context,
         regions: &mut dyn LocalRegions,
+        shards: &ShardHost,
         reply_to: ReplyTo,
         request: AnyControlRequest,
     ) {
@@ -204,7 +211,7 @@ impl Control {
                 Ok(Some(ControlResponse::Done))
             }
             Peer(PeerRequest::GetReport) => Ok(Some(
-                PeerResponse::Report(self.agent.build_report(context, regions)).into(),
+                PeerResponse::Report(self.agent.build_report(context, regions, shards)).into(),
             )),
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
@@ -244,7 +251,13 @@ impl Control {
             )),
         });
         match self.operations.take_continuation(id) {
-            None => self.agent.handle_response(context, id, result),
+            None => {
+                if let Ok(ControlResponse::Peer(PeerResponse::Directives(_, directives))) = &result
+                {
+                    self.begin_shards(context, directives);
+                }
+                self.agent.handle_response(context, id, result)
+            }
             Some(Continuation::PlaceWorld(reply_to, plan)) if result.is_ok() => {
                 self.place_world(context, reply_to, plan)
             }
@@ -270,6 +283,9 @@ impl Control {
         survey: SurveyResult,
     ) {
         let (reply_to, outcome) = match purpose {
+            SurveyPurpose::CreateShard(plan) => {
+                return self.finish_shard_survey(context, &plan, &survey);
+            }
             SurveyPurpose::BuildStatus => return self.finish_status_survey(context, survey),
             SurveyPurpose::CreateDirectory(reply_to, plan) => (
                 reply_to,

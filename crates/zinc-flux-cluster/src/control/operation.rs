@@ -15,7 +15,7 @@ use zinc_flux_replication::NodeId;
 use super::protocol::ControlResult;
 use super::recovery::RecoveryOptions;
 use crate::context::Context;
-use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe};
+use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
     AnyControlRequest, ControlResponse, Destination, RecoveryReport, RequestId, WorldPlan,
 };
@@ -33,6 +33,7 @@ pub(super) enum Continuation {
 pub(super) enum SurveyPurpose {
     CreateDirectory(ReplyTo, Arc<WorldPlan>),
     CreateRegion(ReplyTo, RegionId, Bytes),
+    CreateShard(ShardPlan),
     BuildStatus,
     CheckRestart(ReplyTo, NodeId),
     RecoverGroup(ReplyTo, RecoveryOptions),

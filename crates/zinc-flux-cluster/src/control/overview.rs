@@ -11,7 +11,7 @@ use super::observations::Observations;
 use super::protocol::format_nodes;
 use crate::message::{
     ClusterStatus, ClusterView, GroupOverview, GroupState, NodeOverview, RegionOverview,
-    RegionPlacement, ReplicaNodes,
+    RegionPlacement, ReplicaNodes, ShardId, ShardOverview, ShardPlacement,
 };
 
 /// A region that achieves a smaller share of its nominal tick rate is overloaded.
@@ -55,6 +55,9 @@ pub(super) fn build_status(
         directory: builder.build_group(GroupId::DIRECTORY, &view.directory_nodes),
         nodes: builder.build_nodes(&regions),
         regions,
+        shards: (view.iter_shards())
+            .map(|(shard, placement)| builder.build_shard(shard, placement))
+            .collect(),
         last_audit: None,
         observer,
         is_partial: builder.is_partial(),
@@ -114,6 +117,14 @@ impl StatusBuilder<'_> {
         }
     }
 
+    fn build_shard(&self, shard: ShardId, placement: &ShardPlacement) -> ShardOverview {
+        let report = self.observations.get_group_report(shard.get_group());
+        ShardOverview {
+            group: self.build_group(shard.get_group(), &placement.nodes),
+            status: report.and_then(|report| report.shard_status.as_deref().cloned()),
+        }
+    }
+
     fn build_group(&self, group: GroupId, target_nodes: &ReplicaNodes) -> GroupOverview {
         let observations = self.observations;
         let voter_nodes = observations.get_voter_nodes(group, target_nodes);
@@ -155,9 +166,10 @@ impl StatusBuilder<'_> {
         lagging_nodes: &[NodeId],
     ) -> Option<String> {
         let describe_recovery = || {
-            let argument = match group {
-                GroupId::DIRECTORY => "directory".to_owned(),
-                _ => group.to_string(),
+            let argument = match (group, ShardId::from_group(group)) {
+                (GroupId::DIRECTORY, _) => "directory".to_owned(),
+                (_, Some(shard)) => format!("registry-{shard}"),
+                (_, None) => group.to_string(),
             };
             format!(
                 "if their data cannot return, run `zinc-flux region recover {argument} --dry-run`"

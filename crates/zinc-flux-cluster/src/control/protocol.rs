@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::message::peer::PeerRequest;
 use crate::message::{
     AnyControlRequest, AnyRequest, ControlError, ControlResponse, Destination, RequestError,
-    RequestId, Response,
+    RequestId, Response, ShardId,
 };
 use crate::request::ReplyTo;
 
@@ -56,6 +56,8 @@ impl Context {
 pub(super) fn describe_group(group: GroupId) -> String {
     if group == GroupId::DIRECTORY {
         "the directory".to_owned()
+    } else if let Some(shard) = ShardId::from_group(group) {
+        format!("registry shard {shard}")
     } else {
         format!("region {group}")
     }

@@ -18,7 +18,7 @@ use super::replica::{holds_voter, summarize_replica};
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaSummary};
 use crate::message::{
-    ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes,
+    ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes, ShardId,
 };
 use crate::request::ReplyTo;
 
@@ -291,6 +291,8 @@ fn list_risks(
     let region = view.regions.get(group.0 as usize);
     let contents = if region.is_some() {
         "acknowledged commands and transfers"
+    } else if ShardId::from_group(group).is_some() {
+        "locations of accounts, which the shard then reads from the regions again"
     } else {
         "changes to tokens, quantities and membership"
     };

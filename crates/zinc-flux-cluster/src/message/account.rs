@@ -1,10 +1,7 @@
 //! Account lookups.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{Account, AccountId, RegionId};
-use zinc_flux_replication::NodeId;
+use zinc_flux_ledger::{Account, AccountLookup, RegionId};
 
 /// Where an account is, and what it holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,18 +14,15 @@ pub struct AccountLocation {
     pub account: Account,
 }
 
-/// Asks a node, and through it `nodes`, which regions know an account.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct AccountSearch {
-    pub(crate) account: AccountId,
-    pub(crate) nodes: Vec<NodeId>,
-}
-
-/// The merged answers to a search.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct AccountSearchResult {
-    /// The best region to read first, and whether it has only a forwarding record.
-    pub(crate) candidate: Option<(bool, RegionId)>,
-    /// The regions whose leader confirmed, with a linearizable read, that it lacks the account.
-    pub(crate) excluded_regions: BTreeSet<RegionId>,
+impl AccountLocation {
+    /// Returns the account as `self.region` sees it.
+    pub(crate) fn into_lookup(self) -> AccountLookup {
+        match self.in_transit_to {
+            Some(to_region) => AccountLookup::InTransit {
+                to_region,
+                account: self.account,
+            },
+            None => AccountLookup::Present(self.account),
+        }
+    }
 }

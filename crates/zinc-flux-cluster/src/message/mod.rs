@@ -9,6 +9,7 @@ pub(crate) mod peer;
 mod reconcile;
 mod region;
 mod region_status;
+mod registry;
 mod status;
 mod view;
 pub(crate) mod view_pages;
@@ -23,12 +24,18 @@ pub use error::*;
 pub use reconcile::*;
 pub use region::*;
 pub use region_status::*;
+pub use registry::*;
 pub use status::*;
 pub use view::*;
 
 /// Returns the Raft group that replicates `region`.
 pub(crate) fn get_group_id(region: RegionId) -> GroupId {
     GroupId(region.0)
+}
+
+/// Returns whether `group` replicates a region, and neither the directory nor a registry shard.
+pub(crate) fn is_region_group(group: GroupId) -> bool {
+    group != GroupId::DIRECTORY && ShardId::from_group(group).is_none()
 }
 
 /// Matches a response to its request.
@@ -46,8 +53,15 @@ pub enum Request {
     LocateAccount {
         /// The account to find.
         account: AccountId,
-        /// A region that holds or held the account. It spares a search of every node.
+        /// A region that holds or held the account. It spares a read of the registry.
         region_hint: Option<RegionId>,
+    },
+    /// Makes the account registry read every region again, which updates the duplicate IDs in the
+    /// status. The response is [`Response::RegistryScanStarted`].
+    ScanRegistry {
+        /// Whether the registry also discards its entries, unused claims included. It then creates
+        /// and finds no account until every region has answered.
+        is_rebuild: bool,
     },
 }
 
@@ -57,26 +71,28 @@ pub enum Request {
 pub(crate) enum AnyRequest {
     Region(RegionId, AnyRegionRequest),
     Control(AnyControlRequest),
-    LocateAccount {
-        account: AccountId,
-        region_hint: Option<RegionId>,
-    },
-    /// One step of `LocateAccount`.
-    SearchAccount(AccountSearch),
+    Locator(LocatorRequest),
+    Shard(ShardId, ShardRequest),
 }
 
 impl From<Request> for AnyRequest {
     fn from(request: Request) -> Self {
         match request {
+            Request::Region(region, RegionRequest::ReadAccount(account)) => {
+                Self::Locator(LocatorRequest::ReadAccount(region, account))
+            }
             Request::Region(region, request) => Self::Region(region, request.into()),
             Request::Control(request) => Self::Control(request.into()),
             Request::LocateAccount {
                 account,
                 region_hint,
-            } => Self::LocateAccount {
-                account,
-                region_hint,
-            },
+            } => Self::Locator(LocatorRequest::Locate(account, region_hint)),
+            Request::ScanRegistry { is_rebuild } => {
+                Self::Locator(LocatorRequest::Broadcast(match is_rebuild {
+                    true => ShardRequest::Reset(None),
+                    false => ShardRequest::Rescan,
+                }))
+            }
         }
     }
 }
@@ -88,11 +104,13 @@ pub enum Response {
     Region(RegionResponse),
     /// The result of [`Request::Control`].
     Control(ControlResponse),
-    /// The result of [`Request::LocateAccount`]: `None` if no region knows the account.
+    /// The result of [`Request::LocateAccount`]: `None` if the account does not exist.
     AccountLocation(Option<AccountLocation>),
-    /// The result of a search between nodes.
+    /// The result of [`Request::ScanRegistry`].
+    RegistryScanStarted,
+    /// The result of a request between nodes.
     #[doc(hidden)]
-    AccountSearch(AccountSearchResult),
+    Registry(RegistryResponse),
 }
 
 /// The outcome of a request.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
 
 use super::region_status::RegionStatus;
+use super::registry::{ShardId, ShardStatus};
 use super::view::{NodeDescriptor, ReplicaNodes, WorldPlan};
 use super::view_pages::ViewUpdate;
 
@@ -79,8 +80,9 @@ pub(crate) struct GroupReport {
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.
     pub reaches_all_voters: bool,
-    /// `None` for the directory.
+    /// `None` unless the group is a region.
     pub status: Option<RegionStatus>,
+    pub shard_status: Option<Box<ShardStatus>>,
     pub achieved_tick_hz: Option<f64>,
 }
 
@@ -90,6 +92,16 @@ pub enum Directive {
     /// The nodes always include the leader, which leaves a group only after a transfer.
     SetNodes(GroupId, ReplicaNodes),
     TransferLeadership(GroupId, NodeId),
+    /// For the first of a new shard's nodes.
+    CreateShard(ShardPlan),
+}
+
+/// What the first replica of a registry shard is created from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlan {
+    pub(crate) shard: ShardId,
+    pub(crate) shard_count: u32,
+    pub(crate) nodes: ReplicaNodes,
 }
 
 /// What a node holds of one group.

@@ -8,12 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, Command, CommandError, CommandReply, CutMarker, FeedPage, Operation,
-    QuantityDefinition, QuantityId, RegionId, StateEntry, TickRate,
+    AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandError, CommandReply,
+    CutMarker, FeedPage, KnownAccount, Operation, QuantityDefinition, QuantityId, RegionId,
+    StateEntry, TickRate,
 };
 
 use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
 use super::region_status::RegionStatus;
+use super::registry::{ListRequest, TraceRequest};
 
 /// The most commands in one [`RegionRequest::ExecuteCommands`].
 pub const MAX_BATCH_COMMAND_COUNT: usize = 1024;
@@ -39,7 +41,11 @@ pub const MAX_FEED_PAGE_ENTRY_COUNT: u32 = 1024;
 pub enum RegionRequest {
     /// Executes each command in order, each atomically. Returns `Commands` after the commit.
     ExecuteCommands(Vec<Command>),
-    /// Returns `Account`. The read is linearizable.
+    /// Reserves up to [`MAX_BATCH_COMMAND_COUNT`] account IDs for the region's leader, so that
+    /// commands inside its ticks can create them. Returns `Claims`.
+    ClaimAccounts(Vec<AccountId>),
+    /// Returns `Account`. The read is linearizable. If the region lacks the account, the response
+    /// names the region that holds it, or the last one that it is known to have been sent to.
     ReadAccount(AccountId),
     /// Returns `Cells`. The read is linearizable and sees logged values.
     ReadCells {
@@ -111,6 +117,12 @@ pub enum RegionRequest {
 /// A request that only the control plane or a coordinator may send to a region.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RegionPeerRequest {
+    TraceAccount(TraceRequest),
+    ListAccounts(ListRequest),
+    /// Drops the forwarding records of these accounts and versions. Returns `Committed`.
+    DropDepartures(Vec<(AccountId, u64)>),
+    /// Logs that the registry knows of this many lossy recoveries. Returns `Committed`.
+    ConfirmRecovery(u64),
     /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
     /// the quantities that the region lacks. Returns `Committed`.
     AddQuantities(Vec<(QuantityDefinition, u64)>),
@@ -181,6 +193,14 @@ pub enum RegionResponse {
     Commands(Vec<Result<CommandReply, CommandError>>),
     /// What the region knows about the account.
     Account(AccountLookup),
+    /// One status per claimed ID, in order.
+    Claims(Vec<ClaimStatus>),
+    /// One step of a search for an account.
+    #[doc(hidden)]
+    Trace(AccountTrace),
+    /// A page of accounts for the registry.
+    #[doc(hidden)]
+    KnownAccounts(Vec<KnownAccount>),
     /// A range of cells.
     Cells(CellRange),
     /// Evenly spaced cells.

@@ -7,6 +7,7 @@ use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_replication::NodeId;
 
 use super::region_status::RegionStatus;
+use super::registry::ShardStatus;
 use super::view::{Member, ReplicaNodes, WorldSummary};
 
 /// The state of the cluster. It lags by up to two seconds.
@@ -20,6 +21,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeOverview>,
     /// The regions, indexed by region ID.
     pub regions: Vec<RegionOverview>,
+    /// The shards of the account registry, indexed by shard ID.
+    pub shards: Vec<ShardOverview>,
     /// The latest audit, if the directory is reachable.
     pub last_audit: Option<AuditRecord>,
     /// The node that collected the reports.
@@ -83,6 +86,15 @@ pub struct GroupOverview {
     pub healthy_replica_count: u8,
     /// Why `state` is not `Serving`, and the command that releases the group.
     pub blocked_cause: Option<String>,
+}
+
+/// The state of one shard of the account registry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardOverview {
+    /// The shard's replicas.
+    pub group: GroupOverview,
+    /// What the most recent leader reported.
+    pub status: Option<ShardStatus>,
 }
 
 /// The state of one region.

@@ -8,10 +8,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::world::{GridLayout, WorldDefinition};
-use zinc_flux_ledger::{QuantityDefinition, RegionId};
+use zinc_flux_ledger::{AccountId, QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::error::ControlError;
+use super::registry::ShardId;
 use super::view_pages::PageKey;
 
 /// The nodes of one group, preferred leader first.
@@ -30,6 +31,10 @@ pub struct ClusterView {
     pub members: BTreeMap<NodeId, Member>,
     /// The regions, indexed by region ID.
     pub regions: Vec<RegionPlacement>,
+    /// The shards of the account registry, indexed by shard ID. Format 1 had none, so the directory's
+    /// snapshot stores them last.
+    #[serde(skip)]
+    pub shards: Vec<ShardPlacement>,
     /// The HTTP tokens.
     pub tokens: Vec<TokenRecord>,
     /// The last versions of recent directory terms.
@@ -114,6 +119,15 @@ pub struct RegionPlacement {
     pub neighbors: SmallVec<[RegionId; 6]>,
 }
 
+/// Where a shard of the account registry is meant to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlacement {
+    /// The intended replicas, preferred leader first.
+    pub nodes: ReplicaNodes,
+    /// Whether the shard's group exists.
+    pub is_created: bool,
+}
+
 /// An HTTP token. The secret is never stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenRecord {
@@ -142,17 +156,39 @@ impl ClusterView {
         members.filter(|(_, member)| member.state != MemberState::Removed)
     }
 
-    /// Returns the intended replicas of every group, the directory's first.
+    pub(crate) fn iter_shards(&self) -> impl Iterator<Item = (ShardId, &ShardPlacement)> {
+        (0..).map(ShardId).zip(&self.shards)
+    }
+
+    /// Returns the number of the registry's shards, once all of them exist.
+    pub(crate) fn count_created_shards(&self) -> Option<u32> {
+        let is_created = self.shards.iter().all(|shard| shard.is_created);
+        Some(self.shards.len() as u32).filter(|&shard_count| is_created && shard_count > 0)
+    }
+
+    /// Returns the shard of `account`, once all shards exist.
+    pub fn find_shard(&self, account: AccountId) -> Option<ShardId> {
+        Some(ShardId::for_account(account, self.count_created_shards()?))
+    }
+
+    /// Returns the intended replicas of the directory, of every region and of every shard, in that
+    /// order.
     pub(crate) fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ReplicaNodes)> {
         let regions = (0..)
             .map(GroupId)
             .zip(self.regions.iter().map(|region| &region.nodes));
-        std::iter::once((GroupId::DIRECTORY, &self.directory_nodes)).chain(regions)
+        let shards = (self.iter_shards()).map(|(id, shard)| (id.get_group(), &shard.nodes));
+        std::iter::once((GroupId::DIRECTORY, &self.directory_nodes))
+            .chain(regions)
+            .chain(shards)
     }
 
     pub(crate) fn find_group_nodes(&self, group: GroupId) -> Option<&ReplicaNodes> {
         if group == GroupId::DIRECTORY {
             return Some(&self.directory_nodes);
+        }
+        if let Some(shard) = ShardId::from_group(group) {
+            return Some(&self.shards.get(shard.0 as usize)?.nodes);
         }
         self.regions
             .get(group.0 as usize)
@@ -162,9 +198,13 @@ impl ClusterView {
     pub(crate) fn get_group_nodes(&self, group: GroupId) -> Result<&ReplicaNodes, ControlError> {
         let region_count = self.regions.len();
         self.find_group_nodes(group).ok_or_else(|| {
-            ControlError::NotFound(format!(
-                "region {group} does not exist: region_count is {region_count}"
-            ))
+            ControlError::NotFound(match ShardId::from_group(group) {
+                Some(shard) => format!(
+                    "registry shard {shard} does not exist: shard_count is {}",
+                    self.shards.len()
+                ),
+                None => format!("region {group} does not exist: region_count is {region_count}"),
+            })
         })
     }
 

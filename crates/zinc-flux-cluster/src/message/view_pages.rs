@@ -31,6 +31,7 @@ pub(crate) enum PageKey {
     Tokens,
     Members(u32),
     Regions(u32),
+    Shards,
 }
 
 impl PageKey {
@@ -48,6 +49,7 @@ impl PageKey {
             Self::Header => (1, 0),
             Self::World => (1, 1),
             Self::Tokens => (1, 2),
+            Self::Shards => (1, 3),
             Self::Members(page_index) => (2, page_index),
             Self::Regions(page_index) => (3, page_index),
         };
@@ -127,6 +129,7 @@ impl ClusterView {
             PageKey::Header => encode_value(&(&self.directory_nodes, &self.term_ends)),
             PageKey::World => encode_value(&self.world),
             PageKey::Tokens => encode_value(&self.tokens),
+            PageKey::Shards => encode_value(&self.shards),
             PageKey::Members(page_index) => {
                 let members = self.members.range(NodeId(page_index * MEMBERS_PER_PAGE)..);
                 let page = members.take_while(|&(&node, _)| PageKey::for_member(node) == key);
@@ -148,6 +151,7 @@ impl ClusterView {
             }
             PageKey::World => self.world = postcard::from_bytes(contents)?,
             PageKey::Tokens => self.tokens = postcard::from_bytes(contents)?,
+            PageKey::Shards => self.shards = postcard::from_bytes(contents)?,
             PageKey::Members(_) => self
                 .members
                 .extend(postcard::from_bytes::<Vec<(NodeId, Member)>>(contents)?),

@@ -8,7 +8,9 @@ use zinc_flux_replication::{GroupEvent, GroupId};
 
 use super::NodeCore;
 use crate::error::FatalError;
-use crate::message::{AnyRegionRequest, AnyRequest, RegionRequest, RequestId, RequestResult};
+use crate::message::{
+    AnyRegionRequest, AnyRequest, RegionRequest, RequestId, RequestResult, ShardId,
+};
 use crate::request::{InboundRequest, Requester};
 
 impl NodeCore {
@@ -16,12 +18,16 @@ impl NodeCore {
         self.context.run_request_timers();
         self.update_checkpoint_pause();
         self.regions.run_timers(&mut self.context)?;
+        self.regions.report_departures(&mut self.context);
         loop {
             self.context.replication.process(self.context.now.monotonic);
             let mut has_progress = self.dispatch_group_events()?;
-            self.control.process(&mut self.context, &mut self.regions);
+            self.control
+                .process(&mut self.context, &mut self.regions, &self.shards);
+            self.shards.process(&mut self.context);
             has_progress |= self.dispatch_route_changes();
             has_progress |= self.dispatch_requests()?;
+            has_progress |= self.account_locator.send_requests(&mut self.context);
             has_progress |= self.regions.advance_dirty_replicas(&mut self.context)?;
             if !has_progress && !self.context.replication.has_pending_work() {
                 return Ok(());
@@ -57,6 +63,8 @@ impl NodeCore {
             if group == GroupId::DIRECTORY {
                 self.control
                     .handle_directory_event(&mut self.context, event)?;
+            } else if let Some(shard) = ShardId::from_group(group) {
+                self.shards.handle_event(&mut self.context, shard, event)?;
             } else {
                 self.regions
                     .handle_event(&mut self.context, RegionId(group.0), event)?;
@@ -117,20 +125,16 @@ impl NodeCore {
             AnyRequest::Region(region, request) => {
                 regions.handle_request(context, reply_to, region, request)?
             }
-            AnyRequest::Control(request) => self
-                .control
-                .handle_request(context, regions, reply_to, request),
-            AnyRequest::LocateAccount {
-                account,
-                region_hint,
-            } => {
-                let nodes = self.control.get_node_ids();
-                self.account_locator
-                    .begin_lookup(context, reply_to, account, region_hint, nodes);
+            AnyRequest::Control(request) => {
+                self.control
+                    .handle_request(context, regions, &self.shards, reply_to, request)
             }
-            AnyRequest::SearchAccount(search) => self
+            AnyRequest::Locator(request) => self
                 .account_locator
-                .begin_search(context, regions, reply_to, search),
+                .handle_request(context, reply_to, request),
+            AnyRequest::Shard(shard, request) => self
+                .shards
+                .handle_request(context, reply_to, shard, request),
         }
         Ok(())
     }
@@ -140,7 +144,14 @@ impl NodeCore {
         match requester {
             Requester::Driver => self.responses.push_back((id, result)),
             Requester::Control => self.control.handle_response(context, id, result),
-            Requester::AccountLookup => self.account_locator.handle_response(context, id, result),
+            Requester::AccountLocator => self.account_locator.handle_response(context, id, result),
+            Requester::AccountGate(region) => {
+                self.regions.handle_account_response(region, id, result)
+            }
+            Requester::DepartureReporter => {
+                (self.regions.departure_reporter).handle_response(context, id, &result)
+            }
+            Requester::Shard(shard) => self.shards.handle_response(context, shard, id, result),
             Requester::Reconciler => self.reconciler.handle_response(context, id, result),
         }
     }

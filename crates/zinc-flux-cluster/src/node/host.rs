@@ -11,13 +11,12 @@ use crate::config::Now;
 use crate::event::{CommitId, HostEvent};
 use crate::local_regions::LocalRegions;
 use crate::message::{
-    Destination, RegionRequest, RegionStatus, Request, RequestError, RequestId, RequestResult,
-    get_group_id,
+    Destination, LOCATOR_TIMEOUT, RegionRequest, RegionStatus, Request, RequestError, RequestId,
+    RequestResult, get_group_id,
 };
 use crate::region::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
 use crate::request::Requester;
 
-const ACCOUNT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 /// A shutdown ends after this time even if a tick is open or a record cannot commit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -100,6 +99,9 @@ impl NodeCore {
             Request::Region(_, request @ RegionRequest::ReconcileLink { .. }) => {
                 (Destination::Local, request.get_timeout())
             }
+            Request::Region(_, RegionRequest::ReadAccount(_))
+            | Request::LocateAccount { .. }
+            | Request::ScanRegistry { .. } => (Destination::Local, LOCATOR_TIMEOUT),
             Request::Region(region, request) => (
                 Destination::Leader(get_group_id(*region)),
                 request.get_timeout(),
@@ -109,7 +111,6 @@ impl NodeCore {
                 request.get_timeout(),
             ),
             Request::Control(request) => (Destination::Local, request.get_timeout()),
-            Request::LocateAccount { .. } => (Destination::Local, ACCOUNT_LOOKUP_TIMEOUT),
         };
         context.send_request_as(Requester::Driver, destination, request.into(), timeout)
     }
@@ -146,6 +147,7 @@ impl NodeCore {
         if self.shutdown_deadline.is_none() {
             self.shutdown_deadline = Some(self.context.now.monotonic + SHUTDOWN_TIMEOUT);
             self.regions.begin_shutdown();
+            self.shards.begin_shutdown(&mut self.context);
             self.control.begin_shutdown(&mut self.context);
         }
     }

@@ -17,7 +17,6 @@ use zinc_flux_replication::{
 };
 use zinc_flux_storage::{Recovered, Wal, WriteBatch};
 
-use crate::account_lookup::AccountLocator;
 use crate::config::{CoreConfig, Now};
 use crate::context::{Channel, Context, list_frames};
 use crate::control::Control;
@@ -26,6 +25,7 @@ use crate::local_regions::LocalRegions;
 use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
 use crate::region::{Reconciler, RegionHost};
+use crate::registry::{AccountLocator, ShardHost};
 use crate::request::OutboundRequests;
 
 /// A whole node, without I/O.
@@ -37,6 +37,7 @@ pub struct NodeCore {
     pub(crate) context: Context,
     pub(crate) regions: RegionHost,
     pub(crate) control: Control,
+    shards: ShardHost,
     account_locator: AccountLocator,
     reconciler: Reconciler,
     responses: VecDeque<(RequestId, RequestResult)>,
@@ -75,6 +76,7 @@ impl NodeCore {
             regions: RegionHost::new(&node_values),
             control: Control::new(&mut context, &node_values),
             context,
+            shards: ShardHost::default(),
             account_locator: AccountLocator::default(),
             reconciler: Reconciler::default(),
             responses: VecDeque::new(),
@@ -167,6 +169,8 @@ impl NodeCore {
             self.regions.get_next_timeout(),
             self.regions.frame_clock.get_next_timeout(),
             self.control.get_next_timeout(),
+            self.shards.get_next_timeout(self.context.now.monotonic),
+            self.account_locator.get_next_timeout(),
         ];
         timeouts
             .into_iter()

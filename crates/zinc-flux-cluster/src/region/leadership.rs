@@ -13,6 +13,7 @@ use zinc_flux_ledger::{
 };
 use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
+use super::account_gate::AccountGate;
 use super::changes::ChangeTracker;
 use super::cut_pacing::MarkerGate;
 use super::handover::Handover;
@@ -23,7 +24,8 @@ use crate::context::Context;
 use crate::event::HostEventKind;
 use crate::message::RequestError;
 use crate::message::{
-    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, TraceRequest,
+    get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -65,6 +67,7 @@ pub(super) struct Leadership {
     pub marker_gate: MarkerGate,
     pub clock: GroupClock,
     pub write_queue: WriteQueue,
+    pub account_gate: AccountGate,
     /// The responses that wait for the open record.
     pub open_responses: Vec<(ReplyTo, DeferredResponse)>,
     /// When the open record is proposed if no tick has taken it.
@@ -113,6 +116,7 @@ impl Leadership {
             marker_gate: MarkerGate::new(state),
             clock,
             write_queue: WriteQueue::default(),
+            account_gate: AccountGate::default(),
             open_responses: Vec::new(),
             fold_deadline: None,
             proposed_records: VecDeque::new(),
@@ -172,18 +176,28 @@ impl Leadership {
                 | RegionRequest::ReadState(_)
                 | RegionRequest::ReadFeed { .. },
             )
-            | Peer(RegionPeerRequest::InspectBorder(..)) => {
-                self.begin_read(context, reply_to, request)
-            }
+            | Peer(
+                RegionPeerRequest::InspectBorder(..)
+                | RegionPeerRequest::TraceAccount(TraceRequest {
+                    revoked_grant: None,
+                    ..
+                }),
+            ) => self.begin_read(context, reply_to, request),
             Public(
                 RegionRequest::ExecuteCommands(_)
+                | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks
                 | RegionRequest::ReconcileLink { .. },
             )
-            | Peer(RegionPeerRequest::AddQuantities(_) | RegionPeerRequest::ReconcileBorder(..)) => {
-                self.write_queue.push(reply_to, request)
-            }
+            | Peer(
+                RegionPeerRequest::AddQuantities(_)
+                | RegionPeerRequest::TraceAccount(_)
+                | RegionPeerRequest::ListAccounts(_)
+                | RegionPeerRequest::DropDepartures(_)
+                | RegionPeerRequest::ConfirmRecovery(_)
+                | RegionPeerRequest::ReconcileBorder(..),
+            ) => self.write_queue.push(reply_to, request),
         };
         if let Err(error) = result {
             context.respond(reply_to, Err(error));
@@ -290,6 +304,7 @@ impl Leadership {
                     from_region,
                 },
             );
+            self.account_gate.handle_arrival(account);
             if let Some(tracker) = &mut self.change_tracker {
                 tracker.record_arrival(index, account);
             }
@@ -332,6 +347,7 @@ impl Leadership {
             .map(|(reply_to, _)| reply_to);
         let origins = writers
             .chain(self.write_queue.into_origins())
+            .chain(self.account_gate.into_origins())
             .chain(self.pending_reads.into_iter().map(|read| read.reply_to))
             .chain(
                 self.change_tracker
@@ -343,10 +359,11 @@ impl Leadership {
         }
     }
 
-    pub fn get_next_timeout(&self) -> Option<Duration> {
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let timeouts = [
             self.exchange.get_next_timeout(),
             self.fold_deadline,
+            self.account_gate.get_next_timeout(now),
             self.pause_deadline,
             self.marker_gate.retry_time,
             self.handover.and_then(Handover::get_deadline),

@@ -3,11 +3,13 @@
 //! Invariant: work per wake-up is proportional to the regions that received input or whose timer
 //! is due. Only rare changes, such as a new route or a shutdown, visit every region.
 
+mod account_gate;
 mod backlog;
 mod changes;
 mod commit_latency;
 mod cut_pacing;
 mod cuts;
+mod departures;
 mod failure;
 mod frame_clock;
 mod frames;
@@ -28,12 +30,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::{AccountId, AccountLookup, RegionId, RegionState};
+use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::GroupEvent;
 
 use self::backlog::BacklogQueue;
 use self::commit_latency::CommitLatency;
 use self::cuts::CutRetention;
+use self::departures::DepartureReporter;
 use self::failure::FailureHistory;
 use self::frame_clock::FrameClock;
 use self::frames::FrameRouter;
@@ -46,7 +49,8 @@ use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::HostEventKind;
 use crate::message::{
-    AnyRegionRequest, MAX_FAST_TICK_PERIOD, RegionPeerRequest, RegionRequest, get_group_id,
+    AnyRegionRequest, MAX_FAST_TICK_PERIOD, RegionPeerRequest, RegionRequest, RequestId,
+    RequestResult, get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -98,6 +102,7 @@ pub(crate) struct RegionHost {
     pub(crate) tick_latency: TickLatency,
     pub(crate) frame_clock: FrameClock,
     frame_router: FrameRouter,
+    pub(crate) departure_reporter: DepartureReporter,
     cut_retention: CutRetention,
     snapshot_pacer: cut_pacing::SnapshotPacer,
     takeover_budget: takeover::TakeoverBudget,
@@ -143,7 +148,9 @@ impl RegionHost {
                 self.load_state(context, region, state);
             }
             (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
-                replica.elected_term = Some(term)
+                replica.elected_term = Some(term);
+                self.departure_reporter
+                    .observe_leadership(&replica.state, term);
             }
             (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
             (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
@@ -306,20 +313,24 @@ impl RegionHost {
             .count()
     }
 
-    /// Returns what each replica knows about `account`, and whether that replica leads.
-    pub(crate) fn scan_account(
-        &self,
-        account: AccountId,
-    ) -> impl Iterator<Item = (RegionId, AccountLookup, bool)> {
-        self.replicas
-            .by_region
-            .iter()
-            .map(move |(&region, replica)| {
-                (
-                    region,
-                    replica.state.find_account(account),
-                    replica.leadership.is_some(),
-                )
-            })
+    /// Passes the result of a search for accounts to the leader of `region`.
+    pub(crate) fn handle_account_response(
+        &mut self,
+        region: RegionId,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        if let Some(leadership) =
+            (self.replicas.mark_dirty(region)).and_then(|replica| replica.leadership.as_mut())
+        {
+            leadership.account_gate.handle_response(id, result);
+        }
+    }
+
+    /// Reports to the account registry, if that is due.
+    pub(crate) fn report_departures(&mut self, context: &mut Context) {
+        let leaders = (self.replicas.by_region.values())
+            .filter_map(|replica| Some((&replica.state, replica.leadership.as_ref()?.term)));
+        self.departure_reporter.send_reports(context, leaders);
     }
 }

@@ -4,14 +4,14 @@
 //! leadership (ReadIndex). There is no lease, so no clock affects it.
 
 use bytes::Bytes;
-use zinc_flux_ledger::{QuantityId, Refusal, RegionState};
+use zinc_flux_ledger::{Account, AccountTrace, QuantityId, Refusal, RegionState};
 
 use super::leadership::{DeferredResponse, Leadership};
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, CellRange, CellSample, ControlError, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest,
-    RegionResponse, RegionStatus, RequestError, get_group_id,
+    AnyRegionRequest, CellRange, CellSample, ControlError, MAX_BATCH_ACCOUNT_COUNT,
+    MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest,
+    RegionRequest, RegionResponse, RegionStatus, RequestError, TraceRequest, get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -84,6 +84,16 @@ impl Leadership {
                 let reply = step.evaluate_read(&self.exchange, state, peer)?;
                 return Ok(RegionResponse::ReconcileReply(Box::new(reply)));
             }
+            AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {
+                return Ok(RegionResponse::Trace(trace_account(state, request)));
+            }
+            AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(request)) => {
+                return Ok(RegionResponse::KnownAccounts(state.list_known_accounts(
+                    request.first_account,
+                    MAX_BATCH_ACCOUNT_COUNT,
+                    |account| request.includes_account(account),
+                )));
+            }
             AnyRegionRequest::Peer(request) => {
                 return Err(RequestError::Invalid(format!("{request:?} is not a read")));
             }
@@ -138,6 +148,20 @@ fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestEr
     }
     let cut = (state.get_cut(epoch)).map_err(|_| RequestError::CutEvicted { region, epoch })?;
     Ok(RegionResponse::Cut(Box::new(cut.report.clone())))
+}
+
+fn trace_account(state: &RegionState, request: TraceRequest) -> AccountTrace {
+    let mut trace = state.trace_account(request.account, request.version, request.parcel);
+    if !request.includes_contents
+        && let AccountTrace::Present(contents)
+        | AccountTrace::Departed {
+            parcel: Some((_, contents)),
+            ..
+        } = &mut trace
+    {
+        *contents = Account::default();
+    }
+    trace
 }
 
 fn get_cut_snapshot(state: &RegionState, epoch: u64) -> Result<&Bytes, RequestError> {

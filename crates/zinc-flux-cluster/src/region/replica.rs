@@ -137,7 +137,9 @@ impl Replica {
         }
         router.transmit_frames(context, leadership, &self.state);
         self.update_host(context, condition);
-        self.leadership.as_ref()?.get_next_timeout()
+        self.leadership
+            .as_ref()?
+            .get_next_timeout(context.now.monotonic)
     }
 
     /// Returns whether the current timer can stand in for a later one at `time`, because the next
@@ -153,12 +155,7 @@ impl Replica {
         let Some(term) = self.elected_term else {
             return;
         };
-        // A group that is still growing from one voter would commit to one disk only.
-        let is_one_node_world = context.config.seed_peers.is_empty();
-        let route = context
-            .replication
-            .get_route(get_group_id(self.state.get_id()));
-        if !is_one_node_world && route.is_none_or(|route| route.voters.len() < 2) {
+        if !context.is_replicated(get_group_id(self.state.get_id())) {
             return;
         }
         // The whole log is applied, so a tick that has not been seen is not in it.

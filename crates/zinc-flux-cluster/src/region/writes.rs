@@ -45,6 +45,12 @@ impl WriteQueue {
     ) -> Result<(), RequestError> {
         let commands = match &request {
             Public(RegionRequest::ExecuteCommands(commands)) => commands.as_slice(),
+            Public(RegionRequest::ClaimAccounts(ids)) if ids.len() > MAX_BATCH_COMMAND_COUNT => {
+                return Err(RequestError::Invalid(format!(
+                    "account count {} exceeds the limit of {MAX_BATCH_COMMAND_COUNT}",
+                    ids.len()
+                )));
+            }
             _ => &[],
         };
         if commands.len() > MAX_BATCH_COMMAND_COUNT {
@@ -107,8 +113,11 @@ impl Leadership {
         let unix_time_ms =
             (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
         leader.set_time(context.now.monotonic, unix_time_ms);
+        let (gate, next_tick_time) = (&mut self.account_gate, self.next_tick_time);
+        gate.advance(context, leader);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
-            && let Some((reply_to, request)) = self.write_queue.pop()
+            && let Some((reply_to, request)) =
+                gate.poll_request(context, leader, next_tick_time, || self.write_queue.pop())
         {
             let response = execute_write(leader, state, request, unix_time_ms);
             (self.open_responses)
@@ -166,6 +175,19 @@ fn execute_write(
         }
         Peer(RegionPeerRequest::ReconcileBorder(peer, step, generation)) => {
             return step.execute_write(leader, state, peer, generation);
+        }
+        Public(RegionRequest::ClaimAccounts(ids)) => {
+            let statuses = ids.into_iter().map(|id| leader.get_claim_status(id));
+            return Ok(DeferredResponse::Ready(RegionResponse::Claims(
+                statuses.collect(),
+            )));
+        }
+        Peer(RegionPeerRequest::TraceAccount(_) | RegionPeerRequest::ListAccounts(_)) => {
+            return Ok(DeferredResponse::Read(request));
+        }
+        Peer(RegionPeerRequest::DropDepartures(departures)) => leader.drop_departures(departures),
+        Peer(RegionPeerRequest::ConfirmRecovery(count)) => {
+            leader.set_reported_recovery_count(count)
         }
         Public(RegionRequest::SetTickRate(tick_rate)) => leader.set_tick_rate(tick_rate),
         Peer(RegionPeerRequest::AddQuantities(entries)) => {

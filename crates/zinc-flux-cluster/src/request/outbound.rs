@@ -6,11 +6,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{InboundRequest, ReplyTo, RequestMessage};
 use crate::context::Context;
-use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult};
+use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId};
 
 /// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
 pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
@@ -35,7 +36,10 @@ const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(200);
 pub(crate) enum Requester {
     Driver,
     Control,
-    AccountLookup,
+    AccountLocator,
+    AccountGate(RegionId),
+    DepartureReporter,
+    Shard(ShardId),
     Reconciler,
 }
 

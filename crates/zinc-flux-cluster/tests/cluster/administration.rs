@@ -94,8 +94,9 @@ fn a_restart_is_unsafe_while_a_partner_is_down() {
     assert!(cluster.list_blockers(0, build_check(4)).is_empty());
     cluster.kill_node(5);
     let blockers = cluster.list_blockers(0, build_check(4));
+    // Three regions and both registry shards.
     assert!(
-        blockers.len() == 3 && blockers[0].contains("nodes [5]"),
+        blockers.len() == 5 && blockers.iter().all(|text| text.contains("nodes [5]")),
         "{blockers:?}"
     );
     assert!(cluster.list_blockers(0, build_check(1)).is_empty());

@@ -108,21 +108,36 @@ fn locates_account_with_any_hint() {
 }
 
 #[test]
-fn locates_parcel_and_denies_no_account_while_a_region_is_unreachable() {
-    let mut cluster = TestCluster::with_world(6, 6, 1.0);
-    cluster.execute_operation(RegionId(2), mine_ore(5));
-    cluster.nodes[3..]
-        .iter_mut()
-        .for_each(|node| node.partition_index = 1);
-    carry_player(&mut cluster, RegionId(2), RegionId(3));
+fn reports_a_parcel_only_on_the_word_of_its_receiver() {
+    let mut cluster = TestCluster::with_world(9, 9, 1.0);
+    let (sender, receiver) = (RegionId(5), RegionId(6));
+    cluster.execute_operation(sender, mine_ore(5));
+    cluster.nodes[5].blocked_peers = vec![6];
+    carry_player(&mut cluster, sender, receiver);
     assert_eq!(
         locate_account(&mut cluster, PLAYER, None),
-        Ok(Some((RegionId(2), Some(RegionId(3)))))
+        Ok(Some((sender, Some(receiver))))
     );
+    (6..9).for_each(|node| cluster.nodes[node].partition_index = 1);
+    for region_hint in [None, Some(sender)] {
+        let result = locate_account(&mut cluster, PLAYER, region_hint);
+        assert_eq!(result, Err(RequestError::Timeout));
+    }
+}
+
+#[test]
+fn denies_no_account_while_the_registry_is_unreachable() {
+    let mut cluster = TestCluster::with_world(6, 6, 1.0);
+    cluster.execute_operation(RegionId(2), mine_ore(5));
+    (3..6).for_each(|node| cluster.nodes[node].partition_index = 1);
     assert_eq!(
-        locate_account(&mut cluster, AccountId(1), None),
-        Err(RequestError::Timeout)
+        locate_account(&mut cluster, PLAYER, Some(RegionId(2))),
+        Ok(Some((RegionId(2), None)))
     );
+    for account in [PLAYER, AccountId(1)] {
+        let result = locate_account(&mut cluster, account, Some(REGION_0));
+        assert_eq!(result, Err(RequestError::Timeout));
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::message::{
     AnyRequest, AuditRecord, ClusterView, ControlResponse, Destination, RegionPeerRequest,
-    RegionResponse, RequestError, RequestId, RequestResult, Response,
+    RegionResponse, RequestError, RequestId, RequestResult, Response, is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -100,7 +100,8 @@ impl AuditCoordinator {
         let live_node_count = observations.count_live_members(view);
         self.is_outdated |= live_node_count != self.live_node_count;
         self.live_node_count = live_node_count;
-        let has_leader = |(group, _)| observations.get_leader(group).is_some();
+        let has_leader =
+            |(group, _)| !is_region_group(group) || observations.get_leader(group).is_some();
         if self.is_outdated
             && view.is_running()
             && let Some(scheduled_time) = &mut self.next_scheduled_time

@@ -9,14 +9,15 @@ use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
 use super::scheduler::Scheduler;
+use super::shards::{find_new_shard, place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
 use crate::context::Context;
-use crate::control::observations::Observations;
+use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::protocol::{Outcome, send_outcome};
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
 use crate::message::view_pages::ViewUpdate;
 use crate::message::{
-    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, RequestError,
+    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, RequestError, ShardId,
 };
 use crate::request::ReplyTo;
 
@@ -42,6 +43,7 @@ pub(super) struct DirectoryLeader {
     push_times: BTreeMap<NodeId, Duration>,
     next_push_time: Duration,
     is_starting_world: bool,
+    is_changing_registry: bool,
 }
 
 impl DirectoryLeader {
@@ -60,6 +62,7 @@ impl DirectoryLeader {
             push_times: BTreeMap::new(),
             next_push_time: now,
             is_starting_world: false,
+            is_changing_registry: false,
         }
     }
 
@@ -189,7 +192,8 @@ impl DirectoryLeader {
         }
         let update = self.plan_update(view, node, report.view_version);
         self.observations.record_report(node, report);
-        if view.world.is_some()
+        self.advance_registry(context, state);
+        if view.count_created_shards().is_some()
             && !view.is_running()
             && !self.is_starting_world
             && view
@@ -205,8 +209,35 @@ impl DirectoryLeader {
                 .plan_directive(view, &self.observations, group)
         });
         Ok(Some(
-            PeerResponse::Directives(update, directives.collect()).into(),
+            PeerResponse::Directives(
+                update,
+                directives.chain(plan_shard_creation(view, node)).collect(),
+            )
+            .into(),
         ))
+    }
+
+    /// Places the registry's shards, in a new world or one of format 1, and records their creation.
+    fn advance_registry(&mut self, context: &mut Context, state: &DirectoryState) {
+        let (view, Some(plan)) = (&state.view, &state.plan) else {
+            return;
+        };
+        if self.is_changing_registry {
+            return;
+        }
+        let observations = &self.observations;
+        let command = if !view.shards.is_empty() {
+            find_new_shard(view, observations).map(DirectoryCommand::ConfirmShard)
+        } else if observations.now >= self.start_time + LIVENESS_TIMEOUT
+            || observations.count_live_members(view) == view.iter_members().count()
+        {
+            let shard_count = ShardId::count_shards(plan.node_count);
+            place_shards(view, observations, shard_count).map(DirectoryCommand::PlaceShards)
+        } else {
+            None
+        };
+        self.is_changing_registry =
+            command.is_some_and(|command| propose_command(context, &command).is_some());
     }
 
     /// Proposes `command`, and answers `request` when it is applied.
@@ -242,12 +273,16 @@ impl DirectoryLeader {
                     self.push_queue.extend(self.observations.get_leader(group));
                 }
             }
+            DirectoryCommand::PlaceShards(_) | DirectoryCommand::ConfirmShard(_) => {
+                (self.is_changing_registry, notifies_all) = (false, true);
+            }
             DirectoryCommand::AllocateEpoch { .. } => starts_audit = true,
             DirectoryCommand::RecordAudit(_) => self.audits.answer_callers(context),
             DirectoryCommand::RegisterNode(..) | DirectoryCommand::SetMemberState(..) => {}
             _ => notifies_all = true,
         }
         let result = state.apply_command(log_id, command);
+        self.advance_registry(context, state);
         let view = &state.view;
         let has_changed_view = view.version == log_id;
         if starts_audit {

@@ -8,12 +8,13 @@ mod audit;
 mod leader;
 mod scheduler;
 mod service;
+mod shards;
 mod slow_nodes;
 mod state;
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupEvent, GroupId, encode_value};
+use zinc_flux_replication::{GroupEvent, GroupId};
 
 use crate::context::Context;
 use crate::control::protocol::send_outcome;
@@ -37,7 +38,7 @@ impl Directory {
     ) -> Result<(), FatalError> {
         match event {
             GroupEvent::StateLoaded { index, data, .. } => {
-                self.state = postcard::from_bytes(&data)
+                self.state = DirectoryState::decode_snapshot(&data)
                     .map_err(|source| FatalError::InvalidDirectory { index, source })?;
                 // The directory needs nothing from the host.
                 context.replication.set_host_ready(GroupId::DIRECTORY, true);
@@ -64,7 +65,7 @@ impl Directory {
             }
             GroupEvent::SnapshotRequested { request } => context
                 .replication
-                .provide_snapshot(request, encode_value(&self.state)),
+                .provide_snapshot(request, self.state.encode_snapshot()),
             GroupEvent::ReplicaRemoved { .. } => self.state = DirectoryState::default(),
             _ => {}
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::shards::plan_shard_moves;
 use super::slow_nodes::SlowNodes;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::placement::{Availability, Planner, REPLICA_COUNT, RegionLoad, Topology};
@@ -131,7 +132,14 @@ impl Scheduler {
                 (self.slow_nodes).plan_moves(view, observations, &mut planner, max_move_count);
             planner.plan_moves(max_move_count - move_count);
         }
-        planner.into_changes()
+        let mut changes = planner.into_changes();
+        changes.extend(plan_shard_moves(view, observations, |group, nodes| {
+            find_repairing_leader(view, observations, group).is_some()
+                && (nodes.iter()).any(|&node| {
+                    self.get_availability(view, observations, node) == Availability::Evacuating
+                })
+        }));
+        changes
     }
 
     fn update_region_loads(

@@ -18,7 +18,7 @@ use crate::message::AnyControlRequest::{self, Peer, Public};
 use crate::message::peer::PeerRequest;
 use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
-    MemberState, ReplicaNodes, WorldPlan,
+    MemberState, ReplicaNodes, WorldPlan, is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -96,7 +96,7 @@ impl DirectoryLeader {
         let (view, observations) = (&state.view, &self.observations);
         let region_groups = view
             .iter_groups()
-            .filter(|&(group, _)| group != GroupId::DIRECTORY);
+            .filter(|&(group, _)| is_region_group(group));
         Ok(match request {
             Public(ControlRequest::GetCreationProgress) | Peer(PeerRequest::PlaceWorld(_)) => {
                 let is_running = view.is_running();

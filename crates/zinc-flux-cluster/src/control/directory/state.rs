@@ -6,18 +6,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
 use zinc_flux_ledger::world::WorldDefinition;
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
-use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 use zinc_flux_storage::FORMAT_VERSION;
 
 use crate::control::placement::{REPLICA_COUNT, Topology};
 use crate::message::view_pages::PageKey;
 use crate::message::{
     AuditRecord, ClusterView, ControlError, Member, MemberState, NodeDescriptor, RegionPlacement,
-    ReplicaNodes, TokenRecord, WorldPlan, WorldSummary,
+    ReplicaNodes, ShardId, ShardPlacement, TokenRecord, WorldPlan, WorldSummary,
 };
 
 const MAX_TOKEN_COUNT: usize = 1024;
@@ -62,9 +63,25 @@ pub(super) enum DirectoryCommand {
         observed_epoch: u64,
     },
     RecordAudit(AuditRecord),
+    /// Places the shards of the account registry, unless it has some.
+    PlaceShards(Vec<ReplicaNodes>),
+    ConfirmShard(ShardId),
 }
 
 impl DirectoryState {
+    pub(in crate::control) fn encode_snapshot(&self) -> Bytes {
+        encode_value(&(self, &self.view.shards))
+    }
+
+    /// Decodes a snapshot. One of format 1 ends before the shards.
+    pub(super) fn decode_snapshot(snapshot: &[u8]) -> postcard::Result<Self> {
+        let (mut state, remainder) = postcard::take_from_bytes::<Self>(snapshot)?;
+        if !remainder.is_empty() {
+            state.view.shards = postcard::from_bytes(remainder)?;
+        }
+        Ok(state)
+    }
+
     /// Applies the log entry `version`.
     pub(super) fn apply_command(
         &mut self,
@@ -107,6 +124,10 @@ impl DirectoryState {
                 self.epoch = self.epoch.max(observed_epoch) + 1
             }
             DirectoryCommand::RecordAudit(record) => self.record_audit(record),
+            DirectoryCommand::PlaceShards(placements) => self.place_shards(version, placements),
+            DirectoryCommand::ConfirmShard(shard) => {
+                self.update_shard(version, shard, |shard| shard.is_created = true)
+            }
         }
         Ok(())
     }
@@ -219,6 +240,29 @@ impl DirectoryState {
         Ok(())
     }
 
+    fn place_shards(&mut self, version: LogId, placements: Vec<ReplicaNodes>) {
+        if self.view.shards.is_empty() {
+            let is_created = false;
+            let shards = placements
+                .into_iter()
+                .map(|nodes| ShardPlacement { nodes, is_created });
+            self.view.shards = shards.collect();
+            self.view.mark_changed(PageKey::Shards, version);
+        }
+    }
+
+    fn update_shard(
+        &mut self,
+        version: LogId,
+        shard: ShardId,
+        update: impl FnOnce(&mut ShardPlacement),
+    ) {
+        if let Some(placement) = self.view.shards.get_mut(shard.0 as usize) {
+            update(placement);
+            self.view.mark_changed(PageKey::Shards, version);
+        }
+    }
+
     fn update_world(&mut self, version: LogId, update: impl FnOnce(&mut WorldSummary)) {
         if let Some(world) = &mut self.view.world {
             update(world);
@@ -236,6 +280,8 @@ impl DirectoryState {
             if group == GroupId::DIRECTORY {
                 self.view.directory_nodes = nodes;
                 self.view.mark_changed(PageKey::Header, version);
+            } else if let Some(shard) = ShardId::from_group(group) {
+                self.update_shard(version, shard, |shard| shard.nodes = nodes);
             } else if let Some(region) = self.view.regions.get_mut(group.0 as usize)
                 && (&region.nodes, region.is_pinned) != (&nodes, is_pinned)
             {

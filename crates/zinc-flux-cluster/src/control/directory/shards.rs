@@ -1,0 +1,107 @@
+//! Places the shards of the account registry.
+//!
+//! Invariant: a shard takes the nodes of some region, so it spans failure domains as regions do and
+//! adds no connection between replicas. Its nodes do not change before its group exists, so they
+//! are the only ones that its creator must ask for an earlier replica.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use zinc_flux_replication::{GroupId, NodeId};
+
+use crate::control::observations::Observations;
+use crate::message::peer::{Directive, ShardPlan};
+use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
+
+/// Returns each distinct replica set of the regions whose nodes are all live and active.
+fn list_usable_sets<'a>(
+    view: &'a ClusterView,
+    observations: &Observations,
+) -> Vec<&'a ReplicaNodes> {
+    let is_usable = |node: &NodeId| {
+        view.members[node].state == MemberState::Active
+            && observations.get_live_report(*node).is_some()
+    };
+    let mut seen_sets = BTreeSet::new();
+    (view.regions.iter().map(|region| &region.nodes))
+        .filter(|nodes| {
+            seen_sets.insert(BTreeSet::from_iter(nodes.iter())) && nodes.iter().all(is_usable)
+        })
+        .collect()
+}
+
+fn count_common_nodes(first: &[NodeId], second: &[NodeId]) -> usize {
+    first.iter().filter(|node| second.contains(node)).count()
+}
+
+/// Returns the nodes of `shard_count` new shards, unless no replica set is usable. Where possible,
+/// the loss of the directory's nodes stops no shard.
+pub(super) fn place_shards(
+    view: &ClusterView,
+    observations: &Observations,
+    shard_count: u32,
+) -> Option<Vec<ReplicaNodes>> {
+    let mut sets = list_usable_sets(view, observations);
+    let is_independent =
+        |nodes: &&ReplicaNodes| count_common_nodes(nodes, &view.directory_nodes) < 2;
+    if sets.iter().any(is_independent) {
+        sets.retain(is_independent);
+    }
+    let indexes = (0..shard_count as usize).map(|shard| shard * sets.len() / shard_count as usize);
+    indexes
+        .map(|index| sets.get(index).copied().cloned())
+        .collect()
+}
+
+/// Moves each shard that `needs_move` selects to the usable set that shares the most nodes with it.
+pub(super) fn plan_shard_moves(
+    view: &ClusterView,
+    observations: &Observations,
+    needs_move: impl Fn(GroupId, &ReplicaNodes) -> bool,
+) -> Vec<(GroupId, ReplicaNodes)> {
+    let shards = view
+        .iter_shards()
+        .filter(|(_, placement)| placement.is_created);
+    let moves = shards.filter_map(|(shard, placement)| {
+        let (group, nodes) = (shard.get_group(), &placement.nodes);
+        let mut sets = needs_move(group, nodes).then(|| list_usable_sets(view, observations))?;
+        // Shards that leave one node do not all choose the same set.
+        let offset = shard.0 as usize * sets.len() / view.shards.len();
+        sets.rotate_left(offset);
+        let set = (sets.into_iter()).min_by_key(|set| Reverse(count_common_nodes(set, nodes)))?;
+        Some((group, set.clone()))
+    });
+    moves.collect()
+}
+
+/// Returns a shard whose group now has enough voters to survive the loss of a disk.
+pub(super) fn find_new_shard(view: &ClusterView, observations: &Observations) -> Option<ShardId> {
+    let mut shards = view
+        .iter_shards()
+        .filter(|(_, placement)| !placement.is_created);
+    let (shard, _) = shards.find(|(shard, placement)| {
+        let report = observations.get_group_report(shard.get_group());
+        report.is_some_and(|report| {
+            !report.is_reconfiguring && report.voter_nodes.len() >= placement.nodes.len().min(2)
+        })
+    })?;
+    Some(shard)
+}
+
+/// Returns the directives for the shards that `node` must create.
+pub(super) fn plan_shard_creation(
+    view: &ClusterView,
+    node: NodeId,
+) -> impl Iterator<Item = Directive> {
+    (view.iter_shards())
+        .filter(move |(_, placement)| {
+            !placement.is_created && placement.nodes.first() == Some(&node)
+        })
+        .map(|(shard, placement)| {
+            Directive::CreateShard(ShardPlan {
+                shard,
+                shard_count: view.shards.len() as u32,
+                nodes: placement.nodes.clone(),
+            })
+        })
+}

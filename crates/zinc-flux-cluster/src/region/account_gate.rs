@@ -1,0 +1,412 @@
+//! Holds back the commands that name an account which their region lacks, until the registry has
+//! granted the ID, named the account's region or called it absent. Other requests pass them.
+//!
+//! Invariant: a grant is used only in the term that asked for it, and not after this leader has
+//! answered a request that revokes it. A command is refused only on a search that began after the
+//! command arrived.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader};
+use zinc_flux_replication::LogId;
+
+use crate::context::Context;
+use crate::message::{
+    AnyRegionRequest, AnyRequest, Destination, Grant, LOCATOR_TIMEOUT, LocatorRequest,
+    RegionPeerRequest, RegionRequest, RegistryResponse, RequestError, RequestId, RequestResult,
+    Resolution, Response, ShardId,
+};
+use crate::request::{ReplyTo, Requester};
+
+/// Further requests that would wait are refused with `Overloaded`.
+const MAX_PARKED_BYTES: usize = 16 << 20;
+/// The bytes that each missing account counts against that limit.
+const MISSING_ACCOUNT_BYTES: usize = 64;
+/// How long a request waits if all its commands lack an account. It is below the request's timeout.
+const MAX_WAIT: Duration = Duration::from_secs(4);
+/// How long a request waits if it also has other commands, or for a parcel that is on its way here.
+const MAX_SHORT_WAIT: Duration = Duration::from_millis(500);
+/// The delay before a search is repeated, after a revoked grant or for such a parcel.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The host's commands may use the result of a search for this long, and at least for one tick.
+const TICK_LOCATION_LIFETIME: Duration = Duration::from_secs(1);
+/// A claim stays reserved for the host's next tick until that is this late.
+const MAX_TICK_LATENESS: Duration = Duration::from_secs(1);
+
+type MissingAccounts = BTreeMap<AccountId, MissingAccount>;
+
+struct ParkedRequest {
+    reply_to: ReplyTo,
+    request: AnyRegionRequest,
+    byte_count: usize,
+    start_time: Duration,
+    deadline: Duration,
+    /// The accounts that the request lacked when it was last reviewed.
+    accounts: MissingAccounts,
+    /// The final results, which exclude grants.
+    resolutions: BTreeMap<AccountId, Resolution>,
+    search: SearchState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SearchState {
+    StartsAt(Duration),
+    Pending(RequestId),
+}
+
+/// Who asked for a search.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SearchOrigin {
+    Commands,
+    HostClaim,
+    Tick,
+}
+
+#[derive(Default)]
+pub(super) struct AccountGate {
+    /// In order of arrival.
+    parked_requests: Vec<ParkedRequest>,
+    released_requests: VecDeque<ParkedRequest>,
+    parked_bytes: usize,
+    /// When the parked requests are next reviewed.
+    review_time: Option<Duration>,
+    pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<AccountId>)>,
+    /// The responses that wait for an open tick to end.
+    responses: Vec<(RequestId, RequestResult)>,
+    /// By shard, the latest revoked grant. It voids every earlier one that is still on its way.
+    revoked_grants: BTreeMap<ShardId, LogId>,
+    /// The accounts whose locations the leader holds for the latest released request.
+    request_locations: Vec<AccountId>,
+    /// The accounts whose locations it holds for ticks, with the time and the tick of the result.
+    tick_locations: VecDeque<(AccountId, Duration, u64)>,
+    tick_searches: BTreeSet<AccountId>,
+}
+
+/// Returns the accounts that `request` lacks, and whether some of its commands lack none.
+fn list_missing_accounts(
+    leader: &mut RegionLeader,
+    request: &AnyRegionRequest,
+) -> (MissingAccounts, bool) {
+    let (mut accounts, mut has_ready_command) = (MissingAccounts::new(), false);
+    match request {
+        AnyRegionRequest::Public(RegionRequest::ExecuteCommands(commands)) => {
+            for command in commands {
+                has_ready_command |= !leader.collect_missing_accounts(command, &mut accounts);
+            }
+        }
+        AnyRegionRequest::Public(RegionRequest::ClaimAccounts(ids)) => {
+            let find_missing = |&id| Some((id, leader.find_missing_account(id, true)?));
+            accounts.extend(ids.iter().filter_map(find_missing));
+        }
+        _ => {}
+    }
+    (accounts, has_ready_command)
+}
+
+impl AccountGate {
+    /// Returns the next request that can run: a released one, or else one from `pop_request` that
+    /// need not wait. The caller executes it before the next call.
+    pub fn poll_request(
+        &mut self,
+        context: &mut Context,
+        leader: &mut RegionLeader,
+        next_tick_time: Option<Duration>,
+        pop_request: impl FnMut() -> Option<(ReplyTo, AnyRegionRequest)>,
+    ) -> Option<(ReplyTo, AnyRegionRequest)> {
+        let is_ticking =
+            next_tick_time.is_some_and(|time| context.now.monotonic < time + MAX_TICK_LATENESS);
+        self.release_request(leader).or_else(|| {
+            std::iter::from_fn(pop_request)
+                .find_map(|request| self.admit_request(context, leader, is_ticking, request))
+        })
+    }
+
+    /// Returns `request` if it can run now. Otherwise it is parked or answered.
+    fn admit_request(
+        &mut self,
+        context: &mut Context,
+        leader: &mut RegionLeader,
+        is_ticking: bool,
+        (reply_to, request): (ReplyTo, AnyRegionRequest),
+    ) -> Option<(ReplyTo, AnyRegionRequest)> {
+        match request {
+            AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(trace)) => {
+                // Two hosts that retry in every tick could otherwise revoke each other forever.
+                if is_ticking && leader.is_claim_reserved(trace.account) {
+                    context.respond(reply_to, Err(RequestError::Timeout));
+                    return None;
+                }
+                if let Some(grant) = trace.revoked_grant {
+                    self.revoke_grants(grant);
+                    leader.revoke_claim(trace.account);
+                }
+                leader.append_barrier();
+            }
+            AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(list)) => {
+                if self.revoke_grants(list.reset) {
+                    leader.revoke_claims(|account| list.includes_account(account));
+                }
+                leader.append_barrier();
+            }
+            _ => {
+                let (accounts, has_ready_command) = list_missing_accounts(leader, &request);
+                if !accounts.is_empty() {
+                    let wait = if has_ready_command {
+                        MAX_SHORT_WAIT
+                    } else {
+                        MAX_WAIT
+                    };
+                    self.park_request(
+                        context,
+                        leader.get_id(),
+                        (reply_to, request),
+                        accounts,
+                        wait,
+                    );
+                    return None;
+                }
+            }
+        }
+        Some((reply_to, request))
+    }
+
+    /// Voids `grant` and the earlier ones of its shard. Returns whether it was not void yet.
+    fn revoke_grants(&mut self, grant: Grant) -> bool {
+        let revoked_id = self.revoked_grants.entry(grant.shard).or_default();
+        std::mem::replace(revoked_id, grant.id.max(*revoked_id)) < grant.id
+    }
+
+    fn park_request(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        (reply_to, request): (ReplyTo, AnyRegionRequest),
+        accounts: MissingAccounts,
+        wait: Duration,
+    ) {
+        if self.parked_bytes >= MAX_PARKED_BYTES {
+            return context.respond(reply_to, Err(RequestError::Overloaded));
+        }
+        let now = context.now.monotonic;
+        let mut parked = ParkedRequest {
+            reply_to,
+            byte_count: request.estimate_command_bytes() + accounts.len() * MISSING_ACCOUNT_BYTES,
+            request,
+            start_time: now,
+            deadline: now + wait,
+            accounts,
+            resolutions: BTreeMap::new(),
+            search: SearchState::StartsAt(now),
+        };
+        self.advance_search(context, region, &mut parked);
+        self.parked_bytes += parked.byte_count;
+        self.parked_requests.push(parked);
+    }
+
+    /// Starts the search for the unresolved accounts of `parked` if that is due, and schedules the
+    /// request's next review.
+    fn advance_search(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        parked: &mut ParkedRequest,
+    ) {
+        if let SearchState::StartsAt(time) = parked.search {
+            let accounts: Vec<_> = parked.list_unresolved_accounts().collect();
+            if time > context.now.monotonic {
+                self.schedule_review(time);
+            } else if !accounts.is_empty() {
+                let origin = match parked.request {
+                    AnyRegionRequest::Public(RegionRequest::ClaimAccounts(_)) => {
+                        SearchOrigin::HostClaim
+                    }
+                    _ => SearchOrigin::Commands,
+                };
+                parked.search =
+                    SearchState::Pending(self.start_search(context, region, origin, accounts));
+            }
+        }
+        self.schedule_review(parked.deadline);
+    }
+
+    fn start_search(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        origin: SearchOrigin,
+        accounts: Vec<(AccountId, MissingAccount)>,
+    ) -> RequestId {
+        let ids = accounts.iter().map(|&(account, _)| account).collect();
+        let id = context.send_request_as(
+            Requester::AccountGate(region),
+            Destination::Local,
+            AnyRequest::Locator(LocatorRequest::Resolve(region, accounts)),
+            LOCATOR_TIMEOUT,
+        );
+        self.pending_searches.insert(id, (origin, ids));
+        id
+    }
+
+    fn schedule_review(&mut self, time: Duration) {
+        self.review_time = Some(self.review_time.map_or(time, |other| other.min(time)));
+    }
+
+    pub fn handle_response(&mut self, id: RequestId, result: RequestResult) {
+        self.responses.push((id, result));
+    }
+
+    /// Reviews the parked requests soon, if one of them lacks `account`, which has arrived.
+    pub fn handle_arrival(&mut self, account: AccountId) {
+        if (self.parked_requests.iter()).any(|parked| parked.accounts.contains_key(&account)) {
+            self.schedule_review(Duration::ZERO);
+        }
+    }
+
+    /// Returns when [`advance`](Self::advance) has work. An overdue review waits for the end of a
+    /// tick or for a commit, either of which advances the replica.
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        self.review_time.filter(|&time| time > now)
+    }
+
+    /// Passes finished searches to `leader`, starts those of its ticks, and releases requests.
+    pub fn advance(&mut self, context: &mut Context, leader: &mut RegionLeader) {
+        let now = context.now.monotonic;
+        while let Some((account, ..)) = self.tick_locations.pop_front_if(|&mut (_, time, tick)| {
+            now >= time + TICK_LOCATION_LIFETIME && leader.get_tick() > tick
+        }) {
+            leader.clear_account_location(account);
+        }
+        if leader.has_tick_misses() {
+            let misses = leader.take_tick_misses().into_iter();
+            let accounts: Vec<_> = misses
+                .filter(|&(id, _)| self.tick_searches.insert(id))
+                .collect();
+            if !accounts.is_empty() {
+                self.start_search(context, leader.get_id(), SearchOrigin::Tick, accounts);
+            }
+        }
+        for (id, result) in std::mem::take(&mut self.responses) {
+            self.finish_search(now, leader, id, result);
+        }
+        if self.review_time.take_if(|time| *time <= now).is_some() {
+            self.review_requests(context, leader);
+        }
+    }
+
+    fn finish_search(
+        &mut self,
+        now: Duration,
+        leader: &mut RegionLeader,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        let Some((origin, accounts)) = self.pending_searches.remove(&id) else {
+            return;
+        };
+        let resolutions = match result {
+            Ok(Response::Registry(RegistryResponse::Resolutions(resolutions))) => resolutions,
+            _ => vec![Resolution::Unavailable; accounts.len()],
+        };
+        let mut parked = (self.parked_requests.iter_mut())
+            .find(|parked| parked.search == SearchState::Pending(id));
+        for (account, resolution) in accounts.into_iter().zip(resolutions) {
+            if let Resolution::Granted(grant) = resolution {
+                if self.revoked_grants.get(&grant.shard) < Some(&grant.id) {
+                    leader.add_claim(account, origin != SearchOrigin::Commands);
+                }
+            } else if origin == SearchOrigin::Tick {
+                set_location(leader, account, resolution);
+                (self.tick_locations).push_back((account, now, leader.get_tick()));
+            } else if let Some(parked) = &mut parked
+                && (resolution != Resolution::Exists(leader.get_id())
+                    || now + 2 * RETRY_DELAY >= parked.start_time + MAX_SHORT_WAIT)
+            {
+                parked.resolutions.insert(account, resolution);
+            }
+            if origin == SearchOrigin::Tick {
+                self.tick_searches.remove(&account);
+            }
+        }
+        if let Some(parked) = parked {
+            parked.search = SearchState::StartsAt(now + RETRY_DELAY);
+            parked.accounts.clear();
+        }
+        self.schedule_review(now);
+    }
+
+    /// Releases each request that lacks no result, unless an earlier one waits for one of its
+    /// accounts and may create it.
+    fn review_requests(&mut self, context: &mut Context, leader: &mut RegionLeader) {
+        let mut awaited_accounts = BTreeSet::new();
+        for mut parked in std::mem::take(&mut self.parked_requests) {
+            let is_stale = |(&account, missing): (_, &MissingAccount)| {
+                leader.find_missing_account(account, missing.needs_claim) != Some(*missing)
+            };
+            if parked.accounts.is_empty() || parked.accounts.iter().any(is_stale) {
+                parked.accounts = list_missing_accounts(leader, &parked.request).0;
+            }
+            let is_ready = parked.list_unresolved_accounts().next().is_none()
+                && !(parked.accounts.keys()).any(|account| awaited_accounts.contains(account));
+            if is_ready || context.now.monotonic >= parked.deadline {
+                self.released_requests.push_back(parked);
+                continue;
+            }
+            let claims = parked
+                .accounts
+                .iter()
+                .filter(|(_, missing)| missing.needs_claim);
+            awaited_accounts.extend(claims.map(|(&account, _)| account));
+            self.advance_search(context, leader.get_id(), &mut parked);
+            self.parked_requests.push(parked);
+        }
+    }
+
+    /// Removes the next request that has waited long enough, and gives `leader` its results.
+    fn release_request(
+        &mut self,
+        leader: &mut RegionLeader,
+    ) -> Option<(ReplyTo, AnyRegionRequest)> {
+        for account in self.request_locations.drain(..) {
+            leader.clear_account_location(account);
+        }
+        let parked = self.released_requests.pop_front()?;
+        self.parked_bytes -= parked.byte_count;
+        for account in parked.accounts.into_keys() {
+            let resolution = parked.resolutions.get(&account).copied();
+            set_location(
+                leader,
+                account,
+                resolution.unwrap_or(Resolution::Unavailable),
+            );
+            self.request_locations.push(account);
+        }
+        Some((parked.reply_to, parked.request))
+    }
+
+    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
+        let requests = self
+            .released_requests
+            .into_iter()
+            .chain(self.parked_requests);
+        requests.map(|parked| parked.reply_to)
+    }
+}
+
+impl ParkedRequest {
+    fn list_unresolved_accounts(&self) -> impl Iterator<Item = (AccountId, MissingAccount)> {
+        let accounts = self
+            .accounts
+            .iter()
+            .map(|(&account, &missing)| (account, missing));
+        accounts.filter(|(account, _)| !self.resolutions.contains_key(account))
+    }
+}
+
+fn set_location(leader: &mut RegionLeader, account: AccountId, resolution: Resolution) {
+    match resolution {
+        Resolution::Exists(region) => leader.set_account_location(account, Some(region)),
+        Resolution::Absent => leader.set_account_location(account, None),
+        Resolution::Granted(_) | Resolution::Unavailable => leader.clear_account_location(account),
+    }
+}

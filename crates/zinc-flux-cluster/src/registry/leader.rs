@@ -1,0 +1,256 @@
+//! What a replica holds while it leads its shard.
+//!
+//! Invariant: it grants nothing and calls no ID absent until it has read every region since the
+//! shard's creation, its latest reset and its latest lossy recovery.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zinc_flux_ledger::AccountId;
+use zinc_flux_replication::{LogId, encode_value};
+
+use super::scan::{DuplicateDetector, Scan};
+use super::state::{ShardCommand, ShardState};
+use crate::context::Context;
+use crate::message::{
+    DuplicateAccount, Grant, ListRequest, RegistryResponse, RequestError, RequestId, RequestResult,
+    Response, ShardAnswer, ShardId, ShardRequest, ShardStatus,
+};
+use crate::request::{ReplyTo, compute_backoff};
+
+/// Further requests are refused with `Overloaded`.
+const MAX_WAITER_COUNT: usize = 16_384;
+/// The time between scans while IDs have several holders.
+const MIN_RESCAN_DELAY: Duration = Duration::from_secs(1);
+const MAX_RESCAN_DELAY: Duration = Duration::from_secs(300);
+/// The most regions, and the most duplicates, that a status names.
+const MAX_SAMPLE_COUNT: usize = 8;
+
+pub(super) struct ShardLeader {
+    shard: ShardId,
+    term: u64,
+    writers: BTreeMap<LogId, ReplyTo>,
+    readers: VecDeque<(u64, ReplyTo, Vec<AccountId>)>,
+    read_count: u64,
+    /// The reset that `scan` and `detector` belong to, once the state has a valid one.
+    reset_id: Option<LogId>,
+    scan: Option<Scan>,
+    next_scan_time: Option<Duration>,
+    scan_count: u32,
+    detector: DuplicateDetector,
+}
+
+impl ShardLeader {
+    pub fn new(context: &mut Context, shard: ShardId, term: u64, state: &ShardState) -> Self {
+        let mut leader = Self {
+            shard,
+            term,
+            writers: BTreeMap::new(),
+            readers: VecDeque::new(),
+            read_count: 0,
+            reset_id: None,
+            scan: None,
+            next_scan_time: None,
+            scan_count: 0,
+            detector: DuplicateDetector::default(),
+        };
+        leader.observe_reset(context, state);
+        if leader.reset_id.is_none() {
+            leader.propose_command(context, &ShardCommand::Reset(None));
+        }
+        leader
+    }
+
+    /// Restarts the scan if `state` has a new reset. One from before a lossy recovery is not valid.
+    fn observe_reset(&mut self, context: &Context, state: &ShardState) {
+        let recovery_count = LogId::count_lossy_recoveries(self.term);
+        let reset_id =
+            (state.reset_id).filter(|id| LogId::count_lossy_recoveries(id.term) == recovery_count);
+        if std::mem::replace(&mut self.reset_id, reset_id) != reset_id {
+            (self.scan, self.scan_count, self.detector) = Default::default();
+            self.next_scan_time =
+                (!state.is_complete || state.has_suspects).then_some(context.now.monotonic);
+        }
+    }
+
+    fn is_complete(&self, state: &ShardState) -> bool {
+        self.reset_id.is_some() && state.is_complete
+    }
+
+    /// A scan relies on each of its entries, so a failure ends the leadership.
+    fn propose_command(&self, context: &mut Context, command: &ShardCommand) -> Option<LogId> {
+        let group = self.shard.get_group();
+        let result = context.replication.propose(group, encode_value(command));
+        result
+            .inspect_err(|_| context.replication.step_down(group))
+            .ok()
+    }
+
+    /// Makes the origin retry, here or at a new leader.
+    fn defer_request(&self, context: &mut Context, reply_to: ReplyTo) {
+        context.redirect_origin(reply_to, self.shard.get_group());
+    }
+
+    fn send_answers(
+        &self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        answers: Option<Vec<ShardAnswer>>,
+    ) {
+        match answers.map(RegistryResponse::Answers) {
+            Some(response) => context.respond(reply_to, Ok(Response::Registry(response))),
+            None => self.defer_request(context, reply_to),
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        state: &ShardState,
+        reply_to: ReplyTo,
+        request: ShardRequest,
+    ) {
+        if self.writers.len() + self.readers.len() >= MAX_WAITER_COUNT {
+            return context.respond(reply_to, Err(RequestError::Overloaded));
+        }
+        let command = match request {
+            ShardRequest::Find(_) | ShardRequest::Claim(_) if !self.is_complete(state) => {
+                return self.defer_request(context, reply_to);
+            }
+            ShardRequest::Find(accounts) => return self.begin_read(context, reply_to, accounts),
+            ShardRequest::Rescan => {
+                (self.scan_count, self.next_scan_time) = (0, Some(context.now.monotonic));
+                return self.send_answers(context, reply_to, Some(Vec::new()));
+            }
+            ShardRequest::Claim(claims) => ShardCommand::Claim(claims),
+            ShardRequest::Report(pointers) => ShardCommand::Report(pointers),
+            ShardRequest::Reset(condition) => ShardCommand::Reset(condition),
+        };
+        match self.propose_command(context, &command) {
+            Some(id) => _ = self.writers.insert(id, reply_to),
+            None => self.defer_request(context, reply_to),
+        }
+    }
+
+    fn begin_read(&mut self, context: &mut Context, reply_to: ReplyTo, accounts: Vec<AccountId>) {
+        self.read_count += 1;
+        match (context.replication).request_read_index(self.shard.get_group(), self.read_count) {
+            Ok(()) => self
+                .readers
+                .push_back((self.read_count, reply_to, accounts)),
+            Err(_) => self.defer_request(context, reply_to),
+        }
+    }
+
+    pub fn finish_reads(&mut self, context: &mut Context, state: &ShardState, token: u64) {
+        while let Some((_, reply_to, accounts)) = self.readers.pop_front_if(|read| read.0 <= token)
+        {
+            let answers = accounts
+                .into_iter()
+                .map(|account| state.find_account(account));
+            let answers = self.is_complete(state).then(|| answers.collect());
+            self.send_answers(context, reply_to, answers);
+        }
+    }
+
+    /// Takes the `answers` of the entry `id`, which `state` now includes.
+    pub fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        state: &ShardState,
+        id: LogId,
+        answers: Option<Vec<ShardAnswer>>,
+    ) {
+        self.observe_reset(context, state);
+        if let Some(reply_to) = self.writers.remove(&id) {
+            self.send_answers(context, reply_to, answers);
+        }
+    }
+
+    pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
+        let (Some(scan), Some(reset_id)) = (&mut self.scan, self.reset_id) else {
+            return;
+        };
+        let pointers = scan.handle_response(context.now.monotonic, id, result);
+        if !pointers.is_empty() {
+            self.propose_command(context, &ShardCommand::Merge { reset_id, pointers });
+        }
+    }
+
+    /// Starts, continues or finishes the scan.
+    pub fn advance_scan(&mut self, context: &mut Context, state: &ShardState) {
+        let (now, Some(reset_id)) = (context.now.monotonic, self.reset_id) else {
+            return;
+        };
+        if let Some(scan) = self.scan.take_if(|scan| scan.is_finished()) {
+            let has_suspects = self.detector.record_scan(scan);
+            self.propose_command(
+                context,
+                &ShardCommand::FinishScan {
+                    reset_id,
+                    has_suspects,
+                },
+            );
+            self.scan_count += 1;
+            if has_suspects {
+                let delay = compute_backoff(MIN_RESCAN_DELAY, MAX_RESCAN_DELAY, self.scan_count);
+                self.next_scan_time.get_or_insert(now + delay);
+            }
+        }
+        let view = context.routes.get_view();
+        if self.scan.is_none()
+            && view.is_running()
+            && self.next_scan_time.take_if(|time| *time <= now).is_some()
+        {
+            let request = ListRequest {
+                reset: Grant {
+                    shard: self.shard,
+                    id: reset_id,
+                },
+                shard_count: state.shard_count,
+                first_account: AccountId(0),
+            };
+            self.scan = Some(Scan::new(request, view.regions.len() as u32));
+        }
+        if let Some(scan) = &mut self.scan {
+            scan.send_requests(context, self.shard);
+        }
+    }
+
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        match &self.scan {
+            Some(scan) => scan.get_next_timeout(),
+            // A scan that is overdue waits for the view, whose arrival wakes the node.
+            None => self.next_scan_time.filter(|&time| time > now),
+        }
+    }
+
+    pub fn get_status(&self, state: &ShardState) -> ShardStatus {
+        let silent_regions = self.scan.iter().flat_map(|scan| &scan.silent_regions);
+        let duplicates = &self.detector.duplicates;
+        let sample_duplicate = |duplicate: &DuplicateAccount| DuplicateAccount {
+            account: duplicate.account,
+            regions: (duplicate.regions.iter().copied().take(MAX_SAMPLE_COUNT)).collect(),
+        };
+        ShardStatus {
+            is_complete: self.is_complete(state),
+            silent_regions: silent_regions.copied().take(MAX_SAMPLE_COUNT).collect(),
+            entry_count: state.count_entries() as u64,
+            is_full: state.is_full(),
+            duplicate_count: duplicates.len() as u64,
+            duplicates: (duplicates
+                .iter()
+                .take(MAX_SAMPLE_COUNT)
+                .map(sample_duplicate))
+            .collect(),
+        }
+    }
+
+    /// Ends the leadership, and makes the origin of every unanswered request retry.
+    pub fn redirect_requests(self, context: &mut Context) {
+        let readers = self.readers.iter().map(|(_, reply_to, _)| reply_to);
+        for &reply_to in self.writers.values().chain(readers) {
+            self.defer_request(context, reply_to);
+        }
+    }
+}

@@ -1,0 +1,386 @@
+//! Runs this node's searches for accounts: it sends their requests and answers their callers.
+//!
+//! Invariant: a search sends no request after its deadline, and the searches that are ready at once share one
+//! request per shard.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use zinc_flux_ledger::{AccountId, AccountLookup, MissingAccount, RegionId};
+
+use super::search::{Search, SearchResult, Step};
+use crate::context::Context;
+use crate::message::{
+    AnyRegionRequest, AnyRequest, Claim, Destination, LocatorRequest, MAX_BATCH_ACCOUNT_COUNT,
+    RegionPeerRequest, RegionRequest, RegionResponse, RegistryResponse, RequestError, RequestId,
+    RequestResult, Resolution, Response, SEARCH_TIMEOUT, ShardId, ShardRequest, get_group_id,
+};
+use crate::request::{ReplyTo, Requester};
+
+/// How long a search waits for a region if its caller can use the last known region instead.
+const OPTIONAL_TRACE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Searches beyond this count are refused with `Overloaded`.
+const MAX_SEARCH_COUNT: usize = 1 << 17;
+/// Further requests to regions wait, so that they leave room for commands.
+const MAX_PENDING_REQUEST_COUNT: usize = 4096;
+
+/// Who awaits a search.
+#[derive(Clone, Copy)]
+enum Caller {
+    Locate(ReplyTo),
+    ReadAccount(ReplyTo, RegionId),
+    /// The element of a resolution with this index.
+    Resolve(ReplyTo, usize),
+}
+
+struct Task {
+    search: Search,
+    caller: Caller,
+    deadline: Duration,
+}
+
+enum PendingRequest {
+    Region(RegionId, Task),
+    Shard(ShardId, Vec<Task>),
+    Broadcast(ReplyTo),
+}
+
+/// The steps that await one shard's next requests.
+#[derive(Default)]
+struct ShardQueue {
+    finds: Vec<(AccountId, Task)>,
+    claims: Vec<(Claim, Task)>,
+}
+
+#[derive(Default)]
+pub(crate) struct AccountLocator {
+    search_count: usize,
+    region_queue: VecDeque<(RegionId, AnyRegionRequest, Task)>,
+    shard_queues: BTreeMap<ShardId, ShardQueue>,
+    /// The steps that wait for this node to learn the shards, or for the shards' creation.
+    unrouted_steps: VecDeque<(Step, Task)>,
+    pending_requests: BTreeMap<RequestId, PendingRequest>,
+    /// By caller, the number of unfinished searches and the results.
+    resolutions: BTreeMap<ReplyTo, (usize, Vec<Resolution>)>,
+    /// By caller, the number of shards that have not answered.
+    broadcasts: BTreeMap<ReplyTo, u32>,
+    /// The shards whose latest request timed out. One request at a time tries such a shard, and
+    /// other searches fail at once, so that the commands in a batch with them are not delayed.
+    silent_shards: BTreeSet<ShardId>,
+}
+
+impl AccountLocator {
+    pub(crate) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        request: LocatorRequest,
+    ) {
+        if self.search_count >= MAX_SEARCH_COUNT {
+            return context.respond(reply_to, Err(RequestError::Overloaded));
+        }
+        match request {
+            LocatorRequest::Locate(account, region_hint) => {
+                let mut search = Search::new(account, None, true);
+                let step = match region_hint {
+                    Some(region) => search.follow_hint(region),
+                    None => search.ask_registry(),
+                };
+                self.begin_task(context, Caller::Locate(reply_to), search, step);
+            }
+            LocatorRequest::ReadAccount(region, account) => {
+                let (caller, search) = (
+                    Caller::ReadAccount(reply_to, region),
+                    Search::new(account, None, true),
+                );
+                self.begin_task(context, caller, search, Step::Read(region));
+            }
+            LocatorRequest::Resolve(region, accounts) => {
+                self.begin_resolution(context, reply_to, region, accounts);
+            }
+            LocatorRequest::Broadcast(request) => self.begin_broadcast(context, reply_to, &request),
+        }
+    }
+
+    fn begin_task(&mut self, context: &mut Context, caller: Caller, search: Search, step: Step) {
+        self.search_count += 1;
+        let task = Task {
+            search,
+            caller,
+            deadline: context.now.monotonic + SEARCH_TIMEOUT,
+        };
+        self.queue_step(context, step, task);
+    }
+
+    fn begin_resolution(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        region: RegionId,
+        accounts: Vec<(AccountId, MissingAccount)>,
+    ) {
+        if accounts.is_empty() {
+            return context.respond(reply_to, Err(RequestError::Invalid("no accounts".into())));
+        }
+        let results = vec![Resolution::Unavailable; accounts.len()];
+        self.resolutions.insert(reply_to, (accounts.len(), results));
+        for (index, (account, missing)) in accounts.into_iter().enumerate() {
+            let mut search = Search::new(account, missing.needs_claim.then_some(region), false);
+            let step = match missing.departure {
+                Some(pointer) => search.follow_pointer(pointer),
+                None => search.ask_registry(),
+            };
+            self.begin_task(context, Caller::Resolve(reply_to, index), search, step);
+        }
+    }
+
+    fn begin_broadcast(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        request: &ShardRequest,
+    ) {
+        let Some(shard_count) = context.routes.get_view().count_created_shards() else {
+            return context.respond(reply_to, Err(RequestError::Timeout));
+        };
+        self.broadcasts.insert(reply_to, shard_count);
+        for shard in (0..shard_count).map(ShardId) {
+            let id = send_to_shard(context, shard, request.clone());
+            (self.pending_requests).insert(id, PendingRequest::Broadcast(reply_to));
+        }
+    }
+
+    fn queue_step(&mut self, context: &mut Context, step: Step, task: Task) {
+        let account = task.search.account;
+        let shard = context.routes.get_view().find_shard(account);
+        match (step, shard) {
+            (Step::Finish(result), _) => self.finish_task(context, task, result),
+            _ if context.now.monotonic >= task.deadline => {
+                self.finish_task(context, task, SearchResult::Failed);
+            }
+            (Step::Read(region), _) => {
+                let request = RegionRequest::ReadAccount(account);
+                self.region_queue.push_back((region, request.into(), task));
+            }
+            (Step::Trace(region, request), _) => {
+                let request = RegionPeerRequest::TraceAccount(request);
+                self.region_queue.push_back((region, request.into(), task));
+            }
+            (step, None) => self.unrouted_steps.push_back((step, task)),
+            (Step::Find, Some(shard)) => {
+                (self.shard_queues.entry(shard).or_default().finds).push((account, task));
+            }
+            (Step::Claim(claim), Some(shard)) => {
+                (self.shard_queues.entry(shard).or_default().claims).push((claim, task));
+            }
+        }
+    }
+
+    /// Sends the queued steps. Returns whether there were any.
+    pub(crate) fn send_requests(&mut self, context: &mut Context) -> bool {
+        let (now, mut has_progress) = (context.now.monotonic, false);
+        while let Some((step, task)) = self.unrouted_steps.pop_front_if(|(_, task)| {
+            task.deadline <= now || context.routes.get_view().count_created_shards().is_some()
+        }) {
+            has_progress = true;
+            self.queue_step(context, step, task);
+        }
+        while self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
+            && let Some((region, request, task)) = self.region_queue.pop_front()
+        {
+            has_progress = true;
+            let mut timeout = task.deadline.saturating_sub(now);
+            if task.search.last_region.is_some() && !matches!(task.caller, Caller::Locate(_)) {
+                timeout = timeout.min(OPTIONAL_TRACE_TIMEOUT);
+            }
+            let id = context.send_request_as(
+                Requester::AccountLocator,
+                Destination::Leader(get_group_id(region)),
+                AnyRequest::Region(region, request),
+                timeout,
+            );
+            (self.pending_requests).insert(id, PendingRequest::Region(region, task));
+        }
+        while let Some((shard, queue)) = self.shard_queues.pop_first() {
+            has_progress = true;
+            self.send_batches(context, shard, queue.claims, ShardRequest::Claim);
+            self.send_batches(context, shard, queue.finds, ShardRequest::Find);
+        }
+        has_progress
+    }
+
+    fn send_batches<Item>(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        steps: Vec<(Item, Task)>,
+        build_request: fn(Vec<Item>) -> ShardRequest,
+    ) {
+        let mut steps = steps.into_iter();
+        while steps.len() > 0 {
+            let (items, tasks): (_, Vec<_>) = steps.by_ref().take(MAX_BATCH_ACCOUNT_COUNT).unzip();
+            let is_pending = |request: &PendingRequest| matches!(request, PendingRequest::Shard(other, _) if *other == shard);
+            if self.silent_shards.contains(&shard) && self.pending_requests.values().any(is_pending)
+            {
+                self.fail_tasks(context, tasks);
+                continue;
+            }
+            let id = send_to_shard(context, shard, build_request(items));
+            (self.pending_requests).insert(id, PendingRequest::Shard(shard, tasks));
+        }
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        self.unrouted_steps.front().map(|(_, task)| task.deadline)
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        match (self.pending_requests.remove(&id), result) {
+            (None, _) => {}
+            (Some(PendingRequest::Region(region, task)), result) => {
+                self.handle_region_response(context, region, task, result);
+            }
+            (
+                Some(PendingRequest::Shard(shard, tasks)),
+                Ok(Response::Registry(RegistryResponse::Answers(answers))),
+            ) if answers.len() == tasks.len() => {
+                self.silent_shards.remove(&shard);
+                for (mut task, answer) in tasks.into_iter().zip(answers) {
+                    let step = task.search.handle_answer(shard, answer);
+                    self.queue_step(context, step, task);
+                }
+            }
+            (Some(PendingRequest::Shard(shard, tasks)), result) => {
+                if matches!(result, Err(RequestError::Timeout)) {
+                    self.silent_shards.insert(shard);
+                }
+                self.fail_tasks(context, tasks);
+            }
+            (Some(PendingRequest::Broadcast(reply_to)), result) => {
+                let Some(shard_count) = self.broadcasts.remove(&reply_to) else {
+                    return;
+                };
+                if result.is_ok() && shard_count > 1 {
+                    self.broadcasts.insert(reply_to, shard_count - 1);
+                } else {
+                    context.respond(reply_to, result.map(|_| Response::RegistryScanStarted));
+                }
+            }
+        }
+    }
+
+    fn handle_region_response(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        mut task: Task,
+        result: RequestResult,
+    ) {
+        let step = match (result, task.caller) {
+            (Ok(Response::Region(RegionResponse::Trace(trace))), _) => {
+                task.search.handle_trace(region, trace)
+            }
+            (
+                Ok(Response::Region(RegionResponse::Account(
+                    lookup @ (AccountLookup::Moved { .. } | AccountLookup::Unknown),
+                ))),
+                _,
+            ) => task.search.handle_lookup(&lookup),
+            (Ok(response), Caller::ReadAccount(reply_to, _)) => {
+                self.search_count -= 1;
+                return context.respond(reply_to, Ok(response));
+            }
+            _ => Step::Finish(SearchResult::Failed),
+        };
+        self.queue_step(context, step, task);
+    }
+
+    fn fail_tasks(&mut self, context: &mut Context, tasks: Vec<Task>) {
+        for task in tasks {
+            self.finish_task(context, task, SearchResult::Failed);
+        }
+    }
+
+    fn finish_task(&mut self, context: &mut Context, task: Task, result: SearchResult) {
+        self.search_count -= 1;
+        let Task { search, caller, .. } = task;
+        let (resolution, location) = match result {
+            SearchResult::Found(location) => {
+                let region = location.in_transit_to.unwrap_or(location.region);
+                (Resolution::Exists(region), Some(location))
+            }
+            SearchResult::Absent => (Resolution::Absent, None),
+            SearchResult::Granted(grant) => (Resolution::Granted(grant), None),
+            SearchResult::Dangling(entry) => {
+                let account = search.account;
+                tracing::warn!(%account, region = %entry.pointer.region, "the registry names a region that lacks the account; rebuilding its shard");
+                if let Some(shard) = context.routes.get_view().find_shard(account) {
+                    let request = ShardRequest::Reset(Some((account, entry)));
+                    send_to_shard(context, shard, request);
+                }
+                (Resolution::Unavailable, None)
+            }
+            SearchResult::Failed => (
+                search
+                    .last_region
+                    .map_or(Resolution::Unavailable, Resolution::Exists),
+                None,
+            ),
+        };
+        match caller {
+            Caller::Locate(reply_to) => {
+                let is_answered = location.is_some() || resolution == Resolution::Absent;
+                let response = is_answered.then_some(Response::AccountLocation(location));
+                context.respond(reply_to, response.ok_or(RequestError::Timeout));
+            }
+            Caller::ReadAccount(reply_to, region) => {
+                let local = location.filter(|location| location.region == region);
+                let lookup = match (local, resolution) {
+                    (Some(location), _) => Ok(location.into_lookup()),
+                    (_, Resolution::Exists(to_region)) => Ok(AccountLookup::Moved { to_region }),
+                    (_, Resolution::Absent) => Ok(AccountLookup::Unknown),
+                    _ => Err(RequestError::Timeout),
+                };
+                context.respond(
+                    reply_to,
+                    lookup.map(RegionResponse::Account).map(Response::Region),
+                );
+            }
+            Caller::Resolve(reply_to, index) => {
+                self.record_resolution(context, reply_to, index, resolution)
+            }
+        }
+    }
+
+    fn record_resolution(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        index: usize,
+        resolution: Resolution,
+    ) {
+        let (search_count, results) =
+            (self.resolutions.get_mut(&reply_to)).expect("a resolution outlives its searches");
+        results[index] = resolution;
+        *search_count -= 1;
+        if *search_count == 0 {
+            let response = RegistryResponse::Resolutions(std::mem::take(results));
+            self.resolutions.remove(&reply_to);
+            context.respond(reply_to, Ok(Response::Registry(response)));
+        }
+    }
+}
+
+fn send_to_shard(context: &mut Context, shard: ShardId, request: ShardRequest) -> RequestId {
+    context.send_request_as(
+        Requester::AccountLocator,
+        Destination::Leader(shard.get_group()),
+        AnyRequest::Shard(shard, request),
+        SEARCH_TIMEOUT,
+    )
+}

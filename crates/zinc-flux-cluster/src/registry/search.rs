@@ -1,0 +1,159 @@
+//! The decisions of one search for an account, without its requests.
+//!
+//! Invariant: a search ends on a linearizable read. It follows pointers only toward greater
+//! versions, and asks the registry again when they end. An account is in transit only if the
+//! receiver has not applied its parcel, and absent only if the registry has no entry, or has the same
+//! grant before and after its holder denied the account.
+
+use zinc_flux_ledger::{AccountId, AccountLookup, AccountPointer, AccountTrace, RegionId};
+
+use crate::message::{
+    AccountLocation, Claim, Grant, RegistryEntry, ShardAnswer, ShardId, TraceRequest,
+};
+
+/// A search that has asked the registry this often fails. Each repetition needs a concurrent change.
+const MAX_REGISTRY_READ_COUNT: u32 = 16;
+
+/// What a search needs next.
+pub(super) enum Step {
+    Find,
+    Claim(Claim),
+    Trace(RegionId, TraceRequest),
+    /// The first read of a search that began in one region.
+    Read(RegionId),
+    Finish(SearchResult),
+}
+
+pub(super) enum SearchResult {
+    Found(AccountLocation),
+    Absent,
+    Granted(Grant),
+    /// The entry names a region that does not know the account. A lossy recovery causes that.
+    Dangling(RegistryEntry),
+    Failed,
+}
+
+pub(super) struct Search {
+    pub account: AccountId,
+    /// The region that creates the account if it is absent.
+    claimant: Option<RegionId>,
+    includes_contents: bool,
+    /// The registry's entry, while no forwarding record has led beyond its region.
+    entry: Option<RegistryEntry>,
+    /// The parcel whose receiver is being asked.
+    parcel: Option<AccountLocation>,
+    /// The latest region that the account is known to have reached or been sent to.
+    pub last_region: Option<RegionId>,
+    registry_read_count: u32,
+}
+
+impl Search {
+    pub fn new(account: AccountId, claimant: Option<RegionId>, includes_contents: bool) -> Self {
+        Self {
+            account,
+            claimant,
+            includes_contents,
+            entry: None,
+            parcel: None,
+            last_region: None,
+            registry_read_count: 0,
+        }
+    }
+
+    pub fn ask_registry(&mut self) -> Step {
+        self.registry_read_count += 1;
+        if self.registry_read_count > MAX_REGISTRY_READ_COUNT {
+            return Step::Finish(SearchResult::Failed);
+        }
+        self.claimant.map_or(Step::Find, |region| {
+            Step::Claim(Claim {
+                account: self.account,
+                region,
+                revoked_grant: self.entry.and_then(|entry| entry.grant),
+            })
+        })
+    }
+
+    fn build_trace(&self, version: u64) -> TraceRequest {
+        TraceRequest {
+            account: self.account,
+            version,
+            parcel: None,
+            revoked_grant: None,
+            includes_contents: self.includes_contents,
+        }
+    }
+
+    /// Starts at `region`, which may never have held the account.
+    pub fn follow_hint(&self, region: RegionId) -> Step {
+        Step::Trace(region, self.build_trace(0))
+    }
+
+    /// Starts at a forwarding record whose parcel has been acknowledged.
+    pub fn follow_pointer(&mut self, pointer: AccountPointer) -> Step {
+        self.last_region = Some(pointer.region);
+        Step::Trace(pointer.region, self.build_trace(pointer.version))
+    }
+
+    /// Continues after a [`Step::Read`] that did not return the account's contents.
+    pub fn handle_lookup(&mut self, lookup: &AccountLookup) -> Step {
+        match *lookup {
+            AccountLookup::Moved { to_region } => {
+                self.last_region = Some(to_region);
+                self.follow_hint(to_region)
+            }
+            _ => self.ask_registry(),
+        }
+    }
+
+    pub fn handle_answer(&mut self, shard: ShardId, answer: ShardAnswer) -> Step {
+        let entry = match answer {
+            ShardAnswer::Absent => return Step::Finish(SearchResult::Absent),
+            ShardAnswer::Full => return Step::Finish(SearchResult::Failed),
+            ShardAnswer::Granted(id) => {
+                return Step::Finish(SearchResult::Granted(Grant { shard, id }));
+            }
+            ShardAnswer::Entry(entry) => entry,
+        };
+        let is_unchanged = self.entry.replace(entry) == Some(entry);
+        match entry.grant {
+            Some(_) if is_unchanged => Step::Finish(SearchResult::Absent),
+            None if is_unchanged => Step::Finish(SearchResult::Dangling(entry)),
+            Some(id) => {
+                let request = TraceRequest {
+                    revoked_grant: self.claimant.map(|_| Grant { shard, id }),
+                    ..self.build_trace(entry.pointer.version)
+                };
+                Step::Trace(entry.pointer.region, request)
+            }
+            None => self.follow_pointer(entry.pointer),
+        }
+    }
+
+    pub fn handle_trace(&mut self, region: RegionId, trace: AccountTrace) -> Step {
+        let locate = |in_transit_to, account| AccountLocation {
+            region,
+            in_transit_to,
+            account,
+        };
+        match (trace, self.parcel.take()) {
+            (AccountTrace::Present(account), _) => {
+                Step::Finish(SearchResult::Found(locate(None, account)))
+            }
+            (AccountTrace::ParcelPending, Some(parcel)) => {
+                Step::Finish(SearchResult::Found(parcel))
+            }
+            (AccountTrace::Departed { pointer, parcel }, _) => {
+                let (parcel, contents) = parcel.unzip();
+                self.parcel = contents.map(|account| locate(Some(pointer.region), account));
+                (self.entry, self.last_region) = (None, Some(pointer.region));
+                let request = TraceRequest {
+                    parcel,
+                    ..self.build_trace(pointer.version)
+                };
+                Step::Trace(pointer.region, request)
+            }
+            (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.ask_registry(),
+        }
+    }
+}
