@@ -12,7 +12,9 @@ halo moves 600 x 0.2 / 60 = 2 times the difference into the neighbor's border ce
 | One side computes the flux in both directions | Not built: a region can debit only its own cells, so inflow would need a request and a reply |
 | Each side computes its own outflow against the halo | Not built: overshoots by up to the factor above |
 | The same against the halo plus its later sends | Enough along an edge. A corner cell has two senders, and each would fill the whole difference |
-| Later sends count once per border face of the receiving cell | Chosen |
+| The planet counts later sends once per border face of the receiving cell | Correct, but only for the planet: a host that followed the manual reached 18,986 between neighbors at 10,000 |
+| A new function beside `get_halo` | Not built: existing hosts would keep overshooting |
+| The publisher sends each cell's ratio of all pairs to this link's pairs, and `get_halo` scales the later sends by it | Chosen. It needs no knowledge of the grid, and costs a few bytes per halo |
 
 With the chosen rule, two 4 x 4 regions at 60 and 0.1 Hz stay within their initial heat range of 2,000,000 to 4,000,000
 units. After 1,500 s every heat and water cell is within 10 units of the same area run as one region

@@ -94,9 +94,6 @@ fn store_fluxes(buffers: &mut [FluxBuffer; 3], fluxes: impl Iterator<Item = [f64
 struct Border {
     link: LinkId,
     peer_elevations: Vec<f64>,
-    /// The number of lanes that feed each peer cell: 2 at a region's corner. The other senders'
-    /// transfers are unknown here, so each sender fills only its share of the difference.
-    peer_lane_counts: Vec<f64>,
     buffers: [FluxBuffer; 3],
     accepted_amounts: Vec<u64>,
 }
@@ -110,10 +107,6 @@ impl Border {
         Some(Self {
             link,
             peer_elevations: list_elevations(terrain, positions),
-            peer_lane_counts: peer_cells
-                .iter()
-                .map(|&cell| terrain.count_border_faces(cell).into())
-                .collect(),
             buffers: std::array::from_fn(|_| FluxBuffer::new(peer_cells.len())),
             accepted_amounts: vec![0; peer_cells.len()],
         })
@@ -125,10 +118,7 @@ impl Border {
         elevations: &[f64],
         step_fraction: f64,
     ) -> Result<(), KernelError> {
-        let halos = TRANSPORTED_QUANTITIES.map(|quantity| {
-            tick.get_published_halo(self.link, quantity)
-                .zip(tick.get_sends_after_halo(self.link, quantity))
-        });
+        let halos = TRANSPORTED_QUANTITIES.map(|quantity| tick.get_halo(self.link, quantity));
         let [Some(heat_halo), Some(water_halo), Some(ore_halo)] = halos else {
             return Ok(());
         };
@@ -140,9 +130,7 @@ impl Border {
             .map(read_cell);
         let outflows = local_cells.enumerate().map(|(lane, local_cell)| {
             let [heat, water, ore] =
-                [heat_halo, water_halo, ore_halo].map(|(published, later_sends)| {
-                    published[lane] as f64 + later_sends[lane] as f64 * self.peer_lane_counts[lane]
-                });
+                [heat_halo, water_halo, ore_halo].map(|halo| halo[lane] as f64);
             let peer_cell = Cell {
                 elevation: self.peer_elevations[lane],
                 heat,

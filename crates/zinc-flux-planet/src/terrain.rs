@@ -92,20 +92,6 @@ impl Terrain {
             .collect()
     }
 
-    /// Returns how many faces of `cell` lie on its region's perimeter.
-    pub(crate) fn count_border_faces(&self, cell: u32) -> u8 {
-        let (x, y) = (cell % self.region_width, cell / self.region_width);
-        [
-            x == 0,
-            x == self.region_width - 1,
-            y == 0,
-            y == self.region_height - 1,
-        ]
-        .into_iter()
-        .map(u8::from)
-        .sum()
-    }
-
     pub(crate) fn get_elevation_m(&self, position: Position) -> f64 {
         RELIEF_M * self.sample_fractal_noise(self.seed, position)
     }

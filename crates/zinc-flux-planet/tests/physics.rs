@@ -17,16 +17,22 @@ struct Region {
     leader: Option<Box<RegionLeader>>,
     exchange: LinkExchange,
     physics: Option<Physics>,
+    /// Replaces `physics`.
+    custom_physics: Option<fn(&mut OpenTick)>,
     next_tick_time: Duration,
 }
 
 impl Region {
     fn run_tick(&mut self, now: Duration) {
         let mut tick = OpenTick::begin(self.leader.take().unwrap(), &mut self.exchange, now);
-        let physics = self
-            .physics
-            .get_or_insert_with(|| Physics::new(&tick).unwrap());
-        physics.run_tick(&mut tick, now).unwrap();
+        if let Some(run_physics) = self.custom_physics {
+            run_physics(&mut tick);
+        } else {
+            let physics = self
+                .physics
+                .get_or_insert_with(|| Physics::new(&tick).unwrap());
+            physics.run_tick(&mut tick, now).unwrap();
+        }
         let (leader, record) = tick.seal().finish(&mut self.exchange);
         self.state
             .apply_record(self.state.get_applied_index() + 1, &record)
@@ -58,6 +64,7 @@ impl Simulation {
                 exchange: LinkExchange::new(&state, config, 1),
                 state,
                 physics: None,
+                custom_physics: None,
                 next_tick_time: Duration::ZERO,
             }
         };
@@ -211,6 +218,53 @@ fn slow_corner_cell_with_two_fast_neighbors_does_not_overshoot() {
     });
     simulation.run_until(40, assert_heat_within_initial_range);
     assert!(simulation.list_cells(HEAT)[0] > COLD_UNITS + 100_000);
+}
+
+/// The border rule of the host manual. The neighbors of region 0 are held at their initial level.
+fn run_manual_border_rule(tick: &mut OpenTick) {
+    let heat = QuantityId(HEAT as u16);
+    for link in tick.list_links() {
+        let Some(halo) = tick.get_halo(link, heat) else {
+            continue;
+        };
+        let cells = tick.get_cells(heat);
+        let amounts: Vec<u64> = (tick.get_border_cells(link).iter().zip(halo))
+            .map(|(&cell, &neighbor)| cells[cell as usize].saturating_sub(neighbor) / 8)
+            .collect();
+        tick.send(link, heat, &amounts, &mut vec![0; amounts.len()])
+            .unwrap();
+    }
+    if tick.get_region_id() != RegionId(0) {
+        let cells = tick.get_cells(heat).iter();
+        let deficits: Vec<u64> = cells.map(|&cell| 10_000_u64.saturating_sub(cell)).collect();
+        tick.apply_sources(heat, "reservoir", 0, &deficits).unwrap();
+    }
+    tick.publish_halo(heat).unwrap();
+}
+
+#[test]
+fn manual_border_rule_does_not_overshoot_where_links_share_a_cell() {
+    let planet = "climate = false, fast_zones = [{ tick_hz = 0.5, center = [0, 0] }]";
+    for (topology, region_height) in [("grid", 4), ("square_torus", 1), ("hexagonal_torus", 4)] {
+        let world = format_world(topology, [3, 3], region_height, "default_hz = 60", planet);
+        let mut simulation = Simulation::new(&world, |index, contents| {
+            contents.columns[HEAT].fill(if index == 0 { 1_000 } else { 10_000 });
+        });
+        for region in &mut simulation.regions {
+            region.custom_physics = Some(run_manual_border_rule);
+        }
+        simulation.run_until(20, |state| {
+            let cells = get_cells(state, HEAT);
+            assert!(
+                cells.iter().all(|&cell| cell <= 10_000),
+                "{topology}: {cells:?}"
+            );
+        });
+        let corner = *get_cells(&simulation.regions[0].state, HEAT)
+            .last()
+            .unwrap();
+        assert!(corner > 9_900, "{topology}: corner is {corner}");
+    }
 }
 
 #[test]

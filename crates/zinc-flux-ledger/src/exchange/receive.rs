@@ -80,7 +80,7 @@ impl LinkExchange {
         if has_new_acknowledgement {
             read_totals(frame.acknowledged_totals, |_, _| {})?;
         }
-        read_halo(frame.halo, session.pair_count, |_, _, _| {})?;
+        read_halo(frame.halo, session.pair_count, |_| {})?;
 
         if frame.marker.epoch > self.marker.epoch {
             (self.marker, self.may_have_urgent_input) = (frame.marker, true);

@@ -22,7 +22,7 @@ use zinc_flux_prefetch::{CACHE_LINE_BYTES, RecordArena};
 
 use crate::codec::FORMAT_VERSION;
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
-use crate::halo::HaloView;
+use crate::halo::{HaloEncoder, HaloView};
 use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, write_event};
 use crate::state::{Link, Undo};
@@ -88,6 +88,7 @@ pub struct RegionLeader {
     /// Indexed by quantity.
     pub(crate) fields: Vec<FieldStatus>,
     pub(crate) links: Vec<LeaderLink>,
+    pub(crate) halo_encoders: Vec<HaloEncoder>,
     /// One border cell of each cache line that holds any.
     border_line_cells: Vec<u32>,
     /// The open record. It always starts with the format version.
@@ -125,6 +126,7 @@ impl RegionLeader {
             live_columns: state.copy_columns(),
             fields: vec![FieldStatus::default(); state.quantities.len()],
             links: state.links.iter().map(LeaderLink::new).collect(),
+            halo_encoders: HaloEncoder::for_links(&state.links).collect(),
             border_line_cells,
             record: vec![FORMAT_VERSION],
             exempt_record_bytes: 0,

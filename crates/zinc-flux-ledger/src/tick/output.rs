@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use super::{OpenTick, TickBuffers};
 use crate::exchange::{LinkOutput, TickOutput, encode_totals};
-use crate::halo::encode_halo;
 
 /// An estimate of a link's output besides its lanes and halo.
 const LINK_OVERHEAD_BYTES: usize = 64;
@@ -44,7 +43,12 @@ impl OpenTick {
             let lanes_end = buffer.len();
             encode_totals(&link.inbound.counters, buffer);
             let totals_end = buffer.len();
-            encode_halo(link, halo_quantities, &leader.live_columns, buffer);
+            leader.halo_encoders[index].encode_halo(
+                link,
+                halo_quantities,
+                &leader.live_columns,
+                buffer,
+            );
             output.push_link(&LinkOutput {
                 sent_sequence: link.outbound.counters.sequence,
                 applied_sequence: link.inbound.counters.sequence,

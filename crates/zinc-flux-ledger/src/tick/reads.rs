@@ -102,6 +102,8 @@ impl OpenTick {
 
     /// Returns the neighbor's cell value for each cell pair: its latest published value, plus what
     /// earlier ticks of this region have sent to that cell and the value does not yet include.
+    /// Where N cell pairs of several links lead to the cell, these sends count for all N pairs, so
+    /// sending at most 1/N of the difference per pair does not overshoot.
     ///
     /// Returns `None` until a halo has arrived. See [`publish_halo`](Self::publish_halo).
     pub fn get_halo(&self, link: LinkId, quantity: QuantityId) -> Option<&[u64]> {
@@ -113,7 +115,7 @@ impl OpenTick {
         Some(&self.get_halo_column(link, quantity)?.published_values)
     }
 
-    /// Returns the second part of [`get_halo`](Self::get_halo): the later sends on each lane.
+    /// Returns the later sends on each lane, which [`get_halo`](Self::get_halo) scales and adds.
     pub fn get_sends_after_halo(&self, link: LinkId, quantity: QuantityId) -> Option<&[u64]> {
         Some(&self.get_halo_column(link, quantity)?.later_sends)
     }
