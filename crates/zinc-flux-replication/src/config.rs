@@ -4,6 +4,16 @@ use std::time::Duration;
 
 use crate::NodeId;
 
+/// The silences after which a voter's node counts as failed, so that the other two continue as the
+/// only voters. `journal/demotion.md` compares other values.
+#[derive(Clone, Copy, Debug)]
+pub struct DemotionDelays {
+    /// The silence of a node whose connection was closed or refused, as after the end of its process.
+    pub after_disconnection: Duration,
+    /// The silence of any other node, which may only be paused or partitioned.
+    pub after_silence: Duration,
+}
+
 /// Settings of [`Replication`](crate::Replication).
 #[derive(Clone, Debug)]
 pub struct ReplicationConfig {
@@ -20,6 +30,8 @@ pub struct ReplicationConfig {
     /// The minimum interval between appends to a follower outside the commit quorum. Zero sends
     /// every entry to every follower at once.
     pub lazy_follower_delay: Duration,
+    /// When a failed voter is demoted. With `None`, no replica can restart while another is down.
+    pub demotion_delays: Option<DemotionDelays>,
     /// The readiness of a replica's host before the first call of `set_host_ready`.
     pub is_host_initially_ready: bool,
 }
@@ -34,6 +46,10 @@ impl ReplicationConfig {
             peer_timeout: Duration::from_millis(350),
             sync_timeout: Duration::from_secs(1),
             lazy_follower_delay: Duration::ZERO,
+            demotion_delays: Some(DemotionDelays {
+                after_disconnection: Duration::from_millis(250),
+                after_silence: Duration::from_millis(1500),
+            }),
             is_host_initially_ready: true,
         }
     }

@@ -23,7 +23,7 @@ mod replica;
 mod replication;
 mod status;
 
-pub use config::ReplicationConfig;
+pub use config::{DemotionDelays, ReplicationConfig};
 pub use event::{GroupEvent, SnapshotRequest};
 pub use ids::{GroupId, LogId, NodeId, ReplicaId};
 pub use message::{MessageError, encode_value};

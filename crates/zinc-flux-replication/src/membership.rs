@@ -27,8 +27,8 @@ pub(crate) struct Membership {
     /// The previous voters, while the configuration is joint.
     pub outgoing_voters: Vec<Member>,
     pub learners: Vec<Member>,
-    /// The nodes to which a group with one voter is about to grow. A disk from that time names no
-    /// other voter, so its rejoin asks these nodes instead.
+    /// The nodes to which a group with fewer than three voters is to grow: after its creation, or
+    /// after a demotion.
     pub planned_nodes: Vec<NodeId>,
 }
 
@@ -63,17 +63,37 @@ impl Membership {
         self.voters.iter().any(|voter| voter.replica == replica)
     }
 
+    /// Whether `replica` is an incoming or an outgoing voter.
+    pub fn is_voter(&self, replica: ReplicaId) -> bool {
+        self.iter_voters().any(|voter| voter.replica == replica)
+    }
+
+    /// Whether one replica alone commits. A disk from that time names no other voter.
+    pub fn has_single_voter(&self) -> bool {
+        self.voters.len() == 1 && !self.is_joint()
+    }
+
+    /// Returns the node whose voter was demoted and has not been promoted or replaced since.
+    pub fn find_demoted_node(&self) -> Option<NodeId> {
+        let mut nodes = self.planned_nodes.iter().copied();
+        nodes.find(|&node| {
+            self.voters.len() > 1 && self.voters.iter().all(|voter| voter.node != node)
+        })
+    }
+
+    /// Returns the outgoing voter that stays as a learner after this joint configuration.
+    fn find_next_learner(&self) -> Option<Member> {
+        let node = self.find_demoted_node()?;
+        (self.outgoing_voters.iter().copied()).find(|voter| voter.node == node)
+    }
+
     /// Whether `raft` accepts this configuration.
     pub fn is_valid(&self) -> bool {
-        let is_voter = |learner: &Member| {
-            self.iter_voters()
-                .any(|voter| voter.replica == learner.replica)
-        };
         !self.voters.is_empty()
             && self
                 .iter_members()
                 .all(|member| member.replica.0 != raft::INVALID_ID)
-            && !self.learners.iter().any(is_voter)
+            && !(self.learners.iter()).any(|learner| self.is_voter(learner.replica))
     }
 
     /// Iterates over incoming and outgoing voters, each once.
@@ -118,11 +138,21 @@ impl Membership {
         }
     }
 
-    pub fn leave_joint(&self) -> Self {
+    /// Returns the joint configuration after which `voter` is a learner.
+    pub fn enter_demotion(&self, voter: Member) -> Self {
+        let mut voters = self.voters.clone();
+        voters.retain(|&other| other != voter);
         Self {
-            outgoing_voters: Vec::new(),
-            ..self.clone()
+            planned_nodes: collect_nodes(&self.voters),
+            ..self.enter_joint(voters)
         }
+    }
+
+    pub fn leave_joint(&self) -> Self {
+        let mut next = self.clone();
+        next.learners.extend(self.find_next_learner());
+        next.outgoing_voters.clear();
+        next
     }
 
     pub fn to_conf_state(&self) -> ConfState {
@@ -132,6 +162,7 @@ impl Membership {
             voters: collect_ids(&self.voters),
             voters_outgoing: collect_ids(&self.outgoing_voters),
             learners: collect_ids(&self.learners),
+            learners_next: collect_ids(self.find_next_learner().as_slice()),
             ..ConfState::default()
         }
     }
@@ -146,9 +177,12 @@ impl Membership {
         if next.is_joint() {
             change.transition = ConfChangeTransition::Explicit;
         }
-        let removed = self
-            .iter_members()
-            .filter(|member| !next.voters.contains(member) && !next.learners.contains(member));
+        let demoted = next.find_next_learner();
+        let removed = self.iter_members().filter(|&member| {
+            !next.voters.contains(member)
+                && !next.learners.contains(member)
+                && demoted != Some(*member)
+        });
         let promoted = next
             .voters
             .iter()
@@ -156,7 +190,8 @@ impl Membership {
         let added = next
             .learners
             .iter()
-            .filter(|learner| !self.learners.contains(learner));
+            .filter(|learner| !self.learners.contains(learner))
+            .chain(&demoted);
         change.changes = (removed.map(|member| (ConfChangeType::RemoveNode, member)))
             .chain(promoted.map(|member| (ConfChangeType::AddNode, member)))
             .chain(added.map(|member| (ConfChangeType::AddLearnerNode, member)))

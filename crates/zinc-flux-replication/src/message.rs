@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use zinc_flux_prefetch::RecordArena;
 
 use crate::membership::Membership;
-use crate::{GroupId, LogId, ReplicaId};
+use crate::{GroupId, LogId, NodeId, ReplicaId};
 
 /// A packet or message that was rejected without any effect.
 #[derive(Debug, thiserror::Error)]
@@ -134,6 +134,12 @@ pub(crate) enum GroupMessage<Data = Bytes> {
     UnknownReplica {
         replica: ReplicaId,
     },
+    /// Asks the receiver to rejoin as `replica`, a voter of the committed `membership` that it has
+    /// lost and without which there is no quorum.
+    RestoreReplica {
+        membership: Membership,
+        replica: ReplicaId,
+    },
 }
 
 /// A message between two replicas.
@@ -149,6 +155,13 @@ pub(crate) enum ReplicaMessage<Data = Bytes> {
         has_leader: bool,
     },
     NotLeader,
+    /// Asks a follower whether it, like the leader, cannot reach `node`.
+    UnreachableQuery {
+        node: NodeId,
+    },
+    UnreachableConfirmation {
+        node: NodeId,
+    },
 }
 
 /// How much of a replica's role it can fulfil, in increasing order.
@@ -174,6 +187,19 @@ pub(crate) struct ReplicaReport {
     pub committed_membership: Membership,
     /// The last configuration in the log, committed or not.
     pub latest_membership: Membership,
+}
+
+impl ReplicaReport {
+    /// Describes a log that ends with the committed `membership`.
+    pub fn from_membership(replica: ReplicaId, membership: &Membership) -> Self {
+        Self {
+            replica,
+            term: membership.id.term,
+            last_log_id: membership.id,
+            committed_membership: membership.clone(),
+            latest_membership: membership.clone(),
+        }
+    }
 }
 
 /// The Raft message types that cross the network. A type's index is its wire value.

@@ -38,6 +38,8 @@ struct Peer {
     /// When the peer last restarted or became reachable again.
     return_time: Option<Duration>,
     is_alive: bool,
+    /// Whether its connection was closed or refused, and nothing has arrived since.
+    is_disconnected: bool,
     last_received_at: Duration,
     last_sent_at: Duration,
     next_hello_at: Duration,
@@ -85,6 +87,10 @@ impl Peers {
         self.peers
             .get(&node)
             .is_some_and(|peer| peer.is_confirmed && peer.is_alive)
+    }
+
+    pub fn is_disconnected(&self, node: NodeId) -> bool {
+        (self.peers.get(&node)).is_some_and(|peer| peer.is_disconnected)
     }
 
     pub fn get_silence(&self, now: Duration, node: NodeId) -> Duration {
@@ -239,11 +245,18 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&node) else {
             return;
         };
-        peer.last_received_at = now;
+        (peer.last_received_at, peer.is_disconnected) = (now, false);
         if !std::mem::replace(&mut peer.is_alive, true) && peer.is_confirmed {
             peer.return_time = Some(now);
             self.changes.push_back((node, PeerChange::Reachable));
         }
+    }
+
+    pub fn mark_disconnected(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.is_disconnected = true;
+        }
+        self.mark_unreachable(node);
     }
 
     pub fn mark_unreachable(&mut self, node: NodeId) {

@@ -45,7 +45,9 @@ pub struct GroupStatus {
     /// The node and ID of each voter, those of an uncommitted change included. After a disk
     /// fault, a node may hold another replica than its voter.
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
-    /// Whether a membership change is under way.
+    /// The node whose failed voter is now a learner, until it is promoted or replaced.
+    pub demoted_node: Option<NodeId>,
+    /// Whether a membership change is under way. A leader does not count the wait for `demoted_node`.
     pub is_reconfiguring: bool,
     /// On the leader, the voters that are reachable, rejoined and replicating, itself included.
     /// Empty on other replicas.
@@ -73,6 +75,10 @@ pub struct ReplicationCounters {
     pub installed_snapshot_count: u64,
     /// Membership entries applied.
     pub membership_change_count: u64,
+    /// Demotions of a failed voter that this node proposed.
+    pub demotion_count: u64,
+    /// Lost voters that this node restored under their old ID.
+    pub restoration_count: u64,
     /// Slow commits that made lazy followers eager.
     pub hedge_count: u64,
 }

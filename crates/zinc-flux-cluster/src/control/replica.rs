@@ -3,10 +3,14 @@
 use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus, ReplicaId};
 
 use crate::context::Context;
+use crate::message::ReplicaNodes;
 use crate::message::peer::ReplicaSummary;
 
 pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<ReplicaSummary> {
     let status = context.replication.get_group_status(group)?;
+    let mut voter_nodes = ReplicaNodes::from(&status.route.voters[..]);
+    voter_nodes.extend((status.demoted_node).filter(|node| !status.route.voters.contains(node)));
+    voter_nodes.sort_unstable();
     Some(ReplicaSummary {
         is_leader: context.replication.is_leader(group),
 
@@ -21,10 +25,10 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
         voter_sets: status.voter_sets,
         voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,
-        reaches_all_voters: status.healthy_voters.len() == status.route.voters.len(),
+        reaches_all_voters: status.healthy_voters.len() == voter_nodes.len(),
         term: status.route.term,
         last_log_id: status.last_log_id,
-        voter_nodes: status.route.voters[..].into(),
+        voter_nodes,
     })
 }
 

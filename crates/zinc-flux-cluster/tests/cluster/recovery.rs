@@ -71,7 +71,7 @@ fn refuses_to_discard_replicas_that_may_serve_behind_a_partition() {
 fn releases_a_rejoin_that_waits_for_a_lost_node() {
     let mut cluster = start_world(3, 1);
     cluster.wipe_node(0);
-    cluster.run_for(Duration::from_secs(2));
+    // The restart precedes the demotion of the lost voter.
     cluster.kill_node(1);
     cluster.start_node(1);
     cluster.run_for(Duration::from_secs(2));

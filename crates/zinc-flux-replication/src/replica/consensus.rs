@@ -12,7 +12,7 @@ use crate::disk::Vote;
 use crate::log::MemoryLog;
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{
-    GroupMessage, ReplicaMessage, ReplicaReport, build_entry, decode_membership,
+    GroupMessage, ReplicaMessage, ReplicaReport, build_entry, decode_membership, encode_value,
     is_membership_entry,
 };
 use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId, Route};
@@ -208,6 +208,14 @@ impl Consensus {
             term: self.raft.term,
             index: self.raft.raft_log.last_index(),
         }
+    }
+
+    pub fn propose_membership(&mut self, mut membership: Membership) {
+        membership.id = LogId {
+            term: self.raft.term,
+            index: self.raft.raft_log.last_index() + 1,
+        };
+        self.raft.pending_conf_index = self.append_entry(true, encode_value(&membership)).index;
     }
 
     /// Delivers committed entries up to the next membership change, which it applies. Returns the

@@ -13,7 +13,7 @@ use super::election::can_campaign;
 use super::handover::Handover;
 use crate::context::Context;
 use crate::membership::{Member, Membership};
-use crate::message::{Readiness, ReplicaMessage, ReplicaReport, decode_membership};
+use crate::message::{GroupMessage, Readiness, ReplicaMessage, ReplicaReport, decode_membership};
 use crate::peers::PeerChange;
 use crate::{LogId, MessageError, NodeId, ReplicaId};
 
@@ -55,6 +55,15 @@ impl Replica {
             }
             ReplicaMessage::NotLeader => {
                 (self.election_timer).forget_leader_if(&mut self.consensus, sender.replica)
+            }
+            ReplicaMessage::UnreachableQuery { node } => {
+                if !context.peers.is_reachable(node) {
+                    let message = ReplicaMessage::UnreachableConfirmation { node };
+                    self.consensus.send_message(context, 0, sender, message);
+                }
+            }
+            ReplicaMessage::UnreachableConfirmation { node } => {
+                self.advance_demotion(context, Some(node))
             }
         }
         Ok(())
@@ -129,7 +138,9 @@ impl Replica {
         if is_newer_term {
             timer.forget_leader_if(consensus, candidate);
         }
-        if consensus.is_initialized() && self.rejoin.permits_candidate(candidate_log_id) {
+        if (consensus.is_initialized() || self.rejoin.is_restoration())
+            && self.rejoin.permits_candidate(candidate_log_id)
+        {
             consensus.step_raft(request);
         }
         if consensus.raft.state == StateRole::Leader {
@@ -182,9 +193,22 @@ impl Replica {
         }
     }
 
-    pub fn handle_unknown_replica(&mut self, replica: ReplicaId) {
+    pub fn handle_unknown_replica(&mut self, context: &mut Context, member: Member) {
+        let (replica, consensus) = (member.replica, &mut self.consensus);
+        self.election_timer.forget_leader_if(consensus, replica);
+        // A replica that has not rejoined may be a second faulty disk.
+        if self.rejoin.is_finished()
+            && consensus.membership.is_voter(consensus.get_id())
+            && !consensus.membership.has_quorum(|voter| *voter != member)
+        {
+            let membership = consensus.membership.clone();
+            let message = GroupMessage::RestoreReplica {
+                membership,
+                replica,
+            };
+            context.send(member.node, consensus.group, message);
+        }
         self.set_follower_readiness(replica, Readiness::Missing);
-        (self.election_timer).forget_leader_if(&mut self.consensus, replica);
     }
 
     /// Commits up to `membership`'s entry if the log holds it. Its leader may have failed before

@@ -6,6 +6,7 @@
 //! of the leader's node, so an idle group has no timer.
 
 mod consensus;
+mod demotion;
 mod election;
 mod handover;
 mod inbound;
@@ -22,6 +23,7 @@ use raft::eraftpb::{Message, MessageType};
 use zinc_flux_prefetch::RecordArena;
 
 use self::consensus::Consensus;
+use self::demotion::find_demotion;
 use self::election::{ElectionTimer, can_campaign};
 use self::handover::Handover;
 use self::leader::Leadership;
@@ -30,10 +32,10 @@ use self::reporter::Reporter;
 use self::snapshot::Snapshotter;
 pub(crate) use self::startup::InitialState;
 use self::writer::LogWriter;
-use crate::GroupId;
 use crate::context::Context;
-use crate::membership::{FULL_VOTER_COUNT, Member};
+use crate::membership::{Member, collect_nodes};
 use crate::message::{GroupMessage, Readiness};
+use crate::{GroupId, NodeId};
 
 pub(crate) struct Replica {
     consensus: Consensus,
@@ -105,7 +107,7 @@ impl Replica {
     /// Whether a sync could let this replica progress without any further input.
     fn depends_on_sync(&self) -> bool {
         let log = &self.consensus.raft.raft_log;
-        self.consensus.membership.voters.len() < FULL_VOTER_COUNT
+        self.consensus.membership.has_single_voter()
             || !self.rejoin.is_finished()
             || self.handover.is_some()
             || log.applied < log.committed
@@ -161,11 +163,10 @@ impl Replica {
                 continue;
             };
             leadership.followers.update_members(consensus);
-            for member in previous.iter_members() {
-                if !consensus.membership.contains(member.replica) {
-                    let message = GroupMessage::CommittedMembership(consensus.membership.clone());
-                    context.send(member.node, consensus.group, message);
-                }
+            // No append tells a removed member, or the followers of an idle group, of the commit.
+            for node in collect_nodes(previous.iter_members()) {
+                let message = GroupMessage::CommittedMembership(consensus.membership.clone());
+                context.send(node, consensus.group, message);
             }
         }
         if let Some(leadership) = &mut self.leadership {
@@ -207,6 +208,16 @@ impl Replica {
         }
     }
 
+    /// Demotes a failed voter, or first asks the other follower to confirm `unreachable_node`.
+    fn advance_demotion(&mut self, context: &mut Context, unreachable_node: Option<NodeId>) {
+        if self.can_change_membership()
+            && let Some(Leadership { followers, .. }) = &self.leadership
+            && let Some(demotion) = find_demotion(context, &self.consensus, followers)
+        {
+            demotion.advance(context, &mut self.consensus, unreachable_node);
+        }
+    }
+
     fn advance_handover(&mut self, context: &mut Context) {
         let Some(handover) = &mut self.handover else {
             return;
@@ -245,7 +256,7 @@ impl Replica {
     fn advance_election(&mut self, context: &mut Context) {
         let consensus = &mut self.consensus;
         if consensus.find_leader().is_some()
-            || !consensus.is_initialized()
+            || !(consensus.is_initialized() || self.rejoin.is_restoration())
             || self.rejoin.is_probing()
         {
             self.election_timer = ElectionTimer::default();

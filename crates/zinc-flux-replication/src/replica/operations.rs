@@ -89,7 +89,11 @@ impl Replica {
             voter_replicas: (membership.iter_voters().chain(added_voters))
                 .map(|voter| (voter.node, voter.replica))
                 .collect(),
-            is_reconfiguring: self.is_reconfiguring(),
+            demoted_node: membership.find_demoted_node(),
+            is_reconfiguring: self.is_reconfiguring()
+                && !self.leadership.as_ref().is_some_and(|leadership| {
+                    leadership.reconfiguration.awaits_demoted_voter(membership)
+                }),
             healthy_voters: collect_voters(Readiness::Following),
             ready_voters: collect_voters(Readiness::ReadyToLead),
             rejoin: self.rejoin.get_status(context, consensus),
@@ -174,7 +178,7 @@ impl Replica {
     }
 
     /// Runs once per heartbeat interval: prompts followers that made no progress in the last one,
-    /// and steps down without a reachable quorum.
+    /// steps down without a reachable quorum, and demotes a failed voter.
     pub fn retransmit(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership {
             leadership
@@ -184,6 +188,7 @@ impl Replica {
                 self.step_down(context);
             }
         }
+        self.advance_demotion(context, None);
     }
 
     /// Returns whether no message arrived since the last call. An idle follower then asks its
@@ -241,11 +246,27 @@ impl Replica {
         self.rejoin.exclude_lost_nodes(&self.consensus, nodes)
     }
 
+    /// Whether the voters on `nodes` are a quorum of a configuration that may be in effect.
+    pub fn can_commit_on(&self, nodes: &[NodeId]) -> bool {
+        [
+            self.get_membership(),
+            &self.consensus.find_latest_membership(),
+        ]
+        .iter()
+        .any(|membership| membership.has_quorum(|voter| nodes.contains(&voter.node)))
+    }
+
     /// Commits the whole local log and continues as the only voter, which grows to `nodes`.
-    pub fn force_single_voter(&mut self, context: &mut Context, nodes: &[NodeId]) {
+    pub fn force_single_voter(
+        &mut self,
+        context: &mut Context,
+        term_increment: u64,
+        nodes: &[NodeId],
+    ) {
         self.step_down(context);
         self.writer.write_changes(context, &mut self.consensus);
-        let state = InitialState::force_single_voter(context, &mut self.consensus, nodes);
+        let state =
+            InitialState::force_single_voter(context, &mut self.consensus, term_increment, nodes);
         (self.consensus, self.writer, self.rejoin) = (state.consensus, state.writer, state.rejoin);
         (self.election_timer, self.handover) = Default::default();
     }

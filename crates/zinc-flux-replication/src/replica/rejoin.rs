@@ -4,15 +4,17 @@
 //! processes no Raft message before it has read the durable state of all other voters, each read
 //! starting after all of them fenced its older incarnations. It then adopts their highest term
 //! without a free vote, and supports no candidate below their longest log (the log floor).
+//!
+//! An empty disk is the oldest one, so a voter that its node has lost can rejoin in the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::consensus::Consensus;
 use crate::context::Context;
-use crate::membership::{FULL_VOTER_COUNT, Member};
+use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, ReplicaReport};
-use crate::{GroupError, GroupId, LogId, NodeId, RejoinStatus};
+use crate::{GroupError, GroupId, LogId, NodeId, RejoinStatus, ReplicaId};
 
 /// The default value is a finished rejoin.
 #[derive(Debug, Default)]
@@ -21,6 +23,8 @@ pub(super) struct Rejoin {
     log_floor: Option<LogId>,
     /// Nodes that an operator declared lost. Their state is not read.
     lost_nodes: BTreeSet<NodeId>,
+    /// For a replica that starts without a disk, the configuration that a disk would have held.
+    initial_report: Option<Box<ReplicaReport>>,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +48,8 @@ struct RequiredPeers {
     floor_voters: Vec<Member>,
     /// The nodes of `voters`, and the planned nodes of a group with a single voter.
     nodes: BTreeSet<NodeId>,
+    /// If the only other voter has lost its disk, a learner may still know a newer configuration.
+    learner_nodes: Vec<NodeId>,
 }
 
 impl Rejoin {
@@ -52,6 +58,21 @@ impl Rejoin {
             probe: Some(Box::default()),
             ..Self::default()
         }
+    }
+
+    /// Starts the rejoin of `replica`, a voter of `membership` whose state is lost.
+    pub fn start_restoration(replica: ReplicaId, membership: &Membership) -> Self {
+        let report = ReplicaReport::from_membership(replica, membership);
+        Self {
+            initial_report: Some(Box::new(report)),
+            ..Self::start()
+        }
+    }
+
+    /// Whether the replica votes even before it holds state. If it loses that vote, it is missing
+    /// again, and its next rejoin reads the candidate's term.
+    pub fn is_restoration(&self) -> bool {
+        self.initial_report.is_some()
     }
 
     pub fn is_probing(&self) -> bool {
@@ -100,7 +121,9 @@ impl Rejoin {
         consensus: &Consensus,
         nodes: &[NodeId],
     ) -> Result<(), GroupError> {
-        let membership = find_newest_report(consensus, self.probe.as_deref()).committed_membership;
+        let membership = self
+            .find_newest_report(consensus, self.probe.as_deref())
+            .committed_membership;
         if !membership.has_quorum(|voter| !nodes.contains(&voter.node)) {
             let group = consensus.group;
             return Err(GroupError::NoQuorum { group });
@@ -113,6 +136,21 @@ impl Rejoin {
         Ok(())
     }
 
+    /// Returns the report of the longest known log, which holds every configuration that the
+    /// reporters could have committed.
+    fn find_newest_report(&self, consensus: &Consensus, probe: Option<&Probe>) -> ReplicaReport {
+        let own_report = consensus.build_report();
+        let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
+        let reports = replies.flat_map(|(_, reports)| reports);
+        let get_rank =
+            |report: &&ReplicaReport| (report.last_log_id, report.committed_membership.id);
+        (self.initial_report.as_deref().into_iter().chain(reports))
+            .fold(&own_report, |newest, report| {
+                std::cmp::max_by_key(newest, report, get_rank)
+            })
+            .clone()
+    }
+
     fn find_required_peers(
         &self,
         context: &Context,
@@ -123,10 +161,10 @@ impl Rejoin {
             committed_membership: committed,
             latest_membership: latest,
             ..
-        } = find_newest_report(consensus, Some(probe));
+        } = self.find_newest_report(consensus, Some(probe));
         let is_required = |node: &NodeId| !self.lost_nodes.contains(node);
         let removed_voters =
-            (committed.iter_voters()).filter(|voter| !latest.contains(voter.replica));
+            (committed.iter_voters()).filter(|voter| !latest.is_voter(voter.replica));
         let mut voters: Vec<_> = (latest.iter_voters().chain(removed_voters).copied()).collect();
         voters.retain(|voter| voter.replica != consensus.get_id() && is_required(&voter.node));
 
@@ -134,16 +172,19 @@ impl Rejoin {
         // voters. The incoming ones may still be learners, which cannot campaign with the floor
         // that they would set.
         let mut floor_voters = voters.clone();
-        if latest.outgoing_voters.len() >= FULL_VOTER_COUNT {
+        if latest.outgoing_voters.len() > 1 {
             floor_voters.retain(|voter| latest.outgoing_voters.contains(voter));
         }
+        // A disk from the time of a single voter names no other voter, only the planned nodes.
         let planned_nodes = (latest.planned_nodes.iter().copied())
+            .filter(|_| latest.has_single_voter())
             .filter(|node| *node != context.config.node_id && is_required(node));
         let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
         RequiredPeers {
             voters,
             floor_voters,
             nodes,
+            learner_nodes: collect_nodes(&latest.learners),
         }
     }
 
@@ -204,19 +245,6 @@ impl Rejoin {
     }
 }
 
-/// Returns the report of the longest known log, which holds every configuration that the reporters
-/// could have committed.
-fn find_newest_report(consensus: &Consensus, probe: Option<&Probe>) -> ReplicaReport {
-    let own_report = consensus.build_report();
-    let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
-    let get_rank = |report: &&ReplicaReport| (report.last_log_id, report.committed_membership.id);
-    (replies.flat_map(|(_, reports)| reports))
-        .fold(&own_report, |newest, report| {
-            std::cmp::max_by_key(newest, report, get_rank)
-        })
-        .clone()
-}
-
 impl Probe {
     fn get_current_reports(&self, node: NodeId) -> Option<&[ReplicaReport]> {
         let (round, reports) = self.replies.get(&node)?;
@@ -256,6 +284,10 @@ impl Probe {
         self.query_targets.extend(&required.nodes);
         for &node in &self.query_targets {
             context.send(node, group, GroupMessage::Probe { round: self.round });
+        }
+        for &node in &required.learner_nodes {
+            let known_id = LogId::default();
+            context.send(node, group, GroupMessage::MembershipQuery { known_id });
         }
         let delay = context.draw_backoff(self.attempt_count / 4);
         self.retry_at = context.set_timer(group, delay);

@@ -1,6 +1,6 @@
-//! The states in which a replica starts: first of its group, empty, read from disk or forced.
+//! The states in which a replica starts: first of its group, empty, restored, read or forced.
 //!
-//! Invariant: only this node mints its replica IDs, and a replica that was read from disk rejoins.
+//! Invariant: only this node mints its replica IDs, and a replica whose ID is not new rejoins.
 
 use bytes::Bytes;
 use zinc_flux_storage::{GroupSnapshot, LogEntry};
@@ -13,7 +13,7 @@ use crate::disk::Vote;
 use crate::log::MemoryLog;
 use crate::membership::{Member, Membership};
 use crate::message::{build_entry, decode_membership, encode_value, is_membership_entry};
-use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId};
+use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId};
 
 /// The position of a group's initial snapshot.
 const INITIAL_LOG_ID: LogId = LogId { term: 1, index: 1 };
@@ -25,17 +25,26 @@ pub(crate) struct InitialState {
     pub(super) rejoin: Rejoin,
 }
 
-fn mint_vote(context: &mut Context, term: u64) -> Vote {
+fn build_initial_vote(replica: ReplicaId, term: u64) -> Vote {
     Vote {
-        replica: context.mint_replica_id(),
+        replica,
         term,
         candidate: raft::INVALID_ID,
     }
 }
 
+fn build_empty_consensus(group: GroupId, replica: ReplicaId, base_id: LogId) -> Consensus {
+    let membership = Membership {
+        id: base_id,
+        ..Membership::default()
+    };
+    let vote = build_initial_vote(replica, 0);
+    Consensus::new(group, vote, MemoryLog::default(), membership, 0)
+}
+
 /// Returns the vote of a new replica, and the configuration `id` in which it is the only voter.
 fn mint_single_voter(context: &mut Context, id: LogId, nodes: &[NodeId]) -> (Vote, Membership) {
-    let vote = mint_vote(context, id.term);
+    let vote = build_initial_vote(context.mint_replica_id(), id.term);
     let voter = Member {
         replica: vote.replica,
         node: context.config.node_id,
@@ -71,13 +80,17 @@ impl InitialState {
 
     /// Creates a replica without state, which a leader may add to the configuration `base_id`.
     pub fn create_empty(context: &mut Context, group: GroupId, base_id: LogId) -> Self {
-        let membership = Membership {
-            id: base_id,
-            ..Membership::default()
-        };
-        let vote = mint_vote(context, 0);
-        let consensus = Consensus::new(group, vote, MemoryLog::default(), membership, 0);
-        Self::write_new(context, consensus)
+        let replica = context.mint_replica_id();
+        Self::write_new(context, build_empty_consensus(group, replica, base_id))
+    }
+
+    /// Creates `replica`, a voter of `membership` that this node has lost, without state.
+    pub fn restore_lost(group: GroupId, replica: ReplicaId, membership: &Membership) -> Self {
+        Self {
+            consensus: build_empty_consensus(group, replica, membership.id),
+            writer: LogWriter::default(),
+            rejoin: Rejoin::start_restoration(replica, membership),
+        }
     }
 
     /// Restores a replica from disk, delivers its committed state and starts its rejoin.
@@ -125,6 +138,7 @@ impl InitialState {
     pub(super) fn force_single_voter(
         context: &mut Context,
         previous: &mut Consensus,
+        term_increment: u64,
         nodes: &[NodeId],
     ) -> Self {
         let (group, raft) = (previous.group, &mut previous.raft);
@@ -133,7 +147,7 @@ impl InitialState {
             deliver_entry(context, group, entry);
         }
         let id = LogId {
-            term: raft.term + LogId::FORCED_TERM_INCREMENT,
+            term: raft.term + term_increment,
             index: log.get_last_id().index + 1,
         };
         let (vote, membership) = mint_single_voter(context, id, nodes);

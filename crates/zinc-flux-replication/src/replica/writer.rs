@@ -15,7 +15,6 @@ use super::consensus::Consensus;
 use crate::context::Context;
 use crate::disk::{GroupMetadata, Vote};
 use crate::log::MemoryLog;
-use crate::membership::FULL_VOTER_COUNT;
 use crate::message::encode_value;
 use crate::{GroupEvent, GroupId, LogId};
 
@@ -80,7 +79,7 @@ impl LogWriter {
         if write_entries(context, consensus) || snapshot_index.is_some() {
             self.last_write_batch = context.disk.get_last_written_batch();
             self.track_write(consensus, snapshot_index);
-            if consensus.membership.voters.len() < FULL_VOTER_COUNT {
+            if consensus.membership.has_single_voter() {
                 // A learner that is ahead of every voter would set a log floor that none can reach.
                 self.leader_barrier_batch = self.last_write_batch;
             }

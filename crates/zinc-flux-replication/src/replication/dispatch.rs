@@ -142,6 +142,13 @@ impl Replication {
             (GroupMessage::CreateReplica { membership }, _) => {
                 self.create_replica(node, group, &membership)
             }
+            (
+                GroupMessage::RestoreReplica {
+                    membership,
+                    replica,
+                },
+                _,
+            ) => self.restore_replica(group, replica, &membership),
             (GroupMessage::MembershipQuery { known_id }, _) => {
                 self.send_committed_membership(node, group, known_id)
             }
@@ -161,7 +168,7 @@ impl Replication {
                 replica.handle_replica_created(Member { replica: id, node }, membership_id);
             }
             (GroupMessage::UnknownReplica { replica: id }, Some(replica)) => {
-                replica.handle_unknown_replica(id)
+                replica.handle_unknown_replica(&mut self.context, Member { replica: id, node })
             }
             (_, None) => {}
         }
@@ -234,6 +241,31 @@ impl Replication {
             }
         } else if let Some(replica) = self.groups.replicas.remove(&group) {
             replica.remove(&mut self.context, membership);
+        }
+    }
+
+    /// Starts the rejoin of the lost voter `id`, unless this node knows a later state of the group.
+    fn restore_replica(&mut self, group: GroupId, id: ReplicaId, membership: &Membership) {
+        let context = &mut self.context;
+        let voter = Member {
+            replica: id,
+            node: context.config.node_id,
+        };
+        let is_removed = (context.tombstones.get(&group))
+            .is_some_and(|tombstone| tombstone.committed_membership.id > membership.id);
+        let is_vacant = self.groups.replicas.get(&group).is_none_or(|replica| {
+            !replica.is_initialized()
+                && replica.get_id() != id
+                && replica.get_membership().id <= membership.id
+        });
+        if membership.is_valid()
+            && membership.iter_voters().any(|other| *other == voter)
+            && is_vacant
+            && !is_removed
+        {
+            context.counters.restoration_count += 1;
+            let state = InitialState::restore_lost(group, id, membership);
+            self.groups.insert(group, Replica::new(context, state));
         }
     }
 

@@ -184,7 +184,7 @@ impl Replication {
     /// Records that the connection to `peer` was closed or refused. Its groups start elections.
     pub fn handle_peer_disconnected(&mut self, now: Duration, peer: NodeId) {
         self.set_time(now);
-        self.context.peers.mark_unreachable(peer);
+        self.context.peers.mark_disconnected(peer);
     }
 
     /// Records that `batch` is durable, and releases what waited for it.

@@ -10,6 +10,9 @@ use crate::membership::collect_nodes;
 use crate::replica::{InitialState, Replica};
 use crate::{GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest};
 
+/// Exceeds the terms of the failed elections that another survivor may have seen.
+const RESUMED_TERM_INCREMENT: u64 = 1 << 10;
+
 /// A refused operation on a group. It changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants")]
@@ -28,6 +31,8 @@ pub enum GroupError {
     InvalidNodes { nodes: Vec<NodeId> },
     #[error("the surviving voters of group {group} are no quorum")]
     NoQuorum { group: GroupId },
+    #[error("the lost voters of group {group} are a quorum, so only they may hold some commits")]
+    LostQuorum { group: GroupId },
 }
 
 fn check_size(data: &[u8]) -> Result<(), GroupError> {
@@ -182,7 +187,7 @@ impl Replication {
     /// Lets this node's replica rejoin without reading the state of `lost_nodes`. Call it on every
     /// survivor. It loses committed entries only if a survivor's disk is also old.
     ///
-    /// After `NoQuorum`, only [`force_group`](Self::force_group) releases the group.
+    /// After `NoQuorum`, use [`resume_group`](Self::resume_group).
     pub fn recover_group(
         &mut self,
         group: GroupId,
@@ -197,7 +202,24 @@ impl Replication {
     pub fn force_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Result<(), GroupError> {
         check_nodes(nodes)?;
         let (replica, context) = self.modify_replica(group)?;
-        replica.force_single_voter(context, nodes);
+        replica.force_single_voter(context, LogId::FORCED_TERM_INCREMENT, nodes);
+        Ok(())
+    }
+
+    /// Like [`force_group`](Self::force_group), if the voters on `lost_nodes` are no quorum by
+    /// themselves. The longest surviving log then holds every commit, unless its disk is old.
+    pub fn resume_group(
+        &mut self,
+        group: GroupId,
+        lost_nodes: &[NodeId],
+        nodes: &[NodeId],
+    ) -> Result<(), GroupError> {
+        check_nodes(nodes)?;
+        let (replica, context) = self.modify_replica(group)?;
+        if replica.can_commit_on(lost_nodes) {
+            return Err(GroupError::LostQuorum { group });
+        }
+        replica.force_single_voter(context, RESUMED_TERM_INCREMENT, nodes);
         Ok(())
     }
 

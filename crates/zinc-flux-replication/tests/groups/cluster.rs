@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use zinc_flux_replication::{
-    GroupId, GroupStatus, NodeId, Replication, ReplicationConfig, split_packet,
+    DemotionDelays, GroupId, GroupStatus, NodeId, Replication, ReplicationConfig,
+    ReplicationCounters, split_packet,
 };
 use zinc_flux_storage::SimulatedFileSystem;
 
@@ -33,7 +34,8 @@ pub struct Cluster {
     pub message_fault_probability: f64,
     /// The probability of a proposal per group and millisecond.
     pub proposal_probability: f64,
-    lazy_follower_delay: Duration,
+    /// The settings of every node, apart from its ID and seed.
+    config: ReplicationConfig,
     messages: BTreeMap<Duration, Vec<(NodeId, NodeId, Bytes)>>,
 }
 
@@ -50,11 +52,41 @@ impl Cluster {
         cluster
     }
 
+    /// Like `start`, with lazy followers for odd seeds.
+    pub fn start_with_demotion(
+        seed: u64,
+        node_count: u32,
+        group_count: u32,
+        demotion_delays: Option<DemotionDelays>,
+    ) -> Self {
+        let config = ReplicationConfig {
+            lazy_follower_delay: Duration::from_millis(seed % 2 * 100),
+            demotion_delays,
+            ..ReplicationConfig::new(NodeId(0), 0)
+        };
+        let mut cluster = Self::create_groups(seed, node_count, group_count, config);
+        cluster.wait_until(Self::is_healthy);
+        cluster
+    }
+
     pub fn start_creation(
         seed: u64,
         node_count: u32,
         group_count: u32,
         lazy_follower_delay: Duration,
+    ) -> Self {
+        let config = ReplicationConfig {
+            lazy_follower_delay,
+            ..ReplicationConfig::new(NodeId(0), 0)
+        };
+        Self::create_groups(seed, node_count, group_count, config)
+    }
+
+    fn create_groups(
+        seed: u64,
+        node_count: u32,
+        group_count: u32,
+        config: ReplicationConfig,
     ) -> Self {
         let mut cluster = Self {
             now: Duration::ZERO,
@@ -64,7 +96,7 @@ impl Cluster {
             checker: Checker::default(),
             message_fault_probability: 0.0,
             proposal_probability: 0.05,
-            lazy_follower_delay,
+            config,
             messages: BTreeMap::new(),
         };
         (0..node_count).for_each(|node| cluster.start_node(NodeId(node)));
@@ -94,8 +126,9 @@ impl Cluster {
 
     pub fn start_node(&mut self, node: NodeId) {
         let config = ReplicationConfig {
-            lazy_follower_delay: self.lazy_follower_delay,
-            ..ReplicationConfig::new(node, self.random.u64(..))
+            node_id: node,
+            seed: self.random.u64(..),
+            ..self.config.clone()
         };
         let machine = &mut self.machines[node.0 as usize];
         machine
@@ -126,6 +159,25 @@ impl Cluster {
         }
     }
 
+    /// Cuts the nodes in the bit mask `isolated_nodes` off from all others, and connects the rest.
+    pub fn isolate_nodes(&mut self, isolated_nodes: u32) {
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let is_isolated = isolated_nodes & (1 << index) != 0;
+            machine.blocked_receivers = if is_isolated {
+                u32::MAX
+            } else {
+                isolated_nodes
+            };
+        }
+    }
+
+    /// Sums one counter over the running nodes.
+    pub fn sum_counter(&self, get_count: impl Fn(ReplicationCounters) -> u64) -> u64 {
+        (self.iter_running())
+            .map(|(_, replication)| get_count(replication.get_counters()))
+            .sum()
+    }
+
     pub fn find_leader(&self, group: GroupId) -> Option<(NodeId, GroupStatus)> {
         let leaders = self
             .iter_running()
@@ -145,6 +197,7 @@ impl Cluster {
                 });
                 let replicas: Vec<_> = replicas.collect();
                 !leader.is_reconfiguring
+                    && leader.demoted_node.is_none()
                     && leader.healthy_voters == leader.route.voters
                     && replicas
                         .iter()

@@ -5,10 +5,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupError, NodeId, RejoinStatus, ReplicationCounters};
+use zinc_flux_replication::{
+    DemotionDelays, GroupError, NodeId, RejoinStatus, ReplicationCounters,
+};
 use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
 
 use crate::cluster::Cluster;
+use crate::operator::recover_group;
 
 const NODE_COUNT: u32 = 5;
 const ACTION_COUNT: usize = 150;
@@ -24,8 +27,17 @@ struct Schedule {
 
 impl Schedule {
     fn start(seed: u64) -> Self {
+        Self::new(Cluster::start(
+            seed,
+            NODE_COUNT,
+            2,
+            Duration::from_millis(seed % 2 * 100),
+        ))
+    }
+
+    fn new(cluster: Cluster) -> Self {
         Self {
-            cluster: Cluster::start(seed, NODE_COUNT, 2, Duration::from_millis(seed % 2 * 100)),
+            cluster,
             old_disks: vec![DiskImage::default(); NODE_COUNT as usize],
             faulty_node: None,
             handover_count: 0,
@@ -89,6 +101,31 @@ impl Schedule {
         self.cluster.run_for(random.u64(..256));
     }
 
+    /// Stops a voter, and restarts its group's voters around its demotion or its promotion.
+    fn interrupt_demotion(&mut self) {
+        let mut random = self.cluster.random.fork();
+        let group = random.choice(self.cluster.groups.clone()).unwrap();
+        let Some((_, status)) = self.cluster.find_leader(group) else {
+            return;
+        };
+        let voters = status.route.voters;
+        let stopped_node = *random.choice(&voters).unwrap();
+        self.cluster.stop_node(stopped_node, true);
+        self.cluster
+            .run_until(Duration::from_millis(300), |cluster| {
+                (cluster.find_leader(group))
+                    .is_some_and(|(_, status)| status.demoted_node.is_some())
+            });
+        if random.bool() {
+            self.cluster.run_for(random.u64(..64));
+            self.cluster.start_node(stopped_node);
+        }
+        for _ in 0..random.u8(1..=2) {
+            self.cluster.run_for(random.u64(..32) >> random.u8(..4));
+            self.restart_node(*random.choice(&voters).unwrap(), &mut random);
+        }
+    }
+
     /// Restarts `node`, sometimes on its old disk if no other disk is faulty.
     fn restart_node(&mut self, node: NodeId, random: &mut fastrand::Rng) {
         self.cluster.stop_node(node, random.bool());
@@ -117,16 +154,12 @@ impl Schedule {
             let blocked = RejoinStatus::Waiting {
                 nodes: vec![faulty_node],
             };
-            for (node, group) in (0..NODE_COUNT)
-                .flat_map(|node| cluster.groups.iter().map(move |&group| (node, group)))
-                .collect::<Vec<_>>()
-            {
-                let replication = cluster.get_replication(NodeId(node));
-                if replication
-                    .get_group_status(group)
-                    .is_some_and(|status| status.rejoin == blocked)
-                {
-                    replication.recover_group(group, &[faulty_node]).unwrap();
+            for group in cluster.groups.clone() {
+                let is_blocked = (cluster.iter_running())
+                    .filter_map(|(_, replication)| replication.get_group_status(group))
+                    .any(|status| status.rejoin == blocked);
+                if is_blocked && cluster.find_leader(group).is_none() {
+                    recover_group(cluster, group, faulty_node, &[0, 1, 2].map(NodeId));
                 }
             }
         }
@@ -149,7 +182,7 @@ fn run_schedule(seed: u64) -> (u64, Vec<ReplicationCounters>) {
     )
 }
 
-fn list_seeds() -> Range<u64> {
+pub fn list_seeds() -> Range<u64> {
     let seeds = std::env::var("ZINC_FLUX_SEEDS").unwrap_or_else(|_| "0..40".to_owned());
     let (first_seed, end_seed) = seeds
         .split_once("..")
@@ -220,6 +253,42 @@ fn keeps_every_committed_entry_when_voters_restart_during_handovers() {
         handover_count >= min_count,
         "handover_count {handover_count}"
     );
+}
+
+/// Without delays, almost every fault starts a demotion, which the next one interrupts.
+#[test]
+fn keeps_every_committed_entry_when_every_failure_demotes() {
+    let delays = DemotionDelays {
+        after_disconnection: Duration::ZERO,
+        after_silence: Duration::ZERO,
+    };
+    let (mut demotion_count, mut restoration_count, mut failed_seeds) = (0, 0, Vec::new());
+    for seed in list_seeds() {
+        let result = std::panic::catch_unwind(|| {
+            let cluster = Cluster::start_with_demotion(seed, NODE_COUNT, 2, Some(delays));
+            let (mut schedule, mut counts) = (Schedule::new(cluster), (0, 0));
+            for _ in 0..ACTION_COUNT / 5 {
+                schedule.interrupt_demotion();
+                (0..4).for_each(|_| schedule.run_action());
+                if schedule.cluster.random.bool() {
+                    schedule.repair();
+                }
+                counts.0 += (schedule.cluster).sum_counter(|counters| counters.demotion_count);
+                counts.1 += (schedule.cluster).sum_counter(|counters| counters.restoration_count);
+            }
+            schedule.repair();
+            counts
+        });
+        match result {
+            Ok(counts) => {
+                demotion_count += counts.0;
+                restoration_count += counts.1;
+            }
+            Err(_) => failed_seeds.push(seed),
+        }
+    }
+    assert_eq!(failed_seeds, [] as [u64; 0]);
+    assert!(demotion_count > 0 && restoration_count > 0);
 }
 
 #[test]

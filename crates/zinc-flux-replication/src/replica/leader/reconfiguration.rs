@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::followers::Followers;
 use crate::context::Context;
-use crate::membership::{Member, Membership, collect_nodes};
-use crate::message::{GroupMessage, Readiness, encode_value};
+use crate::membership::{FULL_VOTER_COUNT, Member, Membership, collect_nodes};
+use crate::message::{GroupMessage, Readiness};
 use crate::replica::consensus::Consensus;
 use crate::{LogId, NodeId};
 
@@ -48,6 +48,14 @@ impl Reconfiguration {
             || followers.has_missing_replica()
     }
 
+    /// Whether nothing is pending but the return of a demoted voter.
+    pub fn awaits_demoted_voter(&self, membership: &Membership) -> bool {
+        let planned_nodes = &membership.planned_nodes;
+        !membership.is_joint()
+            && membership.find_demoted_node().is_some()
+            && (self.target_nodes.iter()).all(|node| planned_nodes.contains(node))
+    }
+
     /// Takes the next step. `readiness` is the leader's own.
     pub fn advance(
         &mut self,
@@ -57,13 +65,15 @@ impl Reconfiguration {
         readiness: Readiness,
     ) {
         let membership = &consensus.membership;
-        if !self.is_pending(membership, followers) {
+        let is_present = |voter: &Member| !followers.is_below(voter, Readiness::Probing);
+        // A missing voter that no quorum can do without is restored instead of replaced.
+        if !self.is_pending(membership, followers) || !membership.has_quorum(is_present) {
             return;
         }
         if membership.is_joint() {
             // A leader that is not among the new voters transfers leadership instead.
             if membership.is_incoming_voter(consensus.get_id()) {
-                propose_membership(consensus, consensus.membership.leave_joint());
+                consensus.propose_membership(consensus.membership.leave_joint());
             }
             return;
         }
@@ -74,13 +84,19 @@ impl Reconfiguration {
         let members: Vec<_> = (target_nodes.iter())
             .filter_map(|&node| find_present_member(membership, followers, node))
             .collect();
-        // A restarted learner is replaced, because its rejoin would wait for the dead voter that it replaces.
-        let is_obsolete =
-            |learner| !members.contains(learner) || followers.is_below(learner, Readiness::Lagging);
+        // A restarted learner is replaced if its rejoin would wait for a dead voter.
+        let can_rejoin =
+            (membership.voters.iter()).all(|voter| followers.is_available(context, voter));
+        let is_obsolete = |learner| {
+            !members.contains(learner)
+                || (!can_rejoin
+                    && membership.voters.len() == FULL_VOTER_COUNT
+                    && followers.is_below(learner, Readiness::Lagging))
+        };
         if let Some(index) = membership.learners.iter().position(is_obsolete) {
             let mut next = membership.clone();
             next.learners.remove(index);
-            propose_membership(consensus, next);
+            consensus.propose_membership(next);
         } else if members.len() < target_nodes.len() {
             let missing_nodes = (target_nodes.into_iter())
                 .filter(|&node| members.iter().all(|member| member.node != node));
@@ -88,7 +104,7 @@ impl Reconfiguration {
         } else if members.len() != membership.voters.len() || !membership.learners.is_empty() {
             let next = membership.enter_joint(members);
             if can_promote(context, consensus, followers, readiness, &next) {
-                propose_membership(consensus, next);
+                consensus.propose_membership(next);
             }
         } else {
             *self = Self::default();
@@ -135,7 +151,7 @@ impl Reconfiguration {
         {
             let mut next = membership.clone();
             next.learners.push(learner);
-            propose_membership(consensus, next);
+            consensus.propose_membership(next);
         }
     }
 }
@@ -171,13 +187,4 @@ fn can_promote(
     consensus.membership.learners.iter().all(is_caught_up)
         && next.has_quorum(is_caught_up)
         && (next.voters.iter()).any(|voter| has_readiness(voter, leader_readiness))
-}
-
-fn propose_membership(consensus: &mut Consensus, mut membership: Membership) {
-    membership.id = LogId {
-        term: consensus.raft.term,
-        index: consensus.raft.raft_log.last_index() + 1,
-    };
-    let id = consensus.append_entry(true, encode_value(&membership));
-    consensus.raft.pending_conf_index = id.index;
 }

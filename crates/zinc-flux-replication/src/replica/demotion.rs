@@ -1,0 +1,87 @@
+//! When a group of three voters makes a failed one a learner.
+//!
+//! A restarted replica rejoins through every other voter, so a dead voter would turn the next
+//! restart into an outage. With two voters, each commit is on both and either rejoins through the
+//! other. In exchange the third cannot stand in for one of them until it is promoted again, so a
+//! voter is demoted only if neither of the others reaches it. See `journal/demotion.md`.
+
+use super::consensus::Consensus;
+use super::leader::Followers;
+use crate::NodeId;
+use crate::context::Context;
+use crate::membership::{FULL_VOTER_COUNT, Member};
+use crate::message::{Readiness, ReplicaMessage};
+
+/// A demotion that the leader's own observations justify.
+pub(super) struct Demotion {
+    failed_voter: Member,
+    /// The remaining follower, if it must confirm that it cannot reach `failed_voter` either.
+    confirming_voter: Option<Member>,
+}
+
+impl Demotion {
+    /// Proposes the demotion if it needs no confirmation, or if `unreachable_node` confirms it.
+    pub fn advance(
+        self,
+        context: &mut Context,
+        consensus: &mut Consensus,
+        unreachable_node: Option<NodeId>,
+    ) {
+        let node = self.failed_voter.node;
+        match self.confirming_voter {
+            Some(voter) if unreachable_node != Some(node) => {
+                consensus.send_message(context, 0, voter, ReplicaMessage::UnreachableQuery { node })
+            }
+            _ => {
+                context.counters.demotion_count += 1;
+                consensus
+                    .propose_membership(consensus.membership.enter_demotion(self.failed_voter));
+            }
+        }
+    }
+}
+
+fn has_failed(context: &Context, node: NodeId) -> bool {
+    context.config.demotion_delays.is_some_and(|delays| {
+        let delay = if context.peers.is_disconnected(node) {
+            delays.after_disconnection
+        } else {
+            delays.after_silence
+        };
+        !context.peers.is_reachable(node) && context.peers.get_silence(context.now, node) >= delay
+    })
+}
+
+/// Returns the due demotion, if one follower has failed or lost its replica and the other has not.
+pub(super) fn find_demotion(
+    context: &Context,
+    consensus: &Consensus,
+    followers: &Followers,
+) -> Option<Demotion> {
+    let membership = &consensus.membership;
+    if context.config.demotion_delays.is_none()
+        || membership.is_joint()
+        || membership.voters.len() != FULL_VOTER_COUNT
+    {
+        return None;
+    }
+    let voters = membership.voters.iter();
+    let mut voters = voters.filter(|voter| voter.replica != consensus.get_id());
+    let (first, second) = (*voters.next()?, *voters.next()?);
+    [(first, second), (second, first)]
+        .into_iter()
+        .find_map(|(failed_voter, remaining_voter)| {
+            let is_missing = followers.is_below(&failed_voter, Readiness::Probing);
+            let is_due = (is_missing || has_failed(context, failed_voter.node))
+                && followers.is_replicating(
+                    context,
+                    consensus,
+                    &remaining_voter,
+                    Readiness::Following,
+                );
+            is_due.then_some(Demotion {
+                failed_voter,
+                confirming_voter: (!is_missing).then_some(remaining_voter),
+            })
+        })
+}
