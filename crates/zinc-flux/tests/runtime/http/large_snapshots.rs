@@ -84,7 +84,10 @@ async fn snapshot_above_256_mib_is_restored_and_downloaded_unchanged() {
 
     let epoch = cluster.client.run_audit(true).await.unwrap().epoch;
     let download = cluster.client.read_cut_snapshot(0, epoch).await.unwrap();
-    let mut state = RegionState::decode_snapshot(&download).unwrap();
-    state.reset_for_restore();
-    assert!(state.encode_snapshot() == snapshot, "the snapshots differ");
+    let [downloaded, uploaded] = [download, snapshot].map(|snapshot| {
+        let mut state = RegionState::decode_snapshot(&snapshot).unwrap();
+        state.reset_for_restore();
+        state.encode_snapshot()
+    });
+    assert!(downloaded == uploaded, "the snapshots differ");
 }
