@@ -58,6 +58,7 @@ impl ClusterStatus {
         }
         problems.extend(self.iter_audit_problems());
         problems.extend(self.iter_node_problems());
+        problems.extend(self.iter_clock_problems());
         problems.extend(self.find_directory_problem());
         problems.extend(self.iter_region_problems());
         problems.extend(self.iter_link_problems());
@@ -108,6 +109,23 @@ impl ClusterStatus {
         ]
         .into_iter()
         .flatten()
+    }
+
+    fn iter_clock_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let nodes = self.nodes.iter().filter(|node| node.clock_offset_ms != 0);
+        nodes.map(|node| {
+            let offset_s = node.clock_offset_ms.unsigned_abs() / 1000;
+            let direction = if node.clock_offset_ms > 0 {
+                "ahead of"
+            } else {
+                "behind"
+            };
+            let message = format!("the wall clock is {offset_s} s {direction} those of its peers");
+            ClusterProblem {
+                nodes: vec![node.id],
+                ..ClusterProblem::new(Severity::Warning, message)
+            }
+        })
     }
 
     fn find_directory_problem(&self) -> Option<ClusterProblem> {

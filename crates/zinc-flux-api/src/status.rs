@@ -94,6 +94,8 @@ pub struct NodeStatus {
     pub is_live: bool,
     /// Whether the node is live and all its replicas have caught up.
     pub is_ready: bool,
+    /// How far the node's wall clock is ahead of the median of its peers' and its own; 0 below 5 s.
+    pub clock_offset_ms: i64,
     /// The number of regions that the node leads.
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.

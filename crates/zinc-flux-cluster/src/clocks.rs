@@ -60,7 +60,6 @@ impl PeerClocks {
 
     /// Returns how far this node's clock is ahead of the median of the recent readings, or 0 if
     /// the difference is insignificant.
-    #[expect(dead_code)]
     pub fn compute_offset_ms(&self, now: Now) -> i64 {
         let readings = (self.readings.values())
             .filter(|reading| now.monotonic <= reading.arrival_time + MAX_REPORTED_AGE);

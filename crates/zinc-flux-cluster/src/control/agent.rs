@@ -282,6 +282,7 @@ impl Agent {
             view_version: self.cache.view.version,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             is_ready: self.check_readiness(context).is_empty(),
+            clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
             tick_latency: (regions.get_tick_latency(context.now.monotonic))
                 .filter(|_| context.config.tuning.avoid_slow_nodes),
             ..NodeReport::default()

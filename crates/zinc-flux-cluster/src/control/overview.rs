@@ -87,6 +87,7 @@ impl StatusBuilder<'_> {
                 member: member.clone(),
                 is_live: report.is_some(),
                 is_ready: report.is_some_and(|report| report.is_ready),
+                clock_offset_ms: report.map_or(0, |report| report.clock_offset_ms),
                 leader_count: load.region_count,
                 replica_count: report.map_or(0, |report| report.replica_count),
                 tick_load: load.tick_load,

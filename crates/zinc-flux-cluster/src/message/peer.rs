@@ -63,6 +63,7 @@ pub struct NodeReport {
     /// False while the node shuts down or its disk is slow.
     pub(crate) accepts_leadership: bool,
     pub(crate) is_ready: bool,
+    pub(crate) clock_offset_ms: i64,
     pub(crate) replica_count: u32,
     /// In ascending order, the groups whose replica on this node is missing or cannot vote yet.
     pub(crate) lagging_groups: Vec<GroupId>,

@@ -90,6 +90,7 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         state: encode_node_state(node.member.state),
         is_live: node.is_live,
         is_ready: node.is_ready,
+        clock_offset_ms: node.clock_offset_ms,
         leader_count: node.leader_count,
         replica_count: node.replica_count,
         tick_load: node.tick_load,
