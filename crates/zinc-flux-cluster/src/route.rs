@@ -214,7 +214,10 @@ impl Context {
         payload: &[u8],
     ) -> Result<(), postcard::Error> {
         match postcard::from_bytes(payload)? {
-            RouteMessage::Query(group) => self.send_route(from, group),
+            RouteMessage::Query(group) => {
+                self.replication.probe_leader(group);
+                self.send_route(from, group);
+            }
             RouteMessage::Update(update) => self.routes.apply_update(from, &update),
         }
         Ok(())
@@ -234,6 +237,7 @@ impl Context {
         // A recovered group may continue from a lower term, so the replies alone decide.
         route.term = 0;
         let candidates = route.get_candidates();
+        self.replication.probe_leader(group);
         let local_update = self.get_local_route(group);
         self.routes.apply_update(node, &local_update);
         if local_update.leader == Some(node) {

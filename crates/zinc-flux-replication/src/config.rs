@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::NodeId;
 
+/// The period of retransmissions, and of the other checks that run while something is outstanding.
+pub(crate) const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The silences after which a voter's node counts as failed, so that the other two continue as the
 /// only voters. `journal/demotion.md` compares other values.
 #[derive(Clone, Copy, Debug)]
@@ -21,12 +24,6 @@ pub struct ReplicationConfig {
     pub node_id: NodeId,
     /// The source of incarnation and replica IDs. It must differ on every start of every node.
     pub seed: u64,
-    /// The period of heartbeats and retransmissions to nodes that share a group with this one.
-    pub heartbeat_interval: Duration,
-    /// The silence after which a peer is unreachable and its groups start an election.
-    pub peer_timeout: Duration,
-    /// The duration of one sync after which this node transfers leadership of its groups.
-    pub sync_timeout: Duration,
     /// The minimum interval between appends to a follower outside the commit quorum. Zero sends
     /// every entry to every follower at once.
     pub lazy_follower_delay: Duration,
@@ -37,14 +34,11 @@ pub struct ReplicationConfig {
 }
 
 impl ReplicationConfig {
-    /// Returns the default timeouts, with eager followers.
+    /// Returns the defaults, with eager followers.
     pub fn new(node_id: NodeId, seed: u64) -> Self {
         Self {
             node_id,
             seed,
-            heartbeat_interval: Duration::from_millis(100),
-            peer_timeout: Duration::from_millis(350),
-            sync_timeout: Duration::from_secs(1),
             lazy_follower_delay: Duration::ZERO,
             demotion_delays: Some(DemotionDelays {
                 after_disconnection: Duration::from_millis(250),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::config::RETRANSMIT_INTERVAL;
 use crate::disk::Disk;
 use crate::lazy::LazyScheduler;
 use crate::message::{GroupMessage, ReplicaReport};
@@ -16,7 +17,8 @@ pub(crate) struct Context {
     pub now: Duration,
     pub random: fastrand::Rng,
     pub disk: Disk,
-    pub is_disk_stalled: bool,
+    /// The start of the latest sync that exceeds the sync timeout, while the disk is that slow.
+    pub slow_sync_start: Option<Duration>,
     pub peers: Peers,
     /// Whether a route changed since the monitored peers were last derived from the routes.
     pub has_route_changes: bool,
@@ -63,11 +65,16 @@ impl Context {
         self.now + delay
     }
 
-    /// Returns a random delay that starts at one heartbeat interval and doubles with
+    /// Returns a random delay that starts at one retransmit interval and doubles with
     /// `attempt_count`, up to 16 to 32 intervals.
     pub fn draw_backoff(&mut self, attempt_count: u32) -> Duration {
-        (self.config.heartbeat_interval * (1 << attempt_count.min(4)))
-            .mul_f64(1.0 + self.random.f64())
+        (RETRANSMIT_INTERVAL * (1 << attempt_count.min(4))).mul_f64(1.0 + self.random.f64())
+    }
+
+    /// Whether this node's disk is slow and that of `node` is measurably faster.
+    pub fn has_faster_disk(&self, node: NodeId) -> bool {
+        (self.slow_sync_start)
+            .is_some_and(|start_time| self.peers.is_disk_fast_since(self.now, node, start_time))
     }
 
     pub fn mint_replica_id(&mut self) -> ReplicaId {

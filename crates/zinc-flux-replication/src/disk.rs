@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_storage::{GroupSnapshot, Wal, WriteBatch};
 
 use crate::message::{NodeMessage, ReplicaReport, encode_value, is_membership_entry};
+use crate::sync_meter::SyncMeter;
 use crate::{GroupId, NodeId, ReplicaId};
 
 /// Further messages that wait for one batch are dropped, like lost packets.
@@ -44,7 +45,7 @@ pub(crate) struct Disk {
     pub wal: Wal,
     open_waiters: BatchWaiters,
     in_flight_waiters: BatchWaiters,
-    sync_started_at: Option<Duration>,
+    pub sync_meter: SyncMeter,
     synced_batch: u64,
     /// The batch of the most recent write through this type.
     last_written_batch: u64,
@@ -57,7 +58,7 @@ impl Disk {
             wal,
             open_waiters: BatchWaiters::default(),
             in_flight_waiters: BatchWaiters::default(),
-            sync_started_at: None,
+            sync_meter: SyncMeter::default(),
             synced_batch: 0,
             last_written_batch: 0,
             backlog_bytes: 0,
@@ -104,10 +105,6 @@ impl Disk {
         self.backlog_bytes > MAX_BACKLOG_BYTES
     }
 
-    pub fn get_sync_duration(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.sync_started_at.unwrap_or(now))
-    }
-
     fn get_waiters(&mut self, batch: u64) -> &mut BatchWaiters {
         if batch == self.wal.get_open_batch_number() {
             &mut self.open_waiters
@@ -140,19 +137,19 @@ impl Disk {
         } else {
             self.wal.has_pending_writes()
         };
-        if !has_due_write || self.sync_started_at.is_some() {
+        if !has_due_write || self.sync_meter.is_syncing() {
             return None;
         }
         let batch = self.wal.take_batch()?;
         self.in_flight_waiters = std::mem::take(&mut self.open_waiters);
-        self.sync_started_at = Some(now);
+        self.sync_meter.begin_sync(now);
         self.backlog_bytes = 0;
         Some(batch)
     }
 
-    pub fn finish_batch(&mut self, batch: WriteBatch) -> BatchWaiters {
+    pub fn finish_batch(&mut self, now: Duration, batch: WriteBatch) -> BatchWaiters {
         self.synced_batch = batch.get_number();
-        self.sync_started_at = None;
+        self.sync_meter.finish_sync(now);
         self.wal.handle_batch_synced(batch);
         std::mem::take(&mut self.in_flight_waiters)
     }

@@ -34,7 +34,7 @@ struct LazyPeer {
 }
 
 /// Decides when each peer receives its deferred entries. It sets no timer: it is polled whenever
-/// the node runs, which is at least once per heartbeat interval.
+/// the node runs, which is at least once per retransmit interval while a commit is outstanding.
 #[derive(Debug, Default)]
 pub(crate) struct LazyScheduler {
     peers: BTreeMap<NodeId, LazyPeer>,

@@ -10,6 +10,7 @@
 
 mod config;
 mod context;
+mod detector;
 mod disk;
 mod event;
 mod ids;
@@ -22,6 +23,7 @@ mod peers;
 mod replica;
 mod replication;
 mod status;
+mod sync_meter;
 
 pub use config::{DemotionDelays, ReplicationConfig};
 pub use event::{GroupEvent, SnapshotRequest};

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use zinc_flux_prefetch::RecordArena;
 
 use crate::membership::Membership;
+use crate::sync_meter::SyncReport;
 use crate::{GroupId, LogId, NodeId, ReplicaId};
 
 /// A packet or message that was rejected without any effect.
@@ -71,7 +72,7 @@ pub(crate) enum NodeMessage<Data = Bytes> {
     },
     Heartbeat {
         session: u64,
-        is_reply: bool,
+        heartbeat: Heartbeat,
     },
     /// Valid only between the two incarnations that `session` is derived from.
     Group {
@@ -80,6 +81,28 @@ pub(crate) enum NodeMessage<Data = Bytes> {
         group: GroupId,
         message: GroupMessage<Data>,
     },
+    /// `node` has not answered the sender's probe, which times out in `timeout_ms`.
+    Suspicion {
+        node: NodeId,
+        timeout_ms: u32,
+    },
+}
+
+/// A probe of the failure detector or its answer, with the state of its sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub is_reply: bool,
+    /// When the probe left, by its sender's clock.
+    pub probe_time_us: u64,
+    pub condition: NodeCondition,
+}
+
+/// What makes a running node slow to respond.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeCondition {
+    /// How long the node may be busy with one of its regions.
+    pub stall_allowance_ms: u32,
+    pub disk: SyncReport,
 }
 
 /// Returns the group of an encoded [`NodeMessage::Group`], without decoding the rest.
@@ -385,9 +408,8 @@ mod tests {
             Some(group)
         );
         assert_eq!(
-            peek_group(&encode_value(&NodeMessage::<Bytes>::Heartbeat {
-                session,
-                is_reply: true
+            peek_group(&encode_value(&NodeMessage::<Bytes>::Superseded {
+                incarnation: 1
             })),
             None
         );

@@ -106,7 +106,7 @@ pub(crate) struct RegionHost {
     cut_retention: CutRetention,
     snapshot_pacer: cut_pacing::SnapshotPacer,
     takeover_budget: takeover::TakeoverBudget,
-    timeout_extension: takeover::TimeoutExtension,
+    large_regions: takeover::LargeRegions,
     /// Stored histories whose replica has not been loaded yet.
     recovered_failures: BTreeMap<RegionId, FailureHistory>,
 }
@@ -160,8 +160,10 @@ impl RegionHost {
             }
             (GroupEvent::SnapshotRequested { request }, Some(replica)) => {
                 // Every replica of a growing region takes snapshots to compact its log.
-                let extension = self.timeout_extension.include_region(&replica.state);
-                context.replication.extend_timeouts(extension);
+                let allowance = self
+                    .large_regions
+                    .update_region(region, Some(&replica.state));
+                context.replication.set_stall_allowance(allowance);
                 context
                     .replication
                     .provide_snapshot(request, replica.state.encode_snapshot().into());
@@ -169,6 +171,8 @@ impl RegionHost {
             (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
                 replica.discard_history(context);
                 self.replicas.by_region.remove(&region);
+                let allowance = self.large_regions.update_region(region, None);
+                context.replication.set_stall_allowance(allowance);
                 context.emit_event(region, HostEventKind::ReplicaRemoved);
             }
             _ => {}
@@ -177,8 +181,8 @@ impl RegionHost {
     }
 
     fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
-        let extension = self.timeout_extension.include_region(&state);
-        context.replication.extend_timeouts(extension);
+        let allowance = self.large_regions.update_region(region, Some(&state));
+        context.replication.set_stall_allowance(allowance);
         if let Some(replica) = self.replicas.mark_dirty(region) {
             replica.discard_history(context);
             replica.state = state;

@@ -4,16 +4,19 @@
 //! a failed node, peers would suspect this node too and take its regions over in turn. See
 //! `journal/wide-inputs.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_ledger::RegionState;
+use zinc_flux_ledger::{RegionId, RegionState};
 
 /// One call of `process` starts no further leadership or overdue backlog after this many cell values.
 pub(super) const MAX_VALUE_COUNT: usize = 1 << 20;
 /// The delay after which a deferred leadership is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 /// The time allowed for copying or encoding `MAX_VALUE_COUNT` values on a loaded host.
-const COPY_DURATION: Duration = Duration::from_millis(200);
+const COPY_DURATION: Duration = Duration::from_millis(240);
+/// The stall allowance grows in this many steps per `COPY_DURATION`. Peers tolerate less than one anyway.
+const COPY_STEP_COUNT: usize = 3;
 
 /// Copying an account takes about as long as copying this many cell values.
 const VALUE_COUNT_PER_ACCOUNT: usize = 8;
@@ -30,18 +33,23 @@ pub(super) fn is_large_region(state: &RegionState) -> bool {
     count_values(state) > MAX_VALUE_COUNT
 }
 
-/// The extra silence that a node tolerates, because its largest region exceeds the budget and its
-/// peers process that region in one step.
+/// The regions that keep this node from answering its peers while it copies or encodes one of them.
 #[derive(Default)]
-pub(super) struct TimeoutExtension(Duration);
+pub(super) struct LargeRegions {
+    durations: BTreeMap<RegionId, Duration>,
+}
 
-impl TimeoutExtension {
-    /// Returns by how much `state` increases the extension.
-    pub fn include_region(&mut self, state: &RegionState) -> Duration {
-        let excess_count = count_values(state).saturating_sub(1) / MAX_VALUE_COUNT;
-        let increase = (COPY_DURATION * excess_count as u32).saturating_sub(self.0);
-        self.0 += increase;
-        increase
+impl LargeRegions {
+    /// Records the size of `region`, or its removal, and returns the node's stall allowance.
+    pub fn update_region(&mut self, region: RegionId, state: Option<&RegionState>) -> Duration {
+        let step_count = state.map_or(0, count_values) * COPY_STEP_COUNT / MAX_VALUE_COUNT;
+        if step_count == 0 {
+            self.durations.remove(&region);
+        } else {
+            let duration = COPY_DURATION * step_count as u32 / COPY_STEP_COUNT as u32;
+            self.durations.insert(region, duration);
+        }
+        self.durations.values().copied().max().unwrap_or_default()
     }
 }
 
@@ -68,7 +76,7 @@ impl TakeoverBudget {
 #[cfg(test)]
 mod tests {
     use zinc_flux_ledger::{
-        AccountId, QuantityDefinition, RegionContents, RegionDefinition, RegionId, TickRate,
+        AccountId, QuantityDefinition, RegionContents, RegionDefinition, TickRate,
     };
 
     use super::*;
@@ -86,15 +94,27 @@ mod tests {
     }
 
     #[test]
-    fn only_the_largest_region_extends_timeouts() {
-        let mut extension = TimeoutExtension::default();
-        let increases = [1, 3, 2, 4]
-            .map(|factor| extension.include_region(&create_region(factor * MAX_VALUE_COUNT)));
-        assert_eq!(increases, [0, 2, 0, 1].map(|factor| COPY_DURATION * factor));
+    fn stall_allowance_follows_the_largest_current_region() {
+        let mut regions = LargeRegions::default();
+        let updates = [
+            (0, Some(1)),
+            (1, Some(16)),
+            (2, Some(8)),
+            (1, None),
+            (2, Some(1)),
+        ];
+        let allowances = updates.map(|(region, quarter_count)| {
+            let state = quarter_count.map(|count| create_region(count * MAX_VALUE_COUNT / 4));
+            regions.update_region(RegionId(region), state.as_ref())
+        });
+        assert_eq!(
+            allowances,
+            [0, 4, 4, 2, 0].map(|factor| COPY_DURATION * factor)
+        );
     }
 
     #[test]
-    fn accounts_extend_timeouts() {
+    fn accounts_count_towards_the_stall_allowance() {
         let accounts =
             (0..MAX_VALUE_COUNT as u64 / 4).map(|id| (AccountId(id), Default::default()));
         let contents = RegionContents {
@@ -103,7 +123,7 @@ mod tests {
         };
         let state = RegionState::new(&create_region(1).get_definition(), contents).unwrap();
         assert_eq!(
-            TimeoutExtension::default().include_region(&state),
+            LargeRegions::default().update_region(RegionId(0), Some(&state)),
             COPY_DURATION * 2
         );
     }

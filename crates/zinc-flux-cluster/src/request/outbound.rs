@@ -22,7 +22,14 @@ const MAX_PENDING_COMMAND_BYTES: usize = 32 << 20;
 /// Clients' retries would otherwise accumulate during a partition, and all arrive at its end.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALLED_COMMAND_BYTES: usize = 8 << 10;
+/// A write waits for a full pipeline and then for its own record, each for up to two syncs. This
+/// node's syncs stand for those of the replicas, and lengthen the timeouts of requests to a leader.
+const MAX_COMMIT_SYNC_COUNT: u32 = 4;
+const MAX_COMMIT_ALLOWANCE: Duration = Duration::from_secs(30);
 
+/// A leader that has not answered after this time may have failed, so its replicas are asked to
+/// check on it and to name its successor.
+const ROUTE_QUERY_DELAY: Duration = Duration::from_millis(60);
 const MIN_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(800);
 /// The retransmit timeout grows with the message size, as if the network carried 10 MB/s.
@@ -51,6 +58,8 @@ struct PendingRequest {
     start_time: Duration,
     deadline: Duration,
     timer: Duration,
+    /// When the request is retransmitted, if `timer` is for the route query that precedes that.
+    retransmit_time: Option<Duration>,
     attempt_count: u32,
     /// Consecutive transmissions to `target` without a reply.
     unanswered_count: u32,
@@ -108,7 +117,12 @@ impl OutboundRequests {
         id
     }
 
-    fn has_command_capacity(&self, now: Duration, destination: Destination) -> bool {
+    fn has_command_capacity(
+        &self,
+        now: Duration,
+        destination: Destination,
+        commit_allowance: Duration,
+    ) -> bool {
         let Destination::Leader(group) = destination else {
             return true;
         };
@@ -117,7 +131,7 @@ impl OutboundRequests {
             .peekable();
         if batches
             .peek()
-            .is_some_and(|oldest| now >= oldest.start_time + STALL_TIMEOUT)
+            .is_some_and(|oldest| now >= oldest.start_time + STALL_TIMEOUT + commit_allowance)
         {
             let mut remaining_bytes = MAX_STALLED_COMMAND_BYTES;
             return batches.all(|pending| {
@@ -182,18 +196,25 @@ impl Context {
     ) -> RequestId {
         let requests = &mut self.outbound_requests;
         let start_time = self.now.monotonic;
+        let commit_allowance = match destination {
+            Destination::Leader(_) => (self.replication.get_sync_duration()
+                * MAX_COMMIT_SYNC_COUNT)
+                .min(MAX_COMMIT_ALLOWANCE),
+            Destination::Local | Destination::Node(_) => Duration::ZERO,
+        };
         let command_bytes = match &request {
             AnyRequest::Region(_, request) => request.estimate_command_bytes(),
             _ => 0,
         };
         let has_capacity = requests.pending.len() < MAX_PENDING_REQUEST_COUNT
-            && (command_bytes == 0 || requests.has_command_capacity(start_time, destination));
+            && (command_bytes == 0
+                || requests.has_command_capacity(start_time, destination, commit_allowance));
         if requester != Requester::Control && !has_capacity {
             return requests.refuse_request(requester, RequestError::Overloaded);
         }
         let id = requests.allocate_id();
         requests.command_bytes += command_bytes;
-        let deadline = start_time.saturating_add(timeout);
+        let deadline = (start_time + commit_allowance).saturating_add(timeout);
         let pending = PendingRequest {
             requester,
             destination,
@@ -202,6 +223,7 @@ impl Context {
             start_time,
             deadline,
             timer: deadline,
+            retransmit_time: None,
             attempt_count: 0,
             unanswered_count: 0,
             target: None,
@@ -220,7 +242,9 @@ impl Context {
         while let Some(&(time, id)) = self.outbound_requests.timers.first()
             && time <= now
         {
-            let pending = &self.outbound_requests.pending[&id];
+            let pending = (self.outbound_requests.pending.get_mut(&id))
+                .expect("a timer belongs to a pending request");
+            let retransmit_time = pending.retransmit_time.take();
             if pending.deadline <= now {
                 self.outbound_requests
                     .complete_request(id, Err(RequestError::Timeout));
@@ -231,7 +255,10 @@ impl Context {
             if let Some(group) = pending.get_group().filter(|_| !is_first_redirect) {
                 self.query_route(group);
             }
-            self.transmit_request(id);
+            match retransmit_time {
+                Some(time) => self.outbound_requests.set_timer(id, time),
+                None => self.transmit_request(id),
+            }
         }
     }
 
@@ -268,7 +295,7 @@ impl Context {
         if !matches!(result, Err(RequestError::NotLeader)) {
             requests.complete_request(id, result);
         } else if pending.target == Some(from) {
-            pending.target = None;
+            (pending.target, pending.retransmit_time) = (None, None);
             let delay = compute_backoff(
                 MIN_REDIRECT_DELAY,
                 MAX_REDIRECT_DELAY,
@@ -313,6 +340,9 @@ impl Context {
             let byte_count = self.send_request_message(peer, &message) as u64;
             delay += Duration::from_nanos(byte_count * RETRANSMIT_NANOSECONDS_PER_BYTE);
         }
+        let is_first_remote_attempt = local_request.is_none() && pending.unanswered_count == 1;
+        pending.retransmit_time = (is_first_remote_attempt && group.is_some())
+            .then(|| self.now.monotonic + std::mem::replace(&mut delay, ROUTE_QUERY_DELAY));
         self.outbound_requests.pending.insert(id, pending);
         self.outbound_requests
             .set_timer(id, self.now.monotonic + delay);

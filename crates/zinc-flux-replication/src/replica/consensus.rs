@@ -117,6 +117,11 @@ impl Consensus {
         self.find_member(self.raft.leader_id)
     }
 
+    /// Whether this node's disk is slow and that of another voter is measurably faster.
+    pub fn has_faster_voter(&self, context: &Context) -> bool {
+        (self.membership.voters.iter()).any(|voter| context.has_faster_disk(voter.node))
+    }
+
     pub fn remember_sender(&mut self, sender: Member) {
         if self.find_member(sender.replica.0).is_none() {
             if self.unlisted_senders.len() == MAX_UNLISTED_SENDER_COUNT {

@@ -10,28 +10,33 @@ use raft::StateRole;
 
 use super::consensus::Consensus;
 use super::rejoin::Rejoin;
+use crate::config::RETRANSMIT_INTERVAL;
 use crate::context::Context;
+use crate::membership::Member;
 use crate::{GroupId, LogId, ReplicaId};
 
 /// The interval between the first campaigns of two replicas of a group.
-const CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
-/// The number of stagger intervals by which a replica whose host is not ready yields to the others.
-const UNREADY_RANK: u32 = 3;
+const CAMPAIGN_STAGGER: Duration = Duration::from_millis(8);
+/// The time by which a replica whose host is not ready yields to the others.
+const UNREADY_DELAY: Duration = Duration::from_millis(60);
+/// A term's candidate, its voter and then its first entry each wait for up to two syncs.
+const MAX_ELECTION_SYNC_COUNT: u32 = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct ElectionTimer {
     deadline: Option<Duration>,
     attempt_count: u32,
     lost_leader: Option<ReplicaId>,
+    /// When this replica entered a term whose election may still be under way.
+    election_start_time: Option<Duration>,
 }
 
-pub(super) fn can_campaign(context: &Context, consensus: &Consensus, rejoin: &Rejoin) -> bool {
+pub(super) fn can_campaign(consensus: &Consensus, rejoin: &Rejoin) -> bool {
     let raft = &consensus.raft;
     // A single voter wins at once, and `raft` requires a new leader's log to be durable.
     let is_durable = raft.raft_log.persisted == raft.raft_log.last_index();
     raft.promotable()
         && rejoin.permits_candidate(consensus.get_last_log_id())
-        && !context.is_disk_stalled
         && (is_durable || !raft.prs().is_singleton())
 }
 
@@ -59,8 +64,49 @@ impl ElectionTimer {
         }
     }
 
+    /// Whether a due replica campaigns. It first leaves that to a voter with a faster disk.
+    pub fn should_campaign(
+        &self,
+        context: &Context,
+        consensus: &Consensus,
+        rejoin: &Rejoin,
+    ) -> bool {
+        let is_reachable = |voter: &Member| {
+            voter.replica == consensus.get_id() || context.peers.is_reachable(voter.node)
+        };
+        can_campaign(consensus, rejoin)
+            && consensus.membership.has_quorum(is_reachable)
+            && (self.has_retried() || !consensus.has_faster_voter(context))
+    }
+
     /// Gives an election that is under way the time to finish.
-    pub fn postpone_campaign(&mut self, context: &mut Context, group: GroupId) {
+    pub fn await_election(&mut self, context: &mut Context, group: GroupId) {
+        self.election_start_time = Some(context.now);
+        self.postpone_campaign(context, group);
+    }
+
+    /// Whether syncs are so slow that the election of the current term may still succeed. The
+    /// measure grows while a sync is in flight, so it also covers a disk that has just slowed down.
+    fn is_election_pending(&self, context: &Context, consensus: &Consensus) -> bool {
+        let Some(start_time) = self.election_start_time else {
+            return false;
+        };
+        let is_reachable =
+            |node| node == context.config.node_id || context.peers.is_reachable(node);
+        let candidate = consensus.find_member(consensus.raft.vote);
+        let other_nodes = (consensus.membership.iter_voters().map(|voter| voter.node))
+            .filter(|&node| context.peers.is_reachable(node));
+        let response_time = other_nodes
+            .map(|node| context.peers.get_response_time(context.now, node))
+            .min();
+        let sync_latency = context.disk.sync_meter.get_latency(context.now);
+        candidate.is_some_and(|candidate| is_reachable(candidate.node))
+            && context.now
+                < start_time
+                    + sync_latency.max(response_time.unwrap_or_default()) * MAX_ELECTION_SYNC_COUNT
+    }
+
+    fn postpone_campaign(&mut self, context: &mut Context, group: GroupId) {
         let delay = context.draw_backoff(self.attempt_count);
         self.deadline = Some(context.set_timer(group, delay));
     }
@@ -75,7 +121,7 @@ impl ElectionTimer {
         // Replica IDs are random, so the groups of a failed node spread over the survivors.
         let rank = (rivals.filter(|voter| voter.replica < consensus.get_id())).count() as u32;
         let yields = !is_host_ready && !consensus.raft.prs().is_singleton();
-        CAMPAIGN_STAGGER * (rank + if yields { UNREADY_RANK } else { 0 })
+        CAMPAIGN_STAGGER * rank + UNREADY_DELAY * u32::from(yields)
     }
 
     /// Returns whether a replica without a leader is due to campaign, and schedules its next attempt.
@@ -94,6 +140,10 @@ impl ElectionTimer {
             }
         }
         if self.deadline.is_some_and(|deadline| context.now < deadline) {
+            return false;
+        }
+        if self.is_election_pending(context, consensus) {
+            self.deadline = Some(context.set_timer(consensus.group, RETRANSMIT_INTERVAL));
             return false;
         }
         self.postpone_campaign(context, consensus.group);

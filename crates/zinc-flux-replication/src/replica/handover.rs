@@ -190,6 +190,7 @@ impl Handover {
         &mut self,
         context: &Context,
         consensus: &Consensus,
+        writer: &LogWriter,
         is_serving: bool,
     ) -> bool {
         let raft = &consensus.raft;
@@ -208,6 +209,10 @@ impl Handover {
                 self.deadline = self.deadline.min(context.now + CAMPAIGN_TIMEOUT);
             }
             Role::Successor { .. } if is_serving => return false,
+            // The deferred votes must outlast a slow sync.
+            Role::Successor { .. } if !writer.is_synced(context) => {
+                self.deadline = self.deadline.max(context.now + CAMPAIGN_TIMEOUT);
+            }
             _ => {}
         }
         self.is_role_current(consensus) && context.now < self.deadline

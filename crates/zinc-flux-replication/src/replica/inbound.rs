@@ -93,6 +93,7 @@ impl Replica {
             handover.defer_message(arrival_time, message);
             return Ok(());
         }
+        let previous_vote = (consensus.raft.term, consensus.raft.vote);
         match message.msg_type {
             _ if is_early_vote => {}
             MessageType::MsgAppend | MessageType::MsgSnapshot if context.disk.is_backlogged() => {}
@@ -127,6 +128,10 @@ impl Replica {
             MessageType::MsgTimeoutNow => self.handle_timeout_now(context, message),
             _ => consensus.step_raft(message),
         }
+        let raft = &self.consensus.raft;
+        if raft.vote != raft::INVALID_ID && (raft.term, raft.vote) != previous_vote {
+            (self.election_timer).await_election(context, self.consensus.group);
+        }
         self.update_leadership(context);
         Ok(())
     }
@@ -151,7 +156,7 @@ impl Replica {
             // This replica's own election is under way.
         } else if candidate_log_id < consensus.get_last_log_id() {
             // The candidate cannot win this vote, but it is known to have no leader and can grant its own.
-            if can_campaign(context, consensus, &self.rejoin) {
+            if can_campaign(consensus, &self.rejoin) {
                 timer.expedite_campaign(context);
             }
         } else if is_newer_term {
@@ -166,7 +171,7 @@ impl Replica {
             if self.handover.is_none() && request.term == consensus.raft.term {
                 self.handover = Some(Handover::await_last_entry(context, request));
             }
-        } else if can_campaign(context, consensus, &self.rejoin)
+        } else if can_campaign(consensus, &self.rejoin)
             && let Some(handover) =
                 Handover::begin_campaign(context, consensus, &mut self.writer, request)
         {

@@ -24,7 +24,7 @@ use zinc_flux_prefetch::RecordArena;
 
 use self::consensus::Consensus;
 use self::demotion::find_demotion;
-use self::election::{ElectionTimer, can_campaign};
+use self::election::ElectionTimer;
 use self::handover::Handover;
 use self::leader::Leadership;
 use self::rejoin::Rejoin;
@@ -118,7 +118,7 @@ impl Replica {
     fn get_readiness(&self, context: &Context) -> Readiness {
         if self.rejoin.is_probing() {
             Readiness::Probing
-        } else if !self.rejoin.is_finished() || context.is_disk_stalled {
+        } else if !self.rejoin.is_finished() || self.consensus.has_faster_voter(context) {
             Readiness::Lagging
         } else if self.is_host_ready {
             Readiness::ReadyToLead
@@ -148,7 +148,7 @@ impl Replica {
             self.leadership = Some(Leadership::new(&self.consensus));
             context.counters.election_count += 1;
         } else {
-            self.election_timer.postpone_campaign(context, group);
+            self.election_timer.await_election(context, group);
         }
     }
 
@@ -235,7 +235,7 @@ impl Replica {
         let Some(mut handover) = self.handover.take() else {
             return;
         };
-        if handover.poll_active(context, &self.consensus, self.is_serving()) {
+        if handover.poll_active(context, &self.consensus, &self.writer, self.is_serving()) {
             let followers = (self.leadership.as_ref()).map(|leadership| &leadership.followers);
             let (readiness, consensus) = (self.get_readiness(context), &mut self.consensus);
             handover.send_due_messages(context, consensus, followers, &self.writer, readiness);
@@ -267,7 +267,7 @@ impl Replica {
         if !(self.election_timer).poll_campaign(context, consensus, self.is_host_ready) {
             return;
         }
-        if can_campaign(context, consensus, &self.rejoin) {
+        if (self.election_timer).should_campaign(context, consensus, &self.rejoin) {
             consensus.step_raft(Message {
                 msg_type: MessageType::MsgHup,
                 ..Message::default()

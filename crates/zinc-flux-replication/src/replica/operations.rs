@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::disk::GroupMetadata;
 use crate::lazy::CommitCheck;
 use crate::membership::{Member, Membership, collect_nodes};
-use crate::message::Readiness;
+use crate::message::{Readiness, ReplicaMessage};
 use crate::{
     GroupError, GroupEvent, GroupStatus, LogId, NodeId, ReplicaId, Route, SnapshotRequest,
 };
@@ -177,7 +177,7 @@ impl Replica {
         })
     }
 
-    /// Runs once per heartbeat interval: prompts followers that made no progress in the last one,
+    /// Runs once per retransmit interval: prompts followers that made no progress in the last one,
     /// steps down without a reachable quorum, and demotes a failed voter.
     pub fn retransmit(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership {
@@ -186,6 +186,9 @@ impl Replica {
                 .retransmit(context, &mut self.consensus);
             if leadership.poll_quorum_loss(context, &self.consensus) {
                 self.step_down(context);
+                for &voter in self.consensus.membership.iter_voters() {
+                    (self.consensus).send_message(context, 0, voter, ReplicaMessage::NotLeader);
+                }
             }
         }
         self.advance_demotion(context, None);

@@ -77,7 +77,7 @@ pub(super) fn send_follower_status(
         has_leader: consensus.raft.leader_id != raft::INVALID_ID,
     };
     // The status follows earlier replies, whose readiness it replaces, unless the disk stalls.
-    let batch = if context.is_disk_stalled {
+    let batch = if context.slow_sync_start.is_some() {
         0
     } else {
         writer.get_last_write_batch()

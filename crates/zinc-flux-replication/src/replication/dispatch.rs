@@ -36,7 +36,7 @@ impl Replication {
             return Ok(());
         }
         self.handle_peer_activity(now, peer);
-        let peers = &mut self.context.peers;
+        let (peers, sync_meter) = (&mut self.context.peers, &self.context.disk.sync_meter);
         match message {
             NodeMessage::Group {
                 session,
@@ -50,10 +50,12 @@ impl Replication {
                 self.context.counters.fenced_message_count += 1;
             }
             NodeMessage::Hello(hello) => peers.handle_hello(now, peer, &hello),
-            NodeMessage::Heartbeat { session, is_reply } => {
-                if peers.check_session(now, peer, session) && !is_reply {
-                    peers.handle_heartbeat(peer, session);
-                }
+            NodeMessage::Heartbeat { session, heartbeat } => {
+                peers.handle_heartbeat(now, peer, session, heartbeat, sync_meter)
+            }
+            NodeMessage::Suspicion { node, timeout_ms } => {
+                let timeout = Duration::from_millis(timeout_ms.into());
+                peers.expedite_probe(now, node, Some(timeout), sync_meter)
             }
             NodeMessage::Superseded { incarnation } if incarnation == peers.incarnation => {
                 self.stop_superseded(peer)
@@ -82,6 +84,9 @@ impl Replication {
                 ?change,
                 "peer state changed"
             );
+            if change == PeerChange::Unreachable {
+                self.periodic_checks.expedite(self.context.now);
+            }
             if change == PeerChange::Restarted {
                 let history = encode_value(&self.context.peers.history);
                 self.context

@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod operations;
+mod periodic;
 mod schedule;
 
 use std::time::Duration;
@@ -15,6 +16,7 @@ use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_storage::{Recovered, RecoveredGroup, Wal, WriteBatch};
 
 pub use self::operations::GroupError;
+use self::periodic::PeriodicChecks;
 use crate::context::Context;
 use crate::disk::{Disk, GroupMetadata};
 use crate::peers::Peers;
@@ -90,8 +92,7 @@ pub struct Replication {
     retransmit_groups: Vec<GroupId>,
     /// Leaders that have left the snapshot queue and are not finished.
     snapshot_senders: Vec<GroupId>,
-    next_heartbeat_at: Duration,
-    next_idle_check_at: Duration,
+    periodic_checks: PeriodicChecks,
     is_superseded: bool,
 }
 
@@ -108,11 +109,11 @@ impl Replication {
         let mut random = fastrand::Rng::with_seed(config.seed);
         let context = Context {
             now,
-            peers: Peers::new(history.unwrap_or_default(), random.fork()),
+            peers: Peers::new(config.node_id, history.unwrap_or_default(), random.fork()),
             random,
             disk: Disk::new(wal),
             config,
-            is_disk_stalled: false,
+            slow_sync_start: None,
             has_route_changes: true,
             lazy_scheduler: Default::default(),
             tombstones: Default::default(),
@@ -129,8 +130,7 @@ impl Replication {
             are_checkpoints_paused: false,
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),
-            next_heartbeat_at: now,
-            next_idle_check_at: now,
+            periodic_checks: PeriodicChecks::default(),
             is_superseded: false,
         };
         for (key, stored) in recovered.groups {
@@ -184,13 +184,13 @@ impl Replication {
     /// Records that the connection to `peer` was closed or refused. Its groups start elections.
     pub fn handle_peer_disconnected(&mut self, now: Duration, peer: NodeId) {
         self.set_time(now);
-        self.context.peers.mark_disconnected(peer);
+        self.context.peers.mark_disconnected(self.context.now, peer);
     }
 
     /// Records that `batch` is durable, and releases what waited for it.
     pub fn handle_batch_synced(&mut self, now: Duration, batch: WriteBatch) {
         self.set_time(now);
-        let waiters = self.context.disk.finish_batch(batch);
+        let waiters = self.context.disk.finish_batch(self.context.now, batch);
         self.groups
             .prefetch_replicas(waiters.groups.iter().copied());
         for group in waiters.groups {
@@ -229,7 +229,7 @@ impl Replication {
 
     /// Removes the next packet to send.
     pub fn poll_transmit(&mut self) -> Option<(NodeId, Vec<u8>)> {
-        self.context.peers.pop_packet(self.context.now)
+        self.context.peers.outbox.pop()
     }
 
     /// Returns the outbox, so that other channels share this node's packets.
@@ -255,9 +255,14 @@ impl Replication {
             .is_synced(self.context.disk.get_last_written_batch())
     }
 
-    /// Whether the current sync has exceeded `sync_timeout`.
+    /// Whether this node's syncs take over a second while those of a peer are fast.
     pub fn is_disk_stalled(&self) -> bool {
-        self.context.is_disk_stalled
+        (self.context.peers.iter_monitored_nodes()).any(|node| self.context.has_faster_disk(node))
+    }
+
+    /// Returns the time that this node's last sync took.
+    pub fn get_sync_duration(&self) -> Duration {
+        self.context.disk.sync_meter.get_last_duration()
     }
 
     /// Returns the write-ahead log, for its statistics.

@@ -96,7 +96,7 @@ impl Replication {
     }
 
     /// Like [`propose`](Self::propose), but the entry causes no write and no packet by itself until
-    /// [`flush_staged_entries`](Self::flush_staged_entries) or the next heartbeat.
+    /// [`flush_staged_entries`](Self::flush_staged_entries) or for at most 100 ms.
     pub fn stage_entry(&mut self, group: GroupId, data: Bytes) -> Result<LogId, GroupError> {
         check_size(&data)?;
         let replica = self.groups.replicas.get_mut(&group);

@@ -1,15 +1,10 @@
 //! Runs timers and advances the replicas that have work.
-//!
-//! All periodic work shares the heartbeat's wake-up, and a node that is awake shortly before a
-//! heartbeat is due sends it early, so that a busy node never wakes for a timer.
 
 use std::time::Duration;
 
 use super::Replication;
-use crate::log::shrink_queue;
+use crate::GroupId;
 
-/// The period after which an idle follower checks its leader, and an empty replica is dropped.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A node starts no further snapshot transfer while either limit is reached.
 const MAX_SNAPSHOT_TRANSFER_COUNT: usize = 16;
 const MAX_SNAPSHOT_TRANSFER_BYTES: usize = 2 << 20;
@@ -18,26 +13,14 @@ impl Replication {
     /// Runs due timers and turns all inputs since the last call into events, packets and writes.
     pub fn process(&mut self, now: Duration) {
         self.set_time(now);
-        let now = self.context.now;
-        let interval = self.context.config.heartbeat_interval;
         if self.is_superseded {
-            self.next_heartbeat_at = now + interval;
             return;
         }
-        // A heartbeat flushes the staged entries, which would split the host's batch into two syncs.
-        let max_advance = if self.staged_groups.is_empty() {
-            interval / 5
-        } else {
-            Duration::ZERO
-        };
-        let is_heartbeat_due = now + max_advance >= self.next_heartbeat_at;
-        self.detect_silent_peers();
+        let context = &mut self.context;
+        (context.peers).run_detectors(context.now, &context.disk.sync_meter);
         self.apply_peer_changes();
-        if is_heartbeat_due {
-            self.next_heartbeat_at = now + interval;
-            self.flush_staged_entries();
-            self.run_periodic_checks();
-        }
+        self.advance_dirty_replicas();
+        self.run_periodic_checks();
         self.advance_dirty_replicas();
         self.flush_lazy_followers();
         if !self.are_checkpoints_paused {
@@ -45,9 +28,6 @@ impl Replication {
         }
         self.start_snapshot_transfers();
         self.advance_dirty_replicas();
-        if is_heartbeat_due {
-            self.context.peers.send_heartbeats(now, interval / 2);
-        }
     }
 
     /// Makes the next `process` send any large backlog that a lazy follower is soon due, so that
@@ -63,10 +43,20 @@ impl Replication {
         self.are_checkpoints_paused = is_paused;
     }
 
-    /// Lengthens `peer_timeout` and `sync_timeout` by `extension`.
-    pub fn extend_timeouts(&mut self, extension: Duration) {
-        self.context.config.peer_timeout += extension;
-        self.context.config.sync_timeout += extension;
+    /// Sets how long this node may be too busy to answer. Its peers tolerate that much more silence.
+    pub fn set_stall_allowance(&mut self, allowance: Duration) {
+        let context = &mut self.context;
+        if std::mem::replace(&mut context.peers.stall_allowance, allowance) != allowance {
+            (context.peers).exchange_conditions(context.now, &context.disk.sync_meter);
+        }
+    }
+
+    /// Checks at once that the leader of `group` runs, if this node follows it and it is quiet.
+    pub fn probe_leader(&mut self, group: GroupId) {
+        if let Some(node) = self.get_leader(group) {
+            let context = &mut self.context;
+            (context.peers).expedite_probe(context.now, node, None, &context.disk.sync_meter);
+        }
     }
 
     /// Whether a call since the last `process` has left work for the next one.
@@ -79,72 +69,16 @@ impl Replication {
 
     /// Returns the time at which `process` must run even without input.
     pub fn get_next_timeout(&self) -> Duration {
-        if self.is_superseded {
-            return self.next_heartbeat_at;
-        }
         if self.has_pending_work() {
             return self.context.now;
         }
         let timer = self.context.timers.first().map(|(deadline, _)| *deadline);
-        let silence = self
-            .context
-            .peers
-            .find_least_recent()
-            .map(|(time, _)| time + self.context.config.peer_timeout);
-        timer
+        let timeouts = timer
             .into_iter()
-            .chain(silence)
-            .fold(self.next_heartbeat_at, Duration::min)
-    }
-
-    fn detect_silent_peers(&mut self) {
-        let context = &mut self.context;
-        // After a pause of this process, the peers' messages are still unread.
-        let lateness = context.now.saturating_sub(self.next_heartbeat_at);
-        if lateness > context.config.heartbeat_interval / 2 {
-            context.peers.discount_silence(context.now, lateness);
-        }
-        while let Some((time, node)) = context.peers.find_least_recent()
-            && context.now >= time + context.config.peer_timeout
-        {
-            context.peers.mark_unreachable(node);
-        }
-    }
-
-    fn run_periodic_checks(&mut self) {
-        let context = &mut self.context;
-        if std::mem::take(&mut context.has_route_changes) {
-            let nodes = self
-                .groups
-                .replicas
-                .values()
-                .flat_map(|replica| replica.iter_nodes());
-            let nodes = nodes
-                .filter(|&node| node != context.config.node_id)
-                .collect();
-            context.peers.set_monitored_nodes(context.now, nodes);
-        }
-        let is_disk_stalled =
-            context.disk.get_sync_duration(context.now) >= context.config.sync_timeout;
-        if std::mem::replace(&mut context.is_disk_stalled, is_disk_stalled) != is_disk_stalled {
-            tracing::warn!(is_disk_stalled, sync_timeout = ?context.config.sync_timeout, "disk state changed");
-            for group in self.groups.replicas.keys().copied().collect::<Vec<_>>() {
-                self.groups.mark_dirty(group);
-            }
-        }
-        for group in self.retransmit_groups.drain(..) {
-            if let Some(replica) = self.groups.mark_dirty(group) {
-                replica.is_retransmit_queued = false;
-                replica.retransmit(context);
-            }
-        }
-        if context.now >= self.next_idle_check_at {
-            self.next_idle_check_at = context.now + IDLE_CHECK_INTERVAL;
-            shrink_queue(&mut context.events);
-            self.groups
-                .replicas
-                .retain(|_, replica| !replica.check_idle(context) || replica.is_initialized());
-        }
+            .chain(self.context.peers.get_next_timeout());
+        (timeouts.chain([self.get_next_check_time()]).min())
+            .filter(|_| !self.is_superseded)
+            .unwrap_or(self.context.now + Duration::from_secs(1))
     }
 
     fn advance_dirty_replicas(&mut self) {
@@ -206,7 +140,7 @@ impl Replication {
         let mut has_request = false;
         while let Some(key) = self.context.disk.wal.poll_checkpoint_request() {
             has_request = true;
-            if let Some(replica) = self.groups.replicas.get_mut(&crate::GroupId(key)) {
+            if let Some(replica) = self.groups.replicas.get_mut(&GroupId(key)) {
                 replica.start_checkpoint(&mut self.context);
             }
         }

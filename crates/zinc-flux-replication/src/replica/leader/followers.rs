@@ -22,8 +22,8 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RESEND_BYTES: usize = 256 << 10;
 /// A follower whose node is silent for longer catches up from a snapshot.
 const MAX_RETENTION_SILENCE: Duration = Duration::from_secs(5);
-/// Large regions extend the peer timeout, and their nodes also take longer to restart.
-const RETENTION_TIMEOUT_MULTIPLE: u32 = 4;
+/// Nodes with large regions, and so with a stall allowance, also take longer to restart.
+const RETENTION_ALLOWANCE_MULTIPLE: u32 = 4;
 
 /// What a leader knows of a follower, besides `raft`'s progress.
 #[derive(Debug)]
@@ -215,7 +215,7 @@ impl Followers {
     /// Returns the index up to which no follower needs entries.
     pub fn get_unneeded_index(&self, context: &Context, consensus: &Consensus) -> u64 {
         let max_silence =
-            MAX_RETENTION_SILENCE.max(context.config.peer_timeout * RETENTION_TIMEOUT_MULTIPLE);
+            MAX_RETENTION_SILENCE.max(context.peers.stall_allowance * RETENTION_ALLOWANCE_MULTIPLE);
         (self.followers.iter().map(|follower| follower.member))
             .filter(|member| context.peers.get_silence(context.now, member.node) < max_silence)
             .map(|member| consensus.get_progress(member.replica))
@@ -321,7 +321,11 @@ impl Followers {
                 && follower.accepts_entries(context)
                 && is_receiver(replica)
             {
-                follower.snapshot_deadline = context.now + SNAPSHOT_TIMEOUT;
+                follower.snapshot_deadline = context.now
+                    + SNAPSHOT_TIMEOUT
+                    + 2 * context
+                        .peers
+                        .get_response_time(context.now, follower.member.node);
                 consensus.raft.send_append(replica.0);
             }
         }

@@ -18,6 +18,9 @@ use crate::membership::Member;
 use crate::message::Readiness;
 use crate::{GroupEvent, GroupId};
 
+/// Followers that still hear their leader elect no other before it steps down after this time.
+const QUORUM_LOSS_TIMEOUT: Duration = Duration::from_millis(300);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     /// No entry of the term is applied.
@@ -80,7 +83,8 @@ impl Leadership {
         (self.reconfiguration).is_pending(&consensus.membership, &self.followers)
     }
 
-    /// Returns a successor if this leader is being removed, or if another voter is more ready.
+    /// Returns a successor if this leader is being removed, or if another voter is more ready or
+    /// has a measurably faster disk.
     pub fn find_required_successor(
         &self,
         context: &Context,
@@ -88,8 +92,13 @@ impl Leadership {
         is_host_ready: bool,
     ) -> Option<Member> {
         let is_leaving = !consensus.membership.is_incoming_voter(consensus.get_id());
-        if !is_leaving && is_host_ready && !context.is_disk_stalled {
-            return None;
+        if !is_leaving && is_host_ready {
+            let faster_voters = (consensus.membership.voters.iter())
+                .filter(|voter| context.has_faster_disk(voter.node));
+            return faster_voters.copied().find(|voter| {
+                self.followers
+                    .is_replicating(context, consensus, voter, Readiness::ReadyToLead)
+            });
         }
         let min_readiness = if is_leaving {
             Readiness::Following
@@ -104,13 +113,22 @@ impl Leadership {
             .or_else(|| find_successor(None, min_readiness))
     }
 
-    /// Returns whether the available voters have been no quorum for the peer timeout.
+    /// Returns whether the available voters have been no quorum for `QUORUM_LOSS_TIMEOUT`.
     pub fn poll_quorum_loss(&mut self, context: &Context, consensus: &Consensus) -> bool {
         let is_available = |voter: &Member| self.followers.is_available(context, voter);
         if consensus.membership.has_quorum(is_available) {
             self.quorum_lost_at = None;
             return false;
         }
-        context.now >= *self.quorum_lost_at.get_or_insert(context.now) + context.config.peer_timeout
+        // The loss began with the silence that revealed it.
+        let lost_voters = consensus
+            .membership
+            .iter_voters()
+            .filter(|voter| !is_available(voter));
+        let silence = lost_voters
+            .map(|voter| context.peers.get_silence(context.now, voter.node))
+            .min();
+        let start_time = context.now.saturating_sub(silence.unwrap_or_default());
+        context.now >= *self.quorum_lost_at.get_or_insert(start_time) + QUORUM_LOSS_TIMEOUT
     }
 }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::followers::Followers;
+use crate::config::RETRANSMIT_INTERVAL;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, Readiness};
@@ -123,7 +124,7 @@ impl Reconfiguration {
         {
             return;
         }
-        self.last_request = Some((id, context.now + context.config.heartbeat_interval));
+        self.last_request = Some((id, context.now + RETRANSMIT_INTERVAL));
         for node in nodes {
             let membership = consensus.membership.clone();
             context.send(

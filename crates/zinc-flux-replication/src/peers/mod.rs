@@ -1,16 +1,19 @@
-//! Sessions and liveness between nodes.
+//! Sessions between nodes.
 //!
 //! Invariant: a group message is delivered only between the two incarnations (process starts) of
 //! its session. A peer's incarnation is accepted only when it answers a challenge drawn after the
 //! previous acceptance, so a delayed message can never reinstate an older one. One handshake thus
 //! fences a restarted node for all groups that the two nodes share.
 
+mod liveness;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::message::{GroupMessage, Hello, NodeMessage};
+use crate::detector::FailureDetector;
+use crate::message::{GroupMessage, Hello, NodeCondition, NodeMessage};
 use crate::{GroupId, NodeId, Outbox, REPLICATION_CHANNEL};
 
 /// The minimum interval between unsolicited handshakes with one peer.
@@ -29,7 +32,7 @@ pub(crate) enum PeerChange {
     Unreachable,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Peer {
     incarnation: Option<u64>,
     /// Whether `incarnation` is known to accept this node's incarnation.
@@ -37,11 +40,11 @@ struct Peer {
     challenge: u64,
     /// When the peer last restarted or became reachable again.
     return_time: Option<Duration>,
-    is_alive: bool,
+    detector: FailureDetector,
     /// Whether its connection was closed or refused, and nothing has arrived since.
     is_disconnected: bool,
-    last_received_at: Duration,
-    last_sent_at: Duration,
+    /// The state in the peer's latest heartbeat, and when that arrived.
+    condition: Option<(Duration, NodeCondition)>,
     next_hello_at: Duration,
 }
 
@@ -51,19 +54,24 @@ pub(crate) struct Peers {
     pub changes: VecDeque<(NodeId, PeerChange)>,
     pub history: IncarnationHistory,
     pub incarnation: u64,
+    /// How long this node may be busy with one of its regions.
+    pub stall_allowance: Duration,
+    node_id: NodeId,
     peers: FxHashMap<NodeId, Peer>,
-    /// The peers that share a group with this node and therefore exchange heartbeats with it.
+    /// The peers that share a group with this node, whose silence it therefore probes.
     monitored_nodes: BTreeSet<NodeId>,
     random: fastrand::Rng,
 }
 
 impl Peers {
-    pub fn new(history: IncarnationHistory, mut random: fastrand::Rng) -> Self {
+    pub fn new(node_id: NodeId, history: IncarnationHistory, mut random: fastrand::Rng) -> Self {
         Self {
             outbox: Outbox::default(),
             changes: VecDeque::new(),
             history,
             incarnation: random.u64(..),
+            stall_allowance: Duration::ZERO,
+            node_id,
             peers: FxHashMap::default(),
             monitored_nodes: BTreeSet::new(),
             random,
@@ -72,8 +80,14 @@ impl Peers {
 
     fn get_or_insert(&mut self, node: NodeId) -> &mut Peer {
         self.peers.entry(node).or_insert_with(|| Peer {
+            incarnation: None,
+            is_confirmed: false,
             challenge: self.random.u64(..),
-            ..Peer::default()
+            return_time: None,
+            detector: FailureDetector::new(self.node_id < node),
+            is_disconnected: false,
+            condition: None,
+            next_hello_at: Duration::ZERO,
         })
     }
 
@@ -81,26 +95,6 @@ impl Peers {
     pub fn get_session(&self, node: NodeId) -> Option<u64> {
         let peer = self.peers.get(&node).filter(|peer| peer.is_confirmed)?;
         Some(peer.incarnation?.wrapping_add(self.incarnation))
-    }
-
-    pub fn is_reachable(&self, node: NodeId) -> bool {
-        self.peers
-            .get(&node)
-            .is_some_and(|peer| peer.is_confirmed && peer.is_alive)
-    }
-
-    pub fn is_disconnected(&self, node: NodeId) -> bool {
-        (self.peers.get(&node)).is_some_and(|peer| peer.is_disconnected)
-    }
-
-    pub fn get_silence(&self, now: Duration, node: NodeId) -> Duration {
-        self.peers.get(&node).map_or(Duration::MAX, |peer| {
-            now.saturating_sub(peer.last_received_at)
-        })
-    }
-
-    pub fn get_return_time(&self, node: NodeId) -> Option<Duration> {
-        self.peers.get(&node)?.return_time
     }
 
     pub fn push_message(&mut self, node: NodeId, message: &NodeMessage) {
@@ -127,14 +121,6 @@ impl Peers {
             group,
             message,
         })
-    }
-
-    pub fn pop_packet(&mut self, now: Duration) -> Option<(NodeId, Vec<u8>)> {
-        let (node, packet) = self.outbox.pop()?;
-        if let Some(peer) = self.peers.get_mut(&node) {
-            peer.last_sent_at = now;
-        }
-        Some((node, packet))
     }
 
     fn start_handshake(&mut self, now: Duration, node: NodeId) {
@@ -211,7 +197,9 @@ impl Peers {
     fn confirm_session(&mut self, now: Duration, node: NodeId) {
         let peer = self.get_or_insert(node);
         if !peer.is_confirmed {
-            (peer.is_confirmed, peer.is_alive, peer.last_received_at) = (true, true, now);
+            peer.is_confirmed = true;
+            peer.detector.record_packet(now);
+            peer.detector.reset_silence(now);
             self.changes.push_back((node, PeerChange::Reachable));
         }
     }
@@ -226,93 +214,5 @@ impl Peers {
             self.start_handshake(now, node);
         }
         is_current
-    }
-
-    /// Answers a peer that monitors this node while this node does not monitor it.
-    pub fn handle_heartbeat(&mut self, node: NodeId, session: u64) {
-        if !self.monitored_nodes.contains(&node) {
-            self.push_message(
-                node,
-                &NodeMessage::Heartbeat {
-                    session,
-                    is_reply: true,
-                },
-            );
-        }
-    }
-
-    pub fn record_activity(&mut self, now: Duration, node: NodeId) {
-        let Some(peer) = self.peers.get_mut(&node) else {
-            return;
-        };
-        (peer.last_received_at, peer.is_disconnected) = (now, false);
-        if !std::mem::replace(&mut peer.is_alive, true) && peer.is_confirmed {
-            peer.return_time = Some(now);
-            self.changes.push_back((node, PeerChange::Reachable));
-        }
-    }
-
-    pub fn mark_disconnected(&mut self, node: NodeId) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            peer.is_disconnected = true;
-        }
-        self.mark_unreachable(node);
-    }
-
-    pub fn mark_unreachable(&mut self, node: NodeId) {
-        if self
-            .peers
-            .get_mut(&node)
-            .is_some_and(|peer| std::mem::take(&mut peer.is_alive))
-        {
-            self.changes.push_back((node, PeerChange::Unreachable));
-        }
-    }
-
-    pub fn set_monitored_nodes(&mut self, now: Duration, nodes: BTreeSet<NodeId>) {
-        for &node in &nodes {
-            if !self.monitored_nodes.contains(&node) {
-                self.get_or_insert(node).last_received_at = now;
-            }
-        }
-        self.monitored_nodes = nodes;
-    }
-
-    /// Returns the monitored, live peer that has been silent longest, and when it was last heard.
-    pub fn find_least_recent(&self) -> Option<(Duration, NodeId)> {
-        let peers = self
-            .monitored_nodes
-            .iter()
-            .map(|node| (&self.peers[node], *node));
-        peers
-            .filter(|(peer, _)| peer.is_alive)
-            .map(|(peer, node)| (peer.last_received_at, node))
-            .min()
-    }
-
-    /// Discounts `duration`, during which this process did not run, from each peer's silence.
-    pub fn discount_silence(&mut self, now: Duration, duration: Duration) {
-        for peer in self.peers.values_mut().filter(|peer| peer.is_alive) {
-            peer.last_received_at = now.min(peer.last_received_at + duration);
-        }
-    }
-
-    /// Sends a heartbeat to each monitored peer that was sent nothing for `min_idle_duration`.
-    pub fn send_heartbeats(&mut self, now: Duration, min_idle_duration: Duration) {
-        let nodes = std::mem::take(&mut self.monitored_nodes);
-        for &node in &nodes {
-            match self.get_session(node) {
-                None => self.start_handshake(now, node),
-                Some(_) if now < self.peers[&node].last_sent_at + min_idle_duration => {}
-                Some(session) => self.push_message(
-                    node,
-                    &NodeMessage::Heartbeat {
-                        session,
-                        is_reply: false,
-                    },
-                ),
-            }
-        }
-        self.monitored_nodes = nodes;
     }
 }

@@ -1,0 +1,117 @@
+//! The checks that repeat while something is outstanding: retransmissions and slow syncs.
+//!
+//! Invariant: they set a timer only while they have work, and a node that is awake shortly before
+//! they are due runs them early. Neither an idle node nor one with fast regions wakes for them.
+
+use std::time::Duration;
+
+use super::Replication;
+use crate::config::RETRANSMIT_INTERVAL;
+use crate::log::shrink_queue;
+
+/// The period after which an idle follower checks its leader, and an empty replica is dropped.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// From this sync latency on, the node keeps its peers informed of it, because it delays elections.
+const MIN_REPORTED_SYNC_LATENCY: Duration = Duration::from_millis(40);
+/// From this sync latency on, the node leaves leadership to replicas with a faster disk.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+/// With more leaders that have sent entries, looking for an unanswered one costs more than a timer.
+const MAX_INSPECTED_GROUP_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct PeriodicChecks {
+    next_check_at: Duration,
+    next_idle_check_at: Duration,
+}
+
+impl PeriodicChecks {
+    pub fn expedite(&mut self, now: Duration) {
+        self.next_check_at = now;
+    }
+}
+
+impl Replication {
+    /// Returns when `run_periodic_checks` must run next.
+    pub(super) fn get_next_check_time(&self) -> Duration {
+        let context = &self.context;
+        let needs_retransmit = |group| {
+            (self.groups.replicas.get(group)).is_some_and(|replica| replica.needs_retransmit())
+        };
+        let has_work = context.has_route_changes
+            || !self.staged_groups.is_empty()
+            || context.disk.sync_meter.is_syncing()
+            || context.disk.sync_meter.get_latency(context.now) >= MIN_REPORTED_SYNC_LATENCY
+            || context.slow_sync_start.is_some()
+            || self.retransmit_groups.len() > MAX_INSPECTED_GROUP_COUNT
+            || self.retransmit_groups.iter().any(needs_retransmit);
+        let checks = &self.periodic_checks;
+        if has_work {
+            checks.next_check_at
+        } else {
+            checks
+                .next_check_at
+                .max(checks.next_idle_check_at + IDLE_CHECK_INTERVAL / 4)
+        }
+    }
+
+    pub(super) fn run_periodic_checks(&mut self) {
+        // The checks flush the staged entries, which would split the host's batch into two syncs.
+        let max_advance = RETRANSMIT_INTERVAL / 5 * u32::from(self.staged_groups.is_empty());
+        let now = self.context.now;
+        if now + max_advance < self.periodic_checks.next_check_at {
+            return;
+        }
+        self.periodic_checks.next_check_at = now + RETRANSMIT_INTERVAL;
+        self.flush_staged_entries();
+        self.update_monitored_nodes();
+        self.check_disk();
+        let context = &mut self.context;
+        for group in self.retransmit_groups.drain(..) {
+            if let Some(replica) = self.groups.mark_dirty(group) {
+                replica.is_retransmit_queued = false;
+                replica.retransmit(context);
+            }
+        }
+        if now >= self.periodic_checks.next_idle_check_at {
+            self.periodic_checks.next_idle_check_at = now + IDLE_CHECK_INTERVAL;
+            shrink_queue(&mut context.events);
+            (self.groups.replicas)
+                .retain(|_, replica| !replica.check_idle(context) || replica.is_initialized());
+            if !context.peers.stall_allowance.is_zero() {
+                (context.peers).exchange_conditions(now, &context.disk.sync_meter);
+            }
+        }
+    }
+
+    fn update_monitored_nodes(&mut self) {
+        let context = &mut self.context;
+        if std::mem::take(&mut context.has_route_changes) {
+            let nodes = (self.groups.replicas.values()).flat_map(|replica| replica.iter_nodes());
+            let nodes = nodes.filter(|&node| node != context.config.node_id);
+            (context.peers).set_monitored_nodes(context.now, nodes.collect());
+            context.peers.open_sessions(context.now);
+        }
+    }
+
+    fn check_disk(&mut self) {
+        let context = &mut self.context;
+        let sync_meter = &context.disk.sync_meter;
+        let latency = sync_meter.get_latency(context.now);
+        if latency >= MIN_REPORTED_SYNC_LATENCY {
+            context.peers.exchange_conditions(context.now, sync_meter);
+        }
+        let was_slow = context.slow_sync_start.is_some();
+        let timeout = SYNC_TIMEOUT + context.peers.stall_allowance;
+        context.slow_sync_start = sync_meter.find_slow_sync(context.now, timeout);
+        let is_slow = context.slow_sync_start.is_some();
+        if is_slow != was_slow {
+            tracing::warn!(is_slow, ?latency, "the disk's speed changed");
+        }
+        if is_slow || was_slow {
+            // Each group's readiness depends on the disks of its other voters.
+            for group in Vec::from_iter(self.groups.replicas.keys().copied()) {
+                self.groups.mark_dirty(group);
+            }
+        }
+    }
+}
