@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AuditVerdict, ClusterStatus, GroupState, NodeStatus, RegionStatus};
+use crate::{
+    AuditVerdict, ClusterStatus, GroupState, GroupStatus, NodeStatus, RegionStatus, ShardStatus,
+};
 
 /// How urgent a [`ClusterProblem`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -59,9 +61,10 @@ impl ClusterStatus {
         problems.extend(self.iter_audit_problems());
         problems.extend(self.iter_node_problems());
         problems.extend(self.iter_clock_problems());
-        problems.extend(self.find_directory_problem());
+        problems.extend(find_group_problem("directory", &self.directory));
         problems.extend(self.iter_region_problems());
         problems.extend(self.iter_link_problems());
+        problems.extend(self.registry.iter().flat_map(list_shard_problems));
         problems.sort_by_key(|problem| problem.severity);
         problems
     }
@@ -128,15 +131,6 @@ impl ClusterStatus {
         })
     }
 
-    fn find_directory_problem(&self) -> Option<ClusterProblem> {
-        let (severity, cause) = match &self.directory.blocked_cause {
-            Some(cause) => (get_severity(self.directory.state), cause.as_str()),
-            None if self.directory.is_under_replicated() => (Severity::Warning, DEGRADED_MESSAGE),
-            None => return None,
-        };
-        Some(ClusterProblem::new(severity, format!("directory: {cause}")))
-    }
-
     fn iter_region_problems(&self) -> impl Iterator<Item = ClusterProblem> {
         let mut regions_by_cause: BTreeMap<_, Vec<&RegionStatus>> = BTreeMap::new();
         for region in &self.regions {
@@ -183,6 +177,50 @@ impl ClusterStatus {
             ..ClusterProblem::new(severity, cause)
         })
     }
+}
+
+fn find_group_problem(name: &str, group: &GroupStatus) -> Option<ClusterProblem> {
+    let (severity, cause) = match &group.blocked_cause {
+        Some(cause) => (get_severity(group.state), cause.as_str()),
+        None if group.is_under_replicated() => (Severity::Warning, DEGRADED_MESSAGE),
+        None => return None,
+    };
+    Some(ClusterProblem::new(severity, format!("{name}: {cause}")))
+}
+
+fn list_shard_problems(shard: &ShardStatus) -> Vec<ClusterProblem> {
+    let name = format!("registry shard {}", shard.id);
+    let mut problems = Vec::from_iter(find_group_problem(&name, &shard.group));
+    let mut add_problem = |severity, regions: &[u32], message: String| {
+        problems.push(ClusterProblem {
+            regions: regions.to_vec(),
+            ..ClusterProblem::new(severity, message)
+        })
+    };
+    if !shard.is_complete && !shard.silent_regions.is_empty() {
+        let message = format!("{name} creates and finds no account until it has read them");
+        add_problem(Severity::Critical, &shard.silent_regions, message);
+    }
+    if shard.is_full {
+        let message = format!(
+            "{name} has {} IDs and refuses new ones; `zinc-flux account rebuild-registry` frees unused claims",
+            shard.entry_count
+        );
+        add_problem(Severity::Critical, &[], message);
+    }
+    for duplicate in &shard.duplicates {
+        let account = duplicate.account;
+        let message = format!(
+            "each holds its own account {account}; `zinc-flux account merge {account}` joins them"
+        );
+        add_problem(Severity::Warning, &duplicate.regions, message);
+    }
+    let unlisted_count = (shard.duplicate_count).saturating_sub(shard.duplicates.len() as u64);
+    if unlisted_count > 0 {
+        let message = format!("{name} has {unlisted_count} further IDs that name several accounts");
+        add_problem(Severity::Warning, &[], message);
+    }
+    problems
 }
 
 const DEGRADED_MESSAGE: &str = "a replica is down or catching up";

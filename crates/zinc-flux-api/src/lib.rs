@@ -12,6 +12,7 @@ mod diagnosis;
 pub mod limits;
 mod problem;
 mod read;
+mod registry;
 mod status;
 
 pub use admin::*;
@@ -22,5 +23,6 @@ pub use decimal::*;
 pub use diagnosis::*;
 pub use problem::*;
 pub use read::*;
+pub use registry::*;
 pub use status::*;
 pub use zinc_flux_ledger::CommandKey;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zinc_flux_ledger::world::GridLayout;
 
-use crate::{Audit, ClusterProblem};
+use crate::{Audit, ClusterProblem, ShardStatus};
 
 /// A world's settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -55,6 +55,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// The regions, in order of ID.
     pub regions: Vec<RegionStatus>,
+    /// The shards of the account registry, in order of ID.
+    pub registry: Vec<ShardStatus>,
     /// The latest audit, if the directory is reachable.
     pub last_audit: Option<Audit>,
     /// The node that collected the reports.

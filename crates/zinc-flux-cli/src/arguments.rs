@@ -61,6 +61,8 @@ pub enum Command {
     Region(Connected<RegionCommand>),
     /// Resume halted links
     Link(Connected<LinkCommand>),
+    /// Merge accounts that share an ID, and rebuild the account registry
+    Account(Connected<AccountCommand>),
     /// List and add conserved quantities
     Quantity(Connected<QuantityCommand>),
     /// Create, list and revoke API tokens
@@ -329,7 +331,7 @@ pub enum RegionCommand {
 
 #[derive(Args)]
 pub struct RecoverArguments {
-    /// A region's ID, `directory`, or `all` for every blocked group that discards no commit
+    /// A region's ID, `directory`, `registry-SHARD`, or `all` for every blocked group that discards no commit
     #[arg(value_name = "REGION", value_parser = parse_group)]
     pub group: Group,
     /// List what is at risk, and change nothing
@@ -347,6 +349,7 @@ pub struct RecoverArguments {
 pub enum Group {
     All,
     Directory,
+    Shard(u32),
     Region(u32),
 }
 
@@ -362,6 +365,23 @@ pub enum LinkCommand {
         #[arg(long)]
         dry_run: bool,
     },
+}
+
+#[derive(Subcommand)]
+pub enum AccountCommand {
+    /// Carry all accounts with one ID to one region, where they become one and lose nothing
+    Merge {
+        /// The ID that `status` names
+        account: u64,
+        /// The region whose account stays and keeps its state keys [default: the lowest]
+        #[arg(long, value_name = "REGION")]
+        into: Option<u32>,
+        /// List the accounts, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Discard the registry's entries and read them from the regions again
+    RebuildRegistry,
 }
 
 #[derive(Subcommand)]
@@ -430,9 +450,10 @@ fn parse_group(text: &str) -> Result<Group, &'static str> {
     match text {
         "all" => Ok(Group::All),
         "directory" => Ok(Group::Directory),
-        _ => text
-            .parse()
-            .map(Group::Region)
-            .map_err(|_| "expected a region ID, `directory` or `all`"),
+        _ => match text.strip_prefix("registry-") {
+            Some(shard) => shard.parse().map(Group::Shard),
+            None => text.parse().map(Group::Region),
+        }
+        .map_err(|_| "expected a region ID, `directory`, `registry-SHARD` or `all`"),
     }
 }

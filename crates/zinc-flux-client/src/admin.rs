@@ -8,8 +8,8 @@ use uuid::Uuid;
 use zinc_flux_api::{
     CheckResult, CreationProgress, MoveProgress, MoveRequest, NodeProgress, NodeState,
     NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport, RecoveryReport,
-    RecoveryRequest, RepairRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest,
-    WorldPlan,
+    RecoveryRequest, RepairRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList,
+    TokenRequest, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -129,6 +129,24 @@ impl Client {
     ) -> Result<RecoveryReport, ClientError> {
         self.request_recovery("/v1/directory/recover".into(), request)
             .await
+    }
+
+    /// Restarts `shard` of the account registry, which has lost its quorum.
+    pub async fn recover_shard(
+        &self,
+        shard: u32,
+        request: RecoveryRequest,
+    ) -> Result<RecoveryReport, ClientError> {
+        self.request_recovery(format!("/v1/registry/shards/{shard}/recover"), request)
+            .await
+    }
+
+    /// Makes the account registry read every region again. With `rebuild` it first discards its
+    /// entries, and creates and finds no account until every region has answered.
+    pub async fn scan_registry(&self, rebuild: bool) -> Result<(), ClientError> {
+        let request =
+            ApiRequest::new(Method::POST, "/v1/registry/scan").with_json(&ScanRequest { rebuild });
+        self.transport.fetch_bytes(request).await.map(drop)
     }
 
     /// Before a recovery that may discard commits, checks `stopped_nodes` by contacting the nodes,

@@ -36,7 +36,7 @@ impl Client {
     }
 
     /// Finds `account`, in transit too. `region_hint`, a region that holds or held it, spares a
-    /// search of every node. Status 404 means that no region knows it.
+    /// read of the account registry. The read is linearizable. Status 404 means that it does not exist.
     pub async fn locate_account(
         &self,
         account: u64,

@@ -197,13 +197,13 @@ enum ZfPresence
   : uint32_t
 #endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
  {
-  // The region has never held the account.
+  // The account does not exist.
   ZF_PRESENCE_UNKNOWN = 0,
   // The region holds the account.
   ZF_PRESENCE_PRESENT = 1,
   // The account is in a parcel that `to_region` has not acknowledged; it may have arrived.
   ZF_PRESENCE_IN_TRANSIT = 2,
-  // The account was carried to `to_region`, which has credited it.
+  // The account is in `to_region`, or on its way there from another region.
   ZF_PRESENCE_MOVED = 3,
 };
 #ifndef __cplusplus
@@ -336,11 +336,19 @@ typedef struct ZfEvent {
   uint32_t from_region;
 } ZfEvent;
 
+// Whether a region may create an account.
+typedef struct ZfClaim {
+  // If false, the account exists.
+  bool is_claimed;
+  // For an existing account, its region or the destination of its parcel.
+  uint32_t region;
+} ZfClaim;
+
 // The stored result of a command. A retry returns it again.
 typedef struct ZfCommandResult {
   // Whether the command was applied, or why not.
   ZfOutcome outcome;
-  // For `ZF_OUTCOME_ACCOUNT_MOVED`, the region that the account was carried to.
+  // For `ZF_OUTCOME_ACCOUNT_MOVED`, the region of the account, or the destination of its parcel.
   uint32_t to_region;
   // The region's tick number at the first execution.
   uint64_t tick;
@@ -576,6 +584,20 @@ ZfStatus zf_node_read_account(const struct ZfNode *node,
                               uint32_t region,
                               uint64_t account,
                               struct ZfReply **reply);
+
+// Reserves up to 1,024 `accounts` for the leader of `region`, so that `zf_tick_execute_commands`
+// can create them, and does not block. Read the `reply` with `zf_reply_get_claim`.
+ZfStatus zf_node_claim_accounts(const struct ZfNode *node,
+                                uint32_t region,
+                                const uint64_t *accounts,
+                                size_t account_count,
+                                struct ZfReply **reply);
+
+// Reads the result for the ID at `account_index` of `zf_node_claim_accounts`. It returns
+// `ZF_STATUS_UNAVAILABLE` if the account registry did not answer.
+ZfStatus zf_reply_get_claim(const struct ZfReply *reply,
+                            size_t account_index,
+                            struct ZfClaim *claim);
 
 // Blocks until the reply arrives or `timeout_ms` passes; 0 polls. It returns `ZF_STATUS_PENDING`
 // or the status of the request. A region serves no command while its tick is open.

@@ -7,12 +7,13 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use zinc_flux::{
-    Account, AccountId, AccountLookup, CommandOutcome, CommandReply, NodeHandle, OperationOutput,
-    Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestResult, Response,
+    Account, AccountId, AccountLookup, ClaimStatus, CommandOutcome, CommandReply, NodeHandle,
+    OperationOutput, Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestResult,
+    Response,
 };
 
 use crate::account::{ZfStateView, copy_balances};
-use crate::arguments::require_pointer;
+use crate::arguments::{borrow_array, require_pointer};
 use crate::node::{ZfNode, call_node};
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
 
@@ -48,7 +49,7 @@ pub enum ZfOutcome {
 pub struct ZfCommandResult {
     /// Whether the command was applied, or why not.
     pub outcome: ZfOutcome,
-    /// For `ZF_OUTCOME_ACCOUNT_MOVED`, the region that the account was carried to.
+    /// For `ZF_OUTCOME_ACCOUNT_MOVED`, the region of the account, or the destination of its parcel.
     pub to_region: u32,
     /// The region's tick number at the first execution.
     pub tick: u64,
@@ -61,13 +62,13 @@ pub struct ZfCommandResult {
 /// What a region knows about an account.
 #[repr(u32)]
 pub enum ZfPresence {
-    /// The region has never held the account.
+    /// The account does not exist.
     Unknown = 0,
     /// The region holds the account.
     Present = 1,
     /// The account is in a parcel that `to_region` has not acknowledged; it may have arrived.
     InTransit = 2,
-    /// The account was carried to `to_region`, which has credited it.
+    /// The account is in `to_region`, or on its way there from another region.
     Moved = 3,
 }
 
@@ -77,6 +78,15 @@ pub enum ZfPresence {
 pub struct ZfAccountLookup {
     pub presence: ZfPresence,
     pub to_region: u32,
+}
+
+/// Whether a region may create an account.
+#[repr(C)]
+pub struct ZfClaim {
+    /// If false, the account exists.
+    pub is_claimed: bool,
+    /// For an existing account, its region or the destination of its parcel.
+    pub region: u32,
 }
 
 impl From<&Refusal> for ZfOutcome {
@@ -170,6 +180,60 @@ pub extern "C" fn zf_node_read_account(
     call_node(node, |node| {
         let request = RegionRequest::ReadAccount(AccountId(account));
         require_pointer("reply", reply)?.write(ZfReply::submit_request(node, region, request));
+        Ok(())
+    })
+}
+
+/// Reserves up to 1,024 `accounts` for the leader of `region`, so that `zf_tick_execute_commands`
+/// can create them, and does not block. Read the `reply` with `zf_reply_get_claim`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_node_claim_accounts(
+    node: Option<&ZfNode>,
+    region: u32,
+    accounts: *const u64,
+    account_count: usize,
+    reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
+) -> ZfStatus {
+    call_node(node, |node| {
+        // SAFETY: the crate's pointer contract.
+        let accounts = unsafe { borrow_array("accounts", accounts, account_count) }?;
+        let request =
+            RegionRequest::ClaimAccounts(accounts.iter().copied().map(AccountId).collect());
+        require_pointer("reply", reply)?.write(ZfReply::submit_request(node, region, request));
+        Ok(())
+    })
+}
+
+/// Reads the result for the ID at `account_index` of `zf_node_claim_accounts`. It returns
+/// `ZF_STATUS_UNAVAILABLE` if the account registry did not answer.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_reply_get_claim(
+    reply: Option<&ZfReply>,
+    account_index: usize,
+    claim: Option<&mut MaybeUninit<ZfClaim>>,
+) -> ZfStatus {
+    run_call(|| {
+        let response = require_pointer("reply", reply)?.get_response()?;
+        let Response::Region(RegionResponse::Claims(statuses)) = response else {
+            return Err(Failure::from_invalid("reply does not answer claims"));
+        };
+        let (is_claimed, region) = match statuses.get(account_index) {
+            Some(ClaimStatus::Claimed) => (true, 0),
+            Some(ClaimStatus::Exists { region }) => (false, region.0),
+            Some(ClaimStatus::Unresolved) => {
+                return Err(Failure::new(
+                    ZfStatus::Unavailable,
+                    "the account registry did not answer",
+                ));
+            }
+            None => {
+                let account_count = statuses.len();
+                return Err(Failure::from_invalid(format!(
+                    "account_index {account_index} is not below account_count {account_count}"
+                )));
+            }
+        };
+        require_pointer("claim", claim)?.write(ZfClaim { is_claimed, region });
         Ok(())
     })
 }

@@ -3,13 +3,13 @@
 //! Invariant: every step is idempotent, so an interrupted creation resumes and a completed one is
 //! left unchanged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, CreationProgress, WorldPlan};
 use zinc_flux_cluster::{Request, RequestError, Response};
-use zinc_flux_ledger::{RegionContents, RegionDefinition, RegionId, RegionState};
+use zinc_flux_ledger::{AccountId, RegionContents, RegionDefinition, RegionId, RegionState};
 
 use crate::NodeHandle;
 
@@ -34,7 +34,7 @@ pub enum CreateWorldError {
 
 impl NodeHandle {
     /// Creates the world of `plan`, and blocks until it runs. `build_contents` returns a region's
-    /// initial contents, and may be called more than once for it.
+    /// initial contents, and may be called more than once for it. An account ID may occur in one region only.
     ///
     /// It returns at once if the same plan already runs. Call it only on an operator's request:
     /// a host that calls it on every start would replace a world whose disks are all missing.
@@ -45,6 +45,7 @@ impl NodeHandle {
         timeout: Duration,
     ) -> Result<(), CreateWorldError> {
         let plan = Arc::new(plan);
+        let mut account_regions = BTreeMap::new();
         let start_time = Instant::now();
         let mut submit_time: Option<Instant> = None;
         while !self.is_stopped() {
@@ -60,7 +61,12 @@ impl NodeHandle {
                 }
                 Ok(Response::Control(ControlResponse::Creation(progress))) => {
                     if submit_time.is_none_or(|time| time.elapsed() >= RESUBMIT_INTERVAL) {
-                        self.submit_regions(&plan, &progress, &mut build_contents)?;
+                        self.submit_regions(
+                            &plan,
+                            &progress,
+                            &mut build_contents,
+                            &mut account_regions,
+                        )?;
                         submit_time = Some(Instant::now());
                     }
                     format!("{} regions lack replicas", progress.missing_regions.len())
@@ -82,6 +88,7 @@ impl NodeHandle {
         plan: &WorldPlan,
         progress: &CreationProgress,
         build_contents: &mut impl FnMut(&RegionDefinition) -> RegionContents,
+        account_regions: &mut BTreeMap<AccountId, RegionId>,
     ) -> Result<(), CreateWorldError> {
         let missing_regions: BTreeSet<_> = progress.missing_regions.iter().collect();
         let definitions = plan.definition.iter_region_definitions();
@@ -96,13 +103,20 @@ impl NodeHandle {
                 return require_retryable(error).map(drop);
             }
             let region = definition.id;
-            let state =
-                RegionState::new(&definition, build_contents(&definition)).map_err(|error| {
-                    CreateWorldError::InvalidContents {
-                        region,
-                        cause: error.to_string(),
-                    }
-                })?;
+            let contents = build_contents(&definition);
+            for &account in contents.accounts.keys() {
+                let other_region = *account_regions.entry(account).or_insert(region);
+                if other_region != region {
+                    let cause = format!("account {account} is also in region {other_region}");
+                    return Err(CreateWorldError::InvalidContents { region, cause });
+                }
+            }
+            let state = RegionState::new(&definition, contents).map_err(|error| {
+                CreateWorldError::InvalidContents {
+                    region,
+                    cause: error.to_string(),
+                }
+            })?;
             let request = ControlRequest::CreateRegion {
                 region,
                 snapshot: state.encode_snapshot().into(),

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use zinc_flux_cluster::control::ClusterView;
 use zinc_flux_cluster::{
-    HostEvent, NodeCore, Now, Request, RequestError, RequestResult, TickError,
+    HostEvent, NodeCore, Now, RegionRequest, RegionResponse, Request, RequestError, RequestResult,
+    Response, TickError,
 };
-use zinc_flux_ledger::{CommandKey, RegionId};
+use zinc_flux_ledger::{AccountId, ClaimStatus, CommandKey, RegionId};
 
 use crate::certificates::Credentials;
 use crate::driver::{Driver, DriverState, ResponseCallback};
@@ -190,6 +191,24 @@ impl NodeHandle {
         let (sender, receiver) = mpsc::sync_channel(1);
         self.submit_request(request, move |result| drop(sender.send(result)));
         receiver.recv().unwrap_or(Err(RequestError::Timeout))
+    }
+
+    /// Reserves up to 1,024 `accounts` for the leader of `region`, so that commands inside its ticks
+    /// can create them. It blocks like [`NodeHandle::execute_request`], and returns one status per ID.
+    ///
+    /// Commands outside ticks need no claim. Submit [`RegionRequest::ClaimAccounts`] not to block.
+    pub fn claim_accounts(
+        &self,
+        region: RegionId,
+        accounts: &[AccountId],
+    ) -> Result<Vec<ClaimStatus>, RequestError> {
+        let request = RegionRequest::ClaimAccounts(accounts.to_vec());
+        match self.execute_request(Request::Region(region, request))? {
+            Response::Region(RegionResponse::Claims(statuses)) => Ok(statuses),
+            response => Err(RequestError::Invalid(format!(
+                "unexpected response {response:?}"
+            ))),
+        }
     }
 
     /// Calls `inspect` under the node's lock. It must return quickly and must not call the node.

@@ -142,7 +142,7 @@ class Client:
         return self._transport.fetch_model(AccountState, request)
 
     def locate_account(self, account: int, *, region_hint: int | None = None) -> AccountState:
-        """Finds `account`, in transit too. `region_hint` spares a search of every node."""
+        """Finds `account`, in transit too. `region_hint` spares a read of the registry."""
         request = Request("GET", f"accounts/{account:d}", query={"region_hint": region_hint})
         return self._transport.fetch_model(AccountState, request)
 

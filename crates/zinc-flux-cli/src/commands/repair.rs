@@ -17,7 +17,7 @@ pub async fn recover_group(client: &Client, arguments: RecoverArguments) -> Resu
     let is_single_group = !matches!(group, Group::All);
     ensure!(
         is_single_group || !arguments.accept_data_loss,
-        "--accept-data-loss needs a region's ID or `directory`, not `all`"
+        "--accept-data-loss needs one group, not `all`"
     );
     let request = RecoveryRequest {
         dry_run: is_dry_run,
@@ -29,6 +29,7 @@ pub async fn recover_group(client: &Client, arguments: RecoverArguments) -> Resu
     match group {
         Group::All => return recover_leaderless_groups(client, &status, request).await,
         Group::Directory => print_recovery(&client.recover_directory(request).await?)?,
+        Group::Shard(shard) => print_recovery(&client.recover_shard(shard, request).await?)?,
         Group::Region(region) => print_recovery(&client.recover_region(region, request).await?)?,
     }
     print_completion(is_dry_run)
@@ -52,6 +53,7 @@ async fn recover_leaderless_groups(
         .regions
         .iter()
         .map(|region| &region.group)
+        .chain(status.registry.iter().map(|shard| &shard.group))
         .chain([&status.directory]);
     if groups.all(|group| group.leader.is_some()) {
         return print_line("Every group has a leader; nothing was changed.");
@@ -66,6 +68,18 @@ async fn recover_leaderless_groups(
     };
     if status.directory.leader.is_none() {
         print_result("directory", client.recover_directory(request.clone()).await)?;
+    }
+    let shards = (status.registry.iter()).filter(|shard| shard.group.leader.is_none());
+    let mut results = stream::iter(shards)
+        .map(async |shard| {
+            (
+                shard.id,
+                client.recover_shard(shard.id, request.clone()).await,
+            )
+        })
+        .buffered(CONCURRENT_REQUEST_COUNT);
+    while let Some((shard, result)) = results.next().await {
+        print_result(&format!("registry shard {shard}"), result)?;
     }
     let regions = status
         .regions

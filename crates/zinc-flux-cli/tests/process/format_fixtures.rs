@@ -31,6 +31,8 @@ const EXPORT_FILE_NAME: &str = "fixture-export.jsonl";
 const BACKUP_FILE_NAME: &str = "fixture.backup";
 const RESIDENT_ACCOUNT: u64 = 7;
 const CARRIED_ACCOUNT: u64 = 42;
+/// The version that format 1 acknowledged for the last entry of account 3.
+const TRAVELER_VERSION: u64 = 4;
 
 /// Returns the operations that [`FAST_REGION`] executed, each with its HTTP status.
 fn list_commands() -> [(Value, u16); 5] {
@@ -250,6 +252,62 @@ fn backups_of_every_version_restore() {
         reset_export_epoch(&workspace);
         check_world(&mut Cluster::start_in(workspace, &arguments));
     }
+}
+
+/// The archive holds a killed node of format 1. Account 2 is in three regions, two of them with an
+/// entry `inventory`. Account 3 crossed three borders, and got an entry after each.
+#[test]
+fn duplicate_accounts_of_format_1_open_whole_and_merge() {
+    let _lock = lock_peer_ports();
+    let workspace = Workspace::new();
+    let archive_path = get_archive_path("format-1-duplicate-accounts", 1);
+    run_tar(&workspace, "-xJf", &archive_path, &[]);
+    let mut cluster = start_nodes(workspace, 1);
+    let api = cluster.connect_api();
+    let read_status = |cluster: &Cluster| cluster.workspace.run_command("status");
+    wait_until("status names account 2", || {
+        read_status(&cluster).contains("`zinc-flux account merge 2`")
+    });
+    let status = cluster.workspace.run_json_command("status");
+    assert_eq!(
+        status["registry"][0]["duplicates"],
+        json!([{ "account": "2", "regions": [0, 1, 8] }])
+    );
+    let (_, traveler) = api.get_resource("/v1/accounts/3");
+    assert_eq!(
+        (&traveler["region"], &traveler["state"]["step"]["version"]),
+        (&json!(SLOW_REGION), &json!(TRAVELER_VERSION))
+    );
+    for (region, expected_balance) in [(0, 6), (1, 101), (8, 2)] {
+        api.apply_command(region, json!([build_source(2, "gold", 1, "wage")]));
+        assert_eq!(api.get_balance(region, 2, "gold"), Some(expected_balance));
+    }
+    let payment = json!([build_source(2, "gold", 1, "wage")]);
+    let (status, body) = api.post_command(FAST_REGION, Uuid::now_v7(), &payment);
+    assert_eq!((status, &body["code"]), (409, &json!("account_moved")));
+
+    let output = cluster.workspace.run_command("account merge 2 --into 1");
+    assert!(output.contains("have the entry \"inventory\""), "{output}");
+    let (_, merged) = api.get_resource("/v1/accounts/2");
+    assert_eq!(
+        (&merged["region"], &merged["balances"]),
+        (&json!(1), &json!({ "gold": "109" }))
+    );
+    let state = merged["state"].as_object().unwrap();
+    let entries: Vec<_> = (state.iter())
+        .map(|(key, entry)| (key.as_str(), &entry["value"]))
+        .collect();
+    assert_eq!(
+        entries,
+        [
+            ("inventory", &json!("cmVhbA==")),
+            ("inventory~1", &json!("dHdpbg=="))
+        ]
+    );
+    wait_until("status names no account", || {
+        !read_status(&cluster).contains("account merge")
+    });
+    cluster.check_export();
 }
 
 #[test]

@@ -100,13 +100,13 @@ fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_disk() {
     cluster.restart_nodes(&[0, 1, 2]);
     let workspace = &cluster.workspace;
     wait_until(
-        "a dry run succeeds for the directory and each region",
+        "a dry run succeeds for the directory, the registry and each region",
         || {
             let output = workspace.try_command("region recover all --dry-run");
             String::from_utf8_lossy(&output.stdout)
                 .matches("are a quorum")
                 .count()
-                == 10
+                == 11
         },
     );
     assert!(

@@ -194,6 +194,18 @@ static ZfReply* execute_command(const ZfNode* node, const ZfCommand* command) {
   return reply;
 }
 
+static ZfClaim claim_account(const ZfNode* node) {
+  const uint64_t account = kAccount;
+  ZfReply* reply = NULL;
+  ZfClaim claim;
+  CHECK_OK(zf_node_claim_accounts(node, 0, &account, 1, &reply));
+  CHECK_OK(zf_reply_wait(reply, kTimeoutMs));
+  CHECK_FAILURE(zf_reply_get_claim(reply, 1, &claim), INVALID_ARGUMENT, "account_index 1");
+  CHECK_OK(zf_reply_get_claim(reply, 0, &claim));
+  zf_reply_free(reply);
+  return claim;
+}
+
 static void test_commands(const ZfNode* node) {
   const ZfLocation account = {.kind = ZF_LOCATION_ACCOUNT, .id = kAccount};
   const ZfOperation operations[] = {
@@ -221,6 +233,12 @@ static void test_commands(const ZfNode* node) {
   CHECK_FAILURE(zf_tick_execute_commands(tick, &command, 1, &reply), INVALID_ARGUMENT, "kind 99");
   command.operation_count = 8;
   CHECK_OK(zf_tick_execute_commands(tick, &command, 1, &reply));
+  CHECK_FAILURE(zf_reply_check_applied(reply, 0), UNAVAILABLE, "account registry");
+  zf_reply_free(reply);
+  CHECK_OK(zf_tick_commit(tick, NULL));
+  CHECK(claim_account(node).is_claimed);
+  tick = begin_tick(node, 0);
+  CHECK_OK(zf_tick_execute_commands(tick, &command, 1, &reply));
   CHECK_OK(zf_reply_check_applied(reply, 0));
   CHECK_FAILURE(zf_reply_check_applied(reply, 1), INVALID_ARGUMENT, "command_index 1");
   zf_reply_free(reply);
@@ -246,8 +264,10 @@ static void test_commands(const ZfNode* node) {
   reply = execute_command(node, &command);
   CHECK_OK(zf_reply_get_command_result(reply, 0, &result));
   CHECK(result.outcome == ZF_OUTCOME_ACCOUNT_MOVED && result.to_region == 1);
-  CHECK_FAILURE(zf_reply_check_applied(reply, 0), REFUSED, "carried to region 1");
+  CHECK_FAILURE(zf_reply_check_applied(reply, 0), REFUSED, "is in region 1");
   zf_reply_free(reply);
+  const ZfClaim claim = claim_account(node);
+  CHECK(!claim.is_claimed && claim.region == 1);
 }
 
 static void test_account_reads(const ZfNode* node) {

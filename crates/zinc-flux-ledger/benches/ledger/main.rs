@@ -225,6 +225,7 @@ fn measure_commands() {
         unreachable!("no tick is open")
     };
     measure_snapshots("region without players", &replicas[0], 1000);
+    (0..6000).for_each(|id| leader.add_claim(AccountId(id), false));
     let (mut random, mut command_count) = (fastrand::Rng::with_seed(3), 0);
     measure_operation("100 commands, leader and three replicas", 10_000, || {
         for _ in 0..100 {

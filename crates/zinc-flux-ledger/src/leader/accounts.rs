@@ -12,7 +12,10 @@ use super::RegionLeader;
 use crate::limits::MAX_CLAIM_COUNT;
 use crate::record::Event;
 use crate::state::Claims;
-use crate::{AccountId, AccountPointer, ClaimStatus, Command, Location, Operation, RegionId};
+use crate::{
+    AccountId, AccountPointer, ClaimStatus, Command, CommandError, Location, Operation, Refusal,
+    RegionId,
+};
 
 /// An account that a command names, and that the region neither holds nor has claimed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +186,38 @@ impl RegionLeader {
     /// Returns whether [`take_tick_misses`](Self::take_tick_misses) has any.
     pub fn has_tick_misses(&self) -> bool {
         !self.account_claims.tick_misses.is_empty()
+    }
+
+    pub(crate) fn record_tick_miss(&mut self, command: &Command) {
+        let mut misses = self.take_tick_misses();
+        if misses.len() < MAX_CLAIM_COUNT {
+            self.collect_missing_accounts(command, &mut misses);
+        }
+        self.account_claims.tick_misses = misses;
+    }
+
+    /// Completes a `refusal` of `command` that reflects only this region's accounts with what the
+    /// registry said. Call it before the command is rolled back.
+    pub(super) fn resolve_refusal(
+        &self,
+        command: &Command,
+        refusal: Refusal,
+    ) -> Result<Refusal, CommandError> {
+        let (Refusal::AccountNotFound { account } | Refusal::AccountMoved { account, .. }) =
+            refusal
+        else {
+            return Ok(refusal);
+        };
+        let Some(missing) = self.find_missing_account(account, command.creates_account(account))
+        else {
+            return Ok(refusal);
+        };
+        match self.account_claims.locations.get(&account) {
+            Some(&Some(to_region)) => Ok(Refusal::AccountMoved { account, to_region }),
+            Some(None) if !missing.needs_claim => Ok(refusal),
+            _ if missing.departure.is_some() => Ok(refusal),
+            _ => Err(CommandError::AccountUnresolved { account }),
+        }
     }
 
     /// Drops the forwarding records that have the given versions, which the registry has committed.

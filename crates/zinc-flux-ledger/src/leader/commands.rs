@@ -35,7 +35,11 @@ impl RegionLeader {
         if let Some(clock) = &mut self.clock {
             clock.has_tick_command = true;
         }
-        self.execute_and_log(command, unix_time_ms)
+        let result = self.execute_and_log(command, unix_time_ms);
+        if matches!(result, Err(CommandError::AccountUnresolved { .. })) {
+            self.record_tick_miss(command);
+        }
+        result
     }
 
     fn execute_and_log(
@@ -72,15 +76,20 @@ impl RegionLeader {
         }
 
         let savepoint = self.create_savepoint();
-        let mut execution =
-            Execution::for_leader(&mut self.logged, &mut self.live_columns, &mut self.undo_log);
+        let mut execution = Execution::for_leader(
+            &mut self.logged,
+            &mut self.live_columns,
+            &mut self.undo_log,
+            &self.account_claims.claims,
+        );
         let outcome = match execution.execute_operations(&command.operations) {
             Ok(outputs) => CommandOutcome::Applied { outputs },
             Err((operation_index, refusal)) => {
+                let refusal = self.resolve_refusal(command, refusal);
                 self.roll_back_to(savepoint);
                 CommandOutcome::Refused {
                     operation_index,
-                    refusal,
+                    refusal: refusal?,
                 }
             }
         };

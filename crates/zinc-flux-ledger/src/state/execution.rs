@@ -92,6 +92,8 @@ pub(crate) struct Execution<'a> {
     state: &'a mut RegionState,
     live_columns: Option<&'a mut [Vec<u64>]>,
     undo_log: Option<&'a mut Vec<Undo>>,
+    /// A replica creates whatever its leader did.
+    claims: Option<&'a Claims>,
     format_version: u8,
 }
 
@@ -100,11 +102,13 @@ impl<'a> Execution<'a> {
         state: &'a mut RegionState,
         live_columns: &'a mut [Vec<u64>],
         undo_log: &'a mut Vec<Undo>,
+        claims: &'a Claims,
     ) -> Self {
         Self {
             state,
             live_columns: Some(live_columns),
             undo_log: Some(undo_log),
+            claims: Some(claims),
             format_version: FORMAT_VERSION,
         }
     }
@@ -114,6 +118,7 @@ impl<'a> Execution<'a> {
             state,
             live_columns: None,
             undo_log: None,
+            claims: None,
             format_version,
         }
     }
@@ -303,7 +308,9 @@ impl<'a> Execution<'a> {
 
     fn create_missing_account(&mut self, account_id: AccountId) -> Result<(), Refusal> {
         match self.state.require_account(account_id) {
-            Err(Refusal::AccountNotFound { .. }) => {
+            Err(Refusal::AccountNotFound { .. })
+                if (self.claims).is_none_or(|claims| claims.contains_key(&account_id)) =>
+            {
                 check_limit(
                     "the account count",
                     self.state.accounts.len() + 1,

@@ -38,6 +38,7 @@ fn build_ledger_samples() -> LedgerSamples {
         let [(exchange, state), (peer_exchange, peer_state)] = &mut regions;
         let now = Duration::from_secs(index);
         let mut leader = Box::new(RegionLeader::new(state, LedgerConfig::default()));
+        leader.add_claim(AccountId(index), false);
         leader.append_marker(CutMarker {
             epoch: index / 3,
             retains_state: true,

@@ -104,7 +104,7 @@ async fn execute_with_retries(
     const RETRY_TIMEOUT: Duration = Duration::from_millis(200);
     loop {
         match send_until_answered(simulation, region, &command, RETRY_TIMEOUT).await {
-            Err(CommandError::KeyInFuture { .. }) => {}
+            Err(CommandError::KeyInFuture { .. } | CommandError::AccountUnresolved { .. }) => {}
             result => return result.map(|reply| reply.outcome),
         }
         simulation

@@ -290,7 +290,11 @@ impl ReplyOutcome {
         match result.as_ref().map(|reply| &reply.outcome) {
             Ok(CommandOutcome::Applied { .. }) => Some(Self::Applied),
             Ok(CommandOutcome::Refused { .. }) => Some(Self::Refused),
-            Err(CommandError::KeyInFuture { .. } | CommandError::KeyTableFull { .. }) => None,
+            Err(
+                CommandError::KeyInFuture { .. }
+                | CommandError::KeyTableFull { .. }
+                | CommandError::AccountUnresolved { .. },
+            ) => None,
             Err(_) => Some(Self::Unknown),
         }
     }

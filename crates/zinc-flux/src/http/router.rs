@@ -103,6 +103,8 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(admin::resume_region))
         .routes(routes!(admin::recover_region))
         .routes(routes!(admin::recover_directory))
+        .routes(routes!(admin::recover_shard))
+        .routes(routes!(admin::scan_registry))
         .routes(routes!(admin::reconcile_link))
         .routes(routes!(
             tokens::create_token,

@@ -24,23 +24,25 @@ fn start_node(
 
 /// Moves one unit to an account of each region, and retries with the same key.
 fn mine_in_each_region(node: &Node) {
-    let operation = Operation::Move {
-        from: Location::Cell(5),
-        to: Location::Account(AccountId(1)),
-        quantity: ORE,
-        amount: 1,
-    };
-    let command = Command {
-        key: node.generate_command_key(),
-        caller: "test".into(),
-        operations: vec![operation],
-    };
     for region in (0..REGION_COUNT as u32).map(RegionId) {
-        let request = Request::Region(
-            region,
-            RegionRequest::ExecuteCommands(vec![command.clone()]),
-        );
-        wait_until(|| node.execute_request(request.clone()).is_ok());
+        let operation = Operation::Move {
+            from: Location::Cell(5),
+            to: Location::Account(AccountId(region.0.into())),
+            quantity: ORE,
+            amount: 1,
+        };
+        let command = Command {
+            key: node.generate_command_key(),
+            caller: "test".into(),
+            operations: vec![operation],
+        };
+        let request = Request::Region(region, RegionRequest::ExecuteCommands(vec![command]));
+        wait_until(|| {
+            matches!(
+                node.execute_request(request.clone()),
+                Ok(Response::Region(RegionResponse::Commands(results))) if results[0].is_ok()
+            )
+        });
     }
 }
 

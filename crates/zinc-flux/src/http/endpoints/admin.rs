@@ -6,10 +6,11 @@ use axum::{Extension, Json};
 use zinc_flux_api::{
     CheckResult, LinkDiscrepancy, MoveProgress, MoveRequest, NodeProgress, NodeState,
     NodeStateRequest, ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest,
-    ReplicaLog, TickRateRequest,
+    ReplicaLog, ScanRequest, TickRateRequest,
 };
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
-use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, RequestError};
+use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, MemberState};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestError, ShardId};
+use zinc_flux_ledger::world::MAX_REGION_COUNT;
 use zinc_flux_ledger::{RegionId, TickRate};
 
 use super::status::encode_node_state;
@@ -118,7 +119,7 @@ pub async fn recover_region(
     Path(region): Path<u32>,
     JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
-    if GroupId(region) == GroupId::DIRECTORY {
+    if region as usize >= MAX_REGION_COUNT {
         return Err(RequestError::UnknownRegion(RegionId(region)).into());
     }
     recover_group(&session, GroupId(region), body).await
@@ -132,6 +133,37 @@ pub async fn recover_directory(
     JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
     recover_group(&session, GroupId::DIRECTORY, body).await
+}
+
+/// Restarts a shard of the account registry from its most current replica. If that may discard
+/// commits, the shard then reads every region again, so no account is lost.
+#[utoipa::path(post, path = "/v1/registry/shards/{shard}/recover", request_body = RecoveryRequest,
+    responses((status = OK, body = RecoveryReport)))]
+pub async fn recover_shard(
+    Extension(session): Extension<Session>,
+    Path(shard): Path<u32>,
+    JsonBody(body): JsonBody<RecoveryRequest>,
+) -> JsonResult<RecoveryReport> {
+    let group = ShardId(shard).find_group().ok_or_else(|| {
+        RequestError::Control(ControlError::NotFound(format!(
+            "registry shard {shard} does not exist"
+        )))
+    })?;
+    recover_group(&session, group, body).await
+}
+
+/// Makes the account registry read every region again, which updates the duplicate IDs in the status.
+#[utoipa::path(post, path = "/v1/registry/scan", request_body = ScanRequest,
+    responses((status = NO_CONTENT)))]
+pub async fn scan_registry(
+    Extension(session): Extension<Session>,
+    JsonBody(body): JsonBody<ScanRequest>,
+) -> ApiResult<NoContent> {
+    let request = Request::ScanRegistry {
+        is_rebuild: body.rebuild,
+    };
+    session.server.node.send_request(request).await?;
+    Ok(NoContent)
 }
 
 async fn recover_group(

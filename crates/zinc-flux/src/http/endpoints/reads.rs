@@ -11,8 +11,8 @@ use zinc_flux_ledger::{AccountId, AccountLookup, Refusal, RegionId};
 
 use super::{ApiError, JsonResult, Registry, Session, expect_response};
 
-/// Reads an account. Status 404 means that the region does not hold it; after a carry, `to_region`
-/// names where it went.
+/// Reads an account. Status 404 means that the region does not hold it; if it exists, `to_region`
+/// names its region or the destination of its parcel.
 #[utoipa::path(get, path = "/v1/regions/{region}/accounts/{account}",
     responses((status = OK, body = Account)))]
 pub async fn get_account(
@@ -48,11 +48,11 @@ pub async fn get_account(
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub struct LocationQuery {
-    /// A region that holds or held the account. It spares a search of every node.
+    /// A region that holds or held the account. It spares a read of the account registry.
     region_hint: Option<u32>,
 }
 
-/// Finds an account, in transit too.
+/// Finds an account, in transit too. The result reflects every command acknowledged before the request.
 #[utoipa::path(get, path = "/v1/accounts/{account}", params(LocationQuery),
     responses((status = OK, body = Account)))]
 pub async fn locate_account(

@@ -2,12 +2,14 @@
 
 use axum::{Extension, Json};
 use zinc_flux_api::{
-    ClusterStatus, DegradedLink, GroupState, GroupStatus, NodeState, NodeStatus, RegionList,
-    RegionStatus,
+    ClusterStatus, DegradedLink, DuplicateAccount, GroupState, GroupStatus, NodeState, NodeStatus,
+    RegionList, RegionStatus, ShardStatus,
 };
 use zinc_flux_cluster::control::{
-    self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview, RegionOverview,
+    self, ControlRequest, ControlResponse, GroupOverview, MemberState, NodeOverview,
+    RegionOverview, ShardOverview,
 };
+use zinc_flux_ledger::RegionId;
 
 use super::audits::encode_audit;
 use super::commands::describe_refusal;
@@ -44,6 +46,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
             .iter()
             .map(|region| encode_region(registry, region))
             .collect(),
+        registry: (0..).zip(&status.shards).map(encode_shard).collect(),
         last_audit: status.last_audit.as_ref().map(encode_audit),
         observer: status.observer.0,
         is_partial: status.is_partial,
@@ -69,6 +72,25 @@ fn encode_group(group: &GroupOverview) -> GroupStatus {
         target_replicas: encode_nodes(&group.target_nodes),
         healthy_replica_count: group.healthy_replica_count,
         blocked_cause: group.blocked_cause.clone(),
+    }
+}
+
+fn encode_shard((id, shard): (u32, &ShardOverview)) -> ShardStatus {
+    let status = shard.status.clone().unwrap_or_default();
+    let encode_regions = |regions: &[RegionId]| regions.iter().map(|region| region.0).collect();
+    let duplicates = status.duplicates.iter().map(|duplicate| DuplicateAccount {
+        account: duplicate.account.0.into(),
+        regions: encode_regions(&duplicate.regions),
+    });
+    ShardStatus {
+        id,
+        group: encode_group(&shard.group),
+        is_complete: status.is_complete,
+        silent_regions: encode_regions(&status.silent_regions),
+        entry_count: status.entry_count,
+        is_full: status.is_full,
+        duplicate_count: status.duplicate_count,
+        duplicates: duplicates.collect(),
     }
 }
 

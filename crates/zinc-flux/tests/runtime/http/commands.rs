@@ -189,11 +189,11 @@ async fn refuses_malformed_commands_without_effect() {
 async fn answers_each_command_of_a_batch_in_order() {
     let cluster = HttpCluster::start(3);
     let cases = [
-        (1, build_mine(42, 5), None),
+        (1, build_mine(43, 5), None),
         (0, build_source("gold", 1), Some("unknown_quantity")),
         (99, build_mine(42, 1), Some("unknown_region")),
         (0, build_source("ore", u64::MAX), None),
-        (1, build_mine(42, u64::MAX), Some("insufficient_balance")),
+        (1, build_mine(43, u64::MAX), Some("insufficient_balance")),
         (0, build_mine(42, 1), Some("balance_overflow")),
     ];
     let commands = cases.each_ref().map(|(region, operation, _)| {
@@ -210,5 +210,26 @@ async fn answers_each_command_of_a_batch_in_order() {
     assert_eq!(codes, cases.map(|(.., expected_code)| expected_code));
     assert!(results[4].to_string().contains("quantity ore"));
     assert_eq!(cluster.get_ore_balance(0, 42).await, u64::MAX);
-    assert_eq!(cluster.get_ore_balance(1, 42).await, 5);
+    assert_eq!(cluster.get_ore_balance(1, 43).await, 5);
+}
+
+#[tokio::test]
+async fn refuses_to_create_an_account_that_another_region_holds() {
+    let cluster = HttpCluster::start(3);
+    let put = json!({"type": "put", "account": "2", "key": "inventory", "value": "AA==", "expected_version": 0});
+    let post_payment = async |region: u32, amount| {
+        let command = json!({"region": region, "key": generate_command_key(), "operations": [build_mine(2, amount), put]});
+        let request = cluster.build_request(Method::POST, "/v1/commands");
+        let (_, body) = fetch_json(request.body(json!({"commands": [command]}).to_string())).await;
+        body["results"][0]["problem"].clone()
+    };
+    assert!(post_payment(1, 100).await.is_null());
+    let (_, read_problem) = cluster.get_json("/v1/regions/0/accounts/2").await;
+    for problem in [post_payment(0, 5).await, read_problem] {
+        assert_eq!(
+            (&problem["code"], &problem["to_region"]),
+            (&json!("account_moved"), &json!(1))
+        );
+    }
+    assert_eq!(cluster.get_ore_balance(1, 2).await, 100);
 }

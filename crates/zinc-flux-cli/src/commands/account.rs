@@ -1,0 +1,185 @@
+//! `account merge` and `account rebuild-registry`.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use zinc_flux_api::{Account, Operation, RegionStatus, StateValue};
+use zinc_flux_client::{Client, ClientError, generate_command_key};
+
+use crate::arguments::{AccountCommand, Connected};
+use crate::connection::CONCURRENT_REQUEST_COUNT;
+use crate::failure::Failure;
+use crate::output::{format_list, print_line, print_table};
+
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub async fn run_account_command(arguments: Connected<AccountCommand>) -> Result<()> {
+    let client = arguments.connection.create_client()?;
+    match arguments.command {
+        AccountCommand::Merge {
+            account,
+            into,
+            dry_run,
+        } => merge_account(&client, account, into, dry_run).await,
+        AccountCommand::RebuildRegistry => {
+            client.scan_registry(true).await?;
+            print_line(
+                "The registry is reading the regions. `zinc-flux status` lists any that it waits for.",
+            )
+        }
+    }
+}
+
+async fn merge_account(
+    client: &Client,
+    account: u64,
+    into: Option<u32>,
+    is_dry_run: bool,
+) -> Result<()> {
+    let regions = client.get_status().await?.regions;
+    let copies = read_copies(client, &regions, account).await?;
+    let Some((&first_region, _)) = copies.first_key_value() else {
+        bail!("no region holds account {account}");
+    };
+    let target = into.unwrap_or(first_region);
+    ensure!(
+        copies.contains_key(&target),
+        "--into is region {target}, but account {account} is in regions {}",
+        format_list(copies.keys())
+    );
+    let carries = plan_carries(&regions, target, copies.keys().copied().collect())?;
+    print_copies(&copies, target)?;
+    if is_dry_run {
+        return print_line("Dry run: nothing was changed.");
+    }
+    for (from, to) in carries {
+        carry_account(client, account, from, to).await?;
+    }
+    client.scan_registry(false).await?;
+    print_line(format!("Account {account} is now only in region {target}."))
+}
+
+/// Returns `None` if `region` does not hold `account`.
+async fn read_copy(
+    client: &Client,
+    region: u32,
+    account: u64,
+) -> Result<Option<Account>, ClientError> {
+    match client.get_account(region, account).await {
+        Err(error) if error.get_status() == Some(404) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+async fn read_copies(
+    client: &Client,
+    regions: &[RegionStatus],
+    account: u64,
+) -> Result<BTreeMap<u32, Account>> {
+    let copies: Vec<_> = stream::iter(regions)
+        .map(|region| read_copy(client, region.id, account))
+        .buffered(CONCURRENT_REQUEST_COUNT)
+        .try_collect()
+        .await?;
+    Ok((copies.into_iter().flatten().map(|copy| (copy.region, copy))).collect())
+}
+
+fn print_copies(copies: &BTreeMap<u32, Account>, target: u32) -> Result<()> {
+    let rows = copies.iter().map(|(region, copy)| {
+        let balances =
+            (copy.balances.iter()).map(|(quantity, amount)| format!("{quantity} {amount}"));
+        let keys = copy.state.keys().map(|key| format!("{key:?}"));
+        [region.to_string(), format_list(balances), format_list(keys)]
+    });
+    print_table(&["REGION", "BALANCES", "STATE"], rows)?;
+    let mut seen_keys = BTreeSet::new();
+    let keys = copies.values().flat_map(|copy| copy.state.keys());
+    let repeated_keys: BTreeSet<_> = keys.filter(|&key| !seen_keys.insert(key)).collect();
+    repeated_keys.into_iter().try_for_each(|key| {
+        print_line(format!(
+            "Several copies have the entry {key:?}. The one nearest to region {target} keeps that key, and the others get the suffixes ~1, ~2 and so on."
+        ))
+    })
+}
+
+/// Returns the carries that take the copies in `holders` to `target` on shortest paths, each as a
+/// sender and a receiver. Copies that meet travel on as one.
+fn plan_carries(
+    regions: &[RegionStatus],
+    target: u32,
+    mut holders: BTreeSet<u32>,
+) -> Result<Vec<(u32, u32)>> {
+    let mut next_hops = BTreeMap::from([(target, target)]);
+    let (mut search_order, mut index) = (vec![target], 0);
+    while let Some(&region) = search_order.get(index) {
+        index += 1;
+        for &neighbor in
+            (regions.get(region as usize).into_iter()).flat_map(|region| &region.neighbors)
+        {
+            if let Entry::Vacant(entry) = next_hops.entry(neighbor) {
+                entry.insert(region);
+                search_order.push(neighbor);
+            }
+        }
+    }
+    if let Some(region) = holders
+        .iter()
+        .find(|region| !next_hops.contains_key(region))
+    {
+        bail!(
+            "no chain of borders leads from region {region} to region {target}, so that copy cannot be carried"
+        );
+    }
+    let mut carries = Vec::new();
+    for &region in search_order[1..].iter().rev() {
+        if holders.remove(&region) {
+            holders.insert(next_hops[&region]);
+            carries.push((region, next_hops[&region]));
+        }
+    }
+    Ok(carries)
+}
+
+/// Carries the copy in `from` and waits for its arrival. The receiver may hold another copy, so a
+/// temporary entry marks this one.
+async fn carry_account(client: &Client, account_id: u64, from: u32, to_region: u32) -> Result<()> {
+    let (account, key) = (
+        account_id.into(),
+        format!("merge-{}", generate_command_key()),
+    );
+    let operations = vec![
+        Operation::RequireAccount { account },
+        Operation::Put {
+            account: Some(account),
+            key: key.clone(),
+            value: StateValue::default(),
+            expected_version: None,
+        },
+        Operation::Carry { account, to_region },
+    ];
+    (client.execute_operations(from, operations).await).with_context(|| {
+        format!("region {from} did not carry account {account_id} to region {to_region}")
+    })?;
+    let deadline = Instant::now() + ARRIVAL_TIMEOUT;
+    while !(read_copy(client, to_region, account_id).await?)
+        .is_some_and(|copy| copy.state.contains_key(&key))
+    {
+        if Instant::now() >= deadline {
+            return Err(Failure::Incomplete(format!(
+                "account {account_id} has not arrived in region {to_region} after {ARRIVAL_TIMEOUT:?}; see `zinc-flux status`, then delete its entry {key:?} and repeat this command"
+            )).into());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let deletion = Operation::Delete {
+        account: Some(account),
+        key,
+        expected_version: None,
+    };
+    client.execute_operations(to_region, vec![deletion]).await?;
+    Ok(())
+}
