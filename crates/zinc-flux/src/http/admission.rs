@@ -2,17 +2,24 @@
 //!
 //! Invariant: a body is read only after its token, scope, rate and memory have been admitted.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, Request, State};
-use axum::http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderValue, Method, StatusCode};
+use axum::http::header::{
+    ALLOW, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use zinc_flux_api::Scope;
 
 use super::connections::Connection;
@@ -62,15 +69,16 @@ pub(super) async fn admit_request(
     session.charge_requests(1);
     parts.extensions.insert(session);
 
-    let length = body
-        .size_hint()
-        .upper()
-        .unwrap_or(policy.max_body_bytes as u64);
-    if length > policy.max_body_bytes as u64 {
-        return Err(policy.create_size_error());
-    }
-    let _reservation = server.request_bytes.reserve_amount(length as usize)?;
-    let body = policy.read_body(body).await?;
+    check_content_encoding(&parts.headers)?;
+    let io_timeout = server.limits.get_io_timeout();
+    let (body, _reservation) =
+        (timeout(io_timeout, policy.read_body(body)).await).map_err(|_| {
+            let detail = format!(
+                "the body did not arrive within io_timeout_ms {}",
+                io_timeout.as_millis()
+            );
+            ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
+        })??;
     let response = next.run(Request::from_parts(parts, body.into())).await;
     if response.body().size_hint().lower() < MIN_TRACKED_RESPONSE_BYTES {
         return Ok(response);
@@ -82,31 +90,41 @@ pub(super) async fn admit_request(
     Ok(Response::from_parts(parts, body.into()))
 }
 
-impl AdmissionPolicy {
-    async fn read_body(&self, body: Body) -> ApiResult<Bytes> {
-        let limits = &self.server.limits;
-        let result =
-            tokio::time::timeout(limits.get_io_timeout(), to_bytes(body, self.max_body_bytes))
-                .await;
-        let result = result.map_err(|_| {
-            let detail = format!(
-                "the body did not arrive within io_timeout_ms {}",
-                limits.io_timeout_ms
-            );
-            ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
-        })?;
-        result.map_err(|error| match error.into_inner() {
-            cause if cause.is::<http_body_util::LengthLimitError>() => self.create_size_error(),
-            cause => ApiError::from_invalid(cause),
-        })
+fn check_content_encoding(headers: &HeaderMap) -> ApiResult<()> {
+    let mut encodings = headers.get_all(CONTENT_ENCODING).into_iter();
+    match encodings
+        .find(|value| !value.is_empty() && !value.as_bytes().eq_ignore_ascii_case(b"identity"))
+    {
+        None => Ok(()),
+        Some(encoding) => Err(ApiError::new(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            "unsupported_media_type",
+            format!("Content-Encoding {encoding:?} is not supported; send the body uncompressed"),
+        )),
     }
+}
 
-    fn create_size_error(&self) -> ApiError {
-        let detail = format!(
-            "the body exceeds the limit of {} bytes",
-            self.max_body_bytes
+impl AdmissionPolicy {
+    /// Reserves the declared length at once, and the memory of a chunked body as it arrives.
+    async fn read_body(&self, mut body: Body) -> ApiResult<(Bytes, OwnedSemaphorePermit)> {
+        let check_length = |length: u64| match usize::try_from(length) {
+            Ok(length) if length <= self.max_body_bytes => Ok(length),
+            _ => Err(ApiError::from_size_limit("body", self.max_body_bytes)),
+        };
+        let (quota, declared_length) = (
+            &self.server.request_bytes,
+            check_length(body.size_hint().lower())?,
         );
-        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "payload_too_large", detail)
+        let mut reservation = quota.reserve_amount(declared_length)?;
+        let mut bytes = Vec::with_capacity(declared_length);
+        while let Some(frame) = body.frame().await {
+            if let Ok(chunk) = frame.map_err(ApiError::from_invalid)?.into_data() {
+                let length = check_length((bytes.len() + chunk.len()) as u64)?;
+                quota.grow_reservation(&mut reservation, length)?;
+                bytes.extend_from_slice(&chunk);
+            }
+        }
+        Ok((bytes.into(), reservation))
     }
 }
 
@@ -175,9 +193,16 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
 
     async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
         let bytes = take_buffer(request.into_body()).await?;
-        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        match axum::Json::from_bytes(if json.is_empty() { b"{}" } else { json }) {
+        let create_syntax_error = |cause: &dyn Display| {
+            ApiError::from_invalid(format!(
+                "the body is not uncompressed JSON in UTF-8: {cause}"
+            ))
+        };
+        let text = str::from_utf8(&bytes).map_err(|error| create_syntax_error(&error))?;
+        let json = text.strip_prefix('\u{feff}').unwrap_or(text);
+        match axum::Json::from_bytes(if json.is_empty() { "{}" } else { json }.as_bytes()) {
             Ok(axum::Json(value)) => Ok(Self(value)),
+            Err(JsonRejection::JsonSyntaxError(error)) => Err(create_syntax_error(&error)),
             Err(rejection) => Err(ApiError::from_invalid(rejection.body_text())),
         }
     }

@@ -88,6 +88,19 @@ impl Quota {
             })
     }
 
+    /// Raises `reservation` to at least `amount`, or to the capacity.
+    pub fn grow_reservation(
+        &self,
+        reservation: &mut OwnedSemaphorePermit,
+        amount: usize,
+    ) -> ApiResult<()> {
+        let missing_amount = amount
+            .min(self.capacity as usize)
+            .saturating_sub(reservation.num_permits());
+        reservation.merge(self.reserve_amount(missing_amount)?);
+        Ok(())
+    }
+
     /// Counts `bytes` against the quota until the returned buffer is dropped.
     pub fn track_buffer(&self, bytes: Bytes) -> ApiResult<Bytes> {
         let permit = self.reserve_amount(bytes.len())?;

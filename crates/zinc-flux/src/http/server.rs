@@ -29,6 +29,8 @@ use crate::NodeHandle;
 /// The size of a connection's read and write buffers, and the limit on a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Further threads would wait for the node's lock.
+const MAX_THREAD_COUNT: usize = 4;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A running server. Dropping it closes the listener and every connection.
@@ -57,7 +59,10 @@ impl HttpServer {
             );
             *max_connection_count = NonZeroU32::new(descriptor_count).unwrap_or(NonZeroU32::MIN);
         }
-        let runtime = tokio::runtime::Builder::new_current_thread()
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.min(MAX_THREAD_COUNT))
+            .thread_name("flux-http")
             .enable_all()
             .build()?;
         let listener = {
@@ -136,6 +141,10 @@ impl Acceptor {
     async fn serve_connection(&self, stream: TcpStream, connection: Connection) -> io::Result<()> {
         let io_timeout = self.server.limits.get_io_timeout();
         stream.set_nodelay(true)?;
+        // A vanished client accepts writes until its send buffer is full, which takes a change
+        // stream longer than the system's 15 minutes of retransmissions.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(io_timeout))?;
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(io_timeout));
         let stream = Box::pin(stream);

@@ -247,3 +247,73 @@ async fn extreme_values_leave_every_node_running() {
     );
     assert!(cluster.nodes.iter().all(|node| !node.is_stopped()));
 }
+
+#[tokio::test]
+async fn a_chunked_body_reserves_only_what_has_arrived() {
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.max_buffered_bytes = NonZeroU32::new(20_000).unwrap();
+    });
+    let headers = "Transfer-Encoding: chunked\r\nExpect: 100-continue";
+    let mut streams = Vec::new();
+    for _ in 0..64 {
+        let mut stream = send_head(&cluster, "POST /v1/commands", headers).await;
+        assert_eq!(read_status(&mut stream).await, Some(100));
+        stream
+            .read_exact(&mut [0; " Continue\r\n\r\n".len()])
+            .await
+            .unwrap();
+        streams.push(stream);
+    }
+    let command =
+        json!({"region": 0, "key": generate_command_key(), "operations": [build_mine(42, 1)]});
+    let body = json!({"commands": [command]}).to_string();
+    for stream in &mut streams {
+        let chunks = format!("{:x}\r\n{body}\r\n0\r\n\r\n", body.len());
+        stream.write_all(chunks.as_bytes()).await.unwrap();
+    }
+    for stream in &mut streams {
+        assert_eq!(read_status(stream).await, Some(200));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_vanished_client_frees_its_change_stream() {
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.max_stream_count = NonZeroU32::MIN;
+        http.limits.io_timeout_ms = NonZeroU32::new(1000).unwrap();
+    });
+    let open_stream = || {
+        send_head(
+            &cluster,
+            "GET /v1/regions/0/changes?quantities=",
+            "Accept: */*",
+        )
+    };
+    let mut stream = open_stream().await;
+    assert_eq!(read_status(&mut stream).await, Some(200));
+    // The instruction `ret #0` drops every packet for this socket, so it acknowledges nothing.
+    let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+    socket2::SockRef::from(&stream)
+        .attach_filter(&filter)
+        .unwrap();
+    poll_until(async || read_status(&mut open_stream().await).await == Some(200)).await;
+}
+
+#[tokio::test]
+async fn names_the_cause_for_a_compressed_or_utf_16_body() {
+    let cluster = HttpCluster::start(1);
+    let build_request = || cluster.build_request(Method::POST, "/v1/commands");
+    let request = build_request()
+        .header("Content-Encoding", "gzip")
+        .body(&b"\x1f\x8b\x08"[..]);
+    assert_problem(&fetch_json(request).await, 415, "Content-Encoding \"gzip\"");
+    for text in ["\u{feff}{\"commands\":[]}", "{\"commands\":[]}"] {
+        let body: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_problem(
+            &fetch_json(build_request().body(body)).await,
+            400,
+            "JSON in UTF-8",
+        );
+    }
+}
