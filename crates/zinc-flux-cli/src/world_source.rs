@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use bytes::Buf;
 use sha2::{Digest, Sha256};
-use zinc_flux::world::WorldDefinition;
+use zinc_flux::world::{BorderIndex, WorldDefinition};
 use zinc_flux::{RegionId, RegionState};
 use zinc_flux_planet::{BUILT_IN_WORLDS, World};
 
@@ -17,7 +17,7 @@ use crate::output::start_progress_bar;
 
 enum Contents {
     Generated(World),
-    Imported(ImportedWorld),
+    Imported(ImportedWorld, BorderIndex),
     Restored(Backup),
 }
 
@@ -37,8 +37,9 @@ impl WorldSource {
             (None, Some(path)) => load_file("import file", path, |bytes| {
                 let progress = start_progress_bar("Reading", Some(bytes.len()));
                 let world = read_import(progress.wrap_read(&bytes[..]))?;
+                let border_index = world.definition.index_borders();
                 Ok(Self {
-                    contents: Contents::Imported(world),
+                    contents: Contents::Imported(world, border_index),
                     checksum: compute_checksum(&bytes),
                 })
             }),
@@ -69,7 +70,7 @@ impl WorldSource {
     pub fn get_definition(&self) -> &WorldDefinition {
         match &self.contents {
             Contents::Generated(world) => world.get_definition(),
-            Contents::Imported(world) => &world.definition,
+            Contents::Imported(world, _) => &world.definition,
             Contents::Restored(backup) => &backup.header.definition,
         }
     }
@@ -83,10 +84,9 @@ impl WorldSource {
                     .generate_region(region, unix_time)
                     .with_context(describe_absence)?
             }
-            Contents::Imported(world) => {
-                let definition = world
-                    .definition
-                    .get_region_definition(region)
+            Contents::Imported(world, border_index) => {
+                let definition = border_index
+                    .get_region_definition(&world.definition, region)
                     .with_context(describe_absence)?;
                 (definition, world.regions[region.0 as usize].clone())
             }

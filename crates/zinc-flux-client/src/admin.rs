@@ -72,8 +72,21 @@ impl Client {
     /// Returns the reasons why restarting `node` would stop a group; none if it is safe.
     pub async fn check_restart(&self, node: u32) -> Result<Vec<String>, ClientError> {
         // This selects a node that is not isolated.
-        self.get_status().await?;
-        let request = ApiRequest::new(Method::GET, format!("/v1/nodes/{node}/restart-check"));
+        let status = self.get_status().await?;
+        let build_request =
+            || ApiRequest::new(Method::GET, format!("/v1/nodes/{node}/restart-check"));
+        // The node itself reads its files first. Any other has a result that is up to 5 s old.
+        if let Some(member) = status
+            .nodes
+            .iter()
+            .find(|member| member.id == node && member.is_live)
+            && let Some(url) = self.parse_permitted_url(&member.http_url)
+            && let Some(CheckResult { blockers }) =
+                self.fetch_json_from(&url, build_request()).await
+        {
+            return Ok(blockers);
+        }
+        let request = build_request();
         Ok(self
             .transport
             .fetch_json::<CheckResult>(request)

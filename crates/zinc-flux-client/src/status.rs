@@ -9,6 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use reqwest::Method;
+use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use zinc_flux_api::{ClusterStatus, NodeStatus, RegionStatus};
 
@@ -59,7 +60,12 @@ impl Client {
         let mut requests = JoinSet::new();
         for url in self.select_alternative_urls(status.map_or(&[], |status| &status.nodes)) {
             let client = self.clone();
-            requests.spawn(async move { Some((client.fetch_status_from(&url).await?, url)) });
+            requests.spawn(async move {
+                Some((
+                    client.fetch_json_from(&url, build_status_request()).await?,
+                    url,
+                ))
+            });
         }
         let rank_status = |status: &ClusterStatus| {
             let live_nodes = status.nodes.iter().filter(|node| node.is_live);
@@ -97,17 +103,24 @@ impl Client {
         probes.join_all().await.into_iter().collect()
     }
 
-    async fn probe_url(&self, url: &str) -> NodeReachability {
-        let config = &self.transport.config;
-        let is_configured = |url: &NodeUrl| parse_urls(&config.urls).any(|other| other == *url);
+    fn is_url_configured(&self, url: &NodeUrl) -> bool {
+        parse_urls(&self.transport.config.urls).any(|other| other == *url)
+    }
+
+    /// Returns `None` unless the client may contact the advertised `url`.
+    pub(crate) fn parse_permitted_url(&self, url: &str) -> Option<NodeUrl> {
         let url = parse_node_url(url).ok();
-        let Some(url) = url.filter(|url| config.routes_to_leaders || is_configured(url)) else {
+        url.filter(|url| self.transport.config.routes_to_leaders || self.is_url_configured(url))
+    }
+
+    async fn probe_url(&self, url: &str) -> NodeReachability {
+        let Some(url) = self.parse_permitted_url(url) else {
             return NodeReachability::Silent;
         };
         match self.transport.probe_node(&url, PROBE_TIMEOUT).await {
             Ok(response) if response.status().is_success() => NodeReachability::Running,
             // From this machine, an advertised URL may lead to another host.
-            Err(error) if is_connection_refused(&error) && is_configured(&url) => {
+            Err(error) if is_connection_refused(&error) && self.is_url_configured(&url) => {
                 NodeReachability::Stopped
             }
             _ => NodeReachability::Silent,
@@ -128,8 +141,13 @@ impl Client {
         fastrand::choose_multiple(urls, MAX_ALTERNATIVE_NODE_COUNT)
     }
 
-    async fn fetch_status_from(&self, url: &str) -> Option<ClusterStatus> {
-        let request = build_status_request().with_timeout(ALTERNATIVE_TIMEOUT);
+    /// Sends `request` to `url` once.
+    pub(crate) async fn fetch_json_from<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        request: ApiRequest,
+    ) -> Option<T> {
+        let request = request.with_timeout(ALTERNATIVE_TIMEOUT);
         let response = self.transport.send_unmonitored(url, &request).await.ok()?;
         decode_json(&response.error_for_status().ok()?.bytes().await.ok()?).ok()
     }

@@ -172,3 +172,28 @@ fn validation_errors_name_the_parameter_and_value() {
         );
     }
 }
+
+#[test]
+fn cells_per_border_is_limited_by_quantities_and_by_borders() {
+    for (side_length, quantity_count, limit) in [(3, 4, 262_144), (256, 1, 1365)] {
+        let grid = GridLayout {
+            topology: Topology::HexagonalTorus,
+            column_count: side_length,
+            row_count: side_length,
+            cells: CellLayout::Uniform {
+                cell_count: 16,
+                cells_per_border: limit + 1,
+            },
+        };
+        let quantities =
+            (0..quantity_count).map(|index| QuantityDefinition::new(format!("q{index}")));
+        let tick_rate = TickRate::from_hz(1.0).unwrap();
+        let error =
+            WorldDefinition::generate("test", quantities.collect(), &grid, tick_rate).unwrap_err();
+        let expected = format!(
+            "cells_per_border {} is outside the range 1 to {limit}",
+            limit + 1
+        );
+        assert_eq!(error.to_string(), expected);
+    }
+}

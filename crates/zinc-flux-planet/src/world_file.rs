@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux::world::{
-    CellLayout, DEFAULT_ESCROW_BOUND, GridLayout, Topology, WorldDefinition, WorldError,
+    BorderIndex, CellLayout, DEFAULT_ESCROW_BOUND, GridLayout, Topology, WorldDefinition,
+    WorldError,
 };
 use zinc_flux::{QuantityDefinition, RegionContents, RegionDefinition, RegionId};
 
@@ -162,6 +163,8 @@ impl WorldFile {
 #[derive(Clone, Debug, Serialize)]
 pub struct World {
     definition: WorldDefinition,
+    #[serde(skip)]
+    border_index: BorderIndex,
     planet: Option<PlanetParameters>,
     /// The value of every cell, for each quantity that follows the planet's.
     initial_cell_values: Vec<u64>,
@@ -207,6 +210,7 @@ impl World {
             .map(|table| table.initial_cell_value)
             .collect();
         Ok(Self {
+            border_index: definition.index_borders(),
             definition,
             planet,
             initial_cell_values,
@@ -224,7 +228,7 @@ impl World {
         region: RegionId,
         unix_time: Duration,
     ) -> Option<(RegionDefinition, RegionContents)> {
-        let mut definition = self.definition.get_region_definition(region)?;
+        let mut definition = (self.border_index).get_region_definition(&self.definition, region)?;
         let mut columns = Vec::new();
         if let Some(planet) = &self.planet {
             definition.tick_rate = planet.get_tick_rate(region, unix_time);

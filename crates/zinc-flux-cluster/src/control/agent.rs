@@ -22,8 +22,8 @@ use crate::local_regions::LocalRegions;
 use crate::message::peer::{GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe};
 use crate::message::view_pages::{PageKey, ViewUpdate};
 use crate::message::{
-    AnyRequest, ClusterView, ControlResponse, Destination, NodeDescriptor, RegionPeerRequest,
-    RequestError, RequestId, ShardId, is_region_group,
+    AnyRequest, ClusterView, ConfigStatus, ControlResponse, Destination, NodeDescriptor,
+    RegionPeerRequest, RequestError, RequestId, ShardId, is_region_group,
 };
 use crate::registry::ShardHost;
 
@@ -44,6 +44,7 @@ pub(super) struct Agent {
     /// Whether the directory has answered this process, so that the view is not from an old disk.
     pub has_reached_directory: bool,
     pub access: AccessMonitor,
+    pub config_status: ConfigStatus,
     cache: ViewCache,
     executor: DirectiveExecutor,
     tick_meter: TickMeter,
@@ -64,6 +65,7 @@ impl Agent {
             boot_id: context.random.u64(..),
             has_reached_directory: false,
             access: AccessMonitor::default(),
+            config_status: ConfigStatus::default(),
             cache: ViewCache::new(context, node_values),
             executor: DirectiveExecutor::default(),
             tick_meter: TickMeter::default(),
@@ -283,6 +285,10 @@ impl Agent {
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
+            start_error: self.config_status.start_error.clone(),
+            certificate_expiry: self
+                .config_status
+                .compute_certificate_expiry(context.now.unix),
             tick_latency: (regions.get_tick_latency(context.now.monotonic))
                 .filter(|_| context.config.tuning.avoid_slow_nodes),
             ..NodeReport::default()

@@ -17,10 +17,12 @@ use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
 use crate::message::ControlResponse;
-use crate::message::peer::{PeerRequest, PeerResponse};
+use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
 use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a restarted node needs to connect to its peers.
+const MIN_CERTIFICATE_REMAINING_S: i64 = 60;
 
 impl Control {
     /// Asks the directory for the status. Concurrent callers share one request.
@@ -101,7 +103,13 @@ impl Control {
     }
 
     pub(super) fn finish_restart_check(&self, node: NodeId, survey: SurveyResult) -> Outcome {
-        let blockers = collect_observations(survey).check_restart(self.agent.get_view(), node);
+        let mut blockers = Vec::new();
+        for (&peer, response) in &survey.responses {
+            if let PeerResponse::Report(report) = response {
+                blockers.extend(find_config_blocker(peer, report, peer == node));
+            }
+        }
+        blockers.extend(collect_observations(survey).check_restart(self.agent.get_view(), node));
         Ok(Some(ControlResponse::Blockers(blockers)))
     }
 
@@ -118,6 +126,16 @@ impl Control {
         }
         nodes
     }
+}
+
+/// Returns why the files of `node` prevent a restart: its own if `is_restarted`, else a peer's.
+fn find_config_blocker(node: NodeId, report: &NodeReport, is_restarted: bool) -> Option<String> {
+    if let Some(error) = report.start_error.as_ref().filter(|_| is_restarted) {
+        return Some(format!("node {node} could not start again: {error}"));
+    }
+    (report.certificate_expiry?.remaining_s < MIN_CERTIFICATE_REMAINING_S).then(|| {
+        format!("the certificate of node {node} has expired or expires within {MIN_CERTIFICATE_REMAINING_S} s, so new connections fail; renew it")
+    })
 }
 
 /// Explains why `node` knows no world. Returns `None` if no surveyed node can hold one either.

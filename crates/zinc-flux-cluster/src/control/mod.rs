@@ -32,10 +32,10 @@ use crate::local_regions::LocalRegions;
 use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult, Response};
 pub use crate::message::{
-    AuditRecord, ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse,
-    CreationProgress, GroupOverview, GroupState, Member, MemberState, NodeDescriptor, NodeOverview,
-    RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, ShardOverview, ShardPlacement,
-    TokenRecord, WorldPlan, WorldSummary,
+    AuditRecord, CertificateExpiry, ClusterStatus, ClusterView, ConfigStatus, ControlError,
+    ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState, Member,
+    MemberState, NodeDescriptor, NodeOverview, RecoveryReport, RegionOverview, RegionPlacement,
+    ReplicaNodes, ShardOverview, ShardPlacement, TokenRecord, WorldPlan, WorldSummary,
 };
 use crate::registry::ShardHost;
 use crate::request::ReplyTo;
@@ -94,6 +94,14 @@ impl Control {
     /// Returns this node's cached copy of the directory.
     pub(crate) fn get_view(&self) -> &Arc<ClusterView> {
         self.agent.get_view()
+    }
+
+    pub(crate) fn get_config_status(&self) -> &ConfigStatus {
+        &self.agent.config_status
+    }
+
+    pub(crate) fn set_config_status(&mut self, status: ConfigStatus) {
+        self.agent.config_status = status;
     }
 
     pub(crate) fn get_removed_nodes(&self) -> &[NodeId] {

@@ -88,6 +88,8 @@ impl StatusBuilder<'_> {
                 is_live: report.is_some(),
                 is_ready: report.is_some_and(|report| report.is_ready),
                 clock_offset_ms: report.map_or(0, |report| report.clock_offset_ms),
+                start_error: report.and_then(|report| report.start_error.clone()),
+                certificate_expiry: report.and_then(|report| report.certificate_expiry),
                 leader_count: load.region_count,
                 replica_count: report.map_or(0, |report| report.replica_count),
                 tick_load: load.tick_load,

@@ -86,6 +86,8 @@ pub enum ControlRequest {
     CreateToken(TokenRecord),
     /// Deletes the token with this name, if there is one. Returns `Done`.
     RevokeToken(String),
+    /// Returns `Nodes`: the live members whose view is older than this version.
+    ListOutdatedNodes(LogId),
 }
 
 /// Anything that the control plane serves.
@@ -127,6 +129,7 @@ impl ControlRequest {
                 | Self::AddQuantity { .. }
                 | Self::CreateToken(_)
                 | Self::RevokeToken(_)
+                | Self::ListOutdatedNodes(_)
         )
     }
 
@@ -147,6 +150,8 @@ impl ControlRequest {
 pub enum ControlResponse {
     /// The request took effect.
     Done,
+    /// Node IDs, in ascending order.
+    Nodes(Vec<NodeId>),
     /// The state of the world's creation.
     Creation(CreationProgress),
     /// The world definition.

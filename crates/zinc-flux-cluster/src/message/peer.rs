@@ -8,6 +8,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
 
 use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
+use super::status::CertificateExpiry;
 use super::view::{NodeDescriptor, ReplicaNodes, WorldPlan};
 use super::view_pages::ViewUpdate;
 
@@ -64,6 +65,8 @@ pub struct NodeReport {
     pub(crate) accepts_leadership: bool,
     pub(crate) is_ready: bool,
     pub(crate) clock_offset_ms: i64,
+    pub(crate) start_error: Option<String>,
+    pub(crate) certificate_expiry: Option<CertificateExpiry>,
     pub(crate) replica_count: u32,
     /// In ascending order, the groups whose replica on this node is missing or cannot vote yet.
     pub(crate) lagging_groups: Vec<GroupId>,

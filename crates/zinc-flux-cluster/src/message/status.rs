@@ -1,5 +1,8 @@
 //! The state of every node and region, as operators see it.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
@@ -44,6 +47,10 @@ pub struct NodeOverview {
     pub is_ready: bool,
     /// How far the node's wall clock is ahead of the median of its peers' and its own; 0 below 5 s.
     pub clock_offset_ms: i64,
+    /// Why the node could not start again with its configuration and certificate files.
+    pub start_error: Option<String>,
+    /// When the node's certificate chain expires, if the node is live and has one.
+    pub certificate_expiry: Option<CertificateExpiry>,
     /// The number of regions that the node leads.
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.
@@ -52,6 +59,38 @@ pub struct NodeOverview {
     pub tick_load: f64,
     /// Whether a region that the node leads is overloaded.
     pub is_overloaded: bool,
+}
+
+/// The state of a node's configuration and certificate files, which its driver reads.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ConfigStatus {
+    /// Why the node could not start again with the files.
+    pub start_error: Option<String>,
+    /// The validity period of the certificate chain in use.
+    pub certificate_validity_unix_s: Option<Range<i64>>,
+}
+
+/// When a certificate chain expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateExpiry {
+    /// The time until the expiry; negative after it.
+    pub remaining_s: i64,
+    /// Whether less than 14 days and less than a fifth of the validity period remain. Automatic
+    /// renewals usually run when a third remains.
+    pub is_imminent: bool,
+}
+
+impl ConfigStatus {
+    /// Returns `None` if the node has no certificate.
+    pub fn compute_certificate_expiry(&self, unix_time: Duration) -> Option<CertificateExpiry> {
+        const MAX_WARNING_PERIOD_S: i64 = 14 * 86_400;
+        let Range { start, end } = self.certificate_validity_unix_s.clone()?;
+        let remaining_s = end.saturating_sub_unsigned(unix_time.as_secs());
+        Some(CertificateExpiry {
+            remaining_s,
+            is_imminent: remaining_s < MAX_WARNING_PERIOD_S.min(end.saturating_sub(start) / 5),
+        })
+    }
 }
 
 /// Whether a replica group works, as far as the observer can tell.

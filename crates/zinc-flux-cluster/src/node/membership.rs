@@ -7,7 +7,7 @@ use zinc_flux_replication::{LogId, NodeId};
 
 use super::NodeCore;
 use crate::control::AccessStatus;
-use crate::message::ClusterView;
+use crate::message::{ClusterView, ConfigStatus};
 
 impl NodeCore {
     /// Returns this node's cached copy of the directory. A changed view is a new allocation.
@@ -19,6 +19,16 @@ impl NodeCore {
     pub fn get_access_status(&self, now: Duration) -> AccessStatus {
         self.control
             .get_access_status(self.context.config.node_id, now)
+    }
+
+    /// Returns the state of the node's files, as last set.
+    pub fn get_config_status(&self) -> &ConfigStatus {
+        self.control.get_config_status()
+    }
+
+    /// Sets the state of the node's files, for the status and for restart checks.
+    pub fn set_config_status(&mut self, status: ConfigStatus) {
+        self.control.set_config_status(status);
     }
 
     /// Returns the removed nodes in ascending order. A driver must refuse their connections.

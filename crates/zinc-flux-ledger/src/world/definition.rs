@@ -52,6 +52,22 @@ pub struct WorldDefinition {
     pub host_parameters: Bytes,
 }
 
+/// The borders of each region of a [`WorldDefinition`].
+#[derive(Clone, Debug)]
+pub struct BorderIndex(Vec<Vec<BorderDefinition>>);
+
+impl BorderIndex {
+    /// Like [`WorldDefinition::get_region_definition`], but reads only the region's own borders.
+    /// `world` must be the definition that was indexed.
+    pub fn get_region_definition(
+        &self,
+        world: &WorldDefinition,
+        id: RegionId,
+    ) -> Option<RegionDefinition> {
+        Some(world.build_region_definition(id, self.0.get(id.0 as usize)?.iter()))
+    }
+}
+
 impl WorldDefinition {
     /// Returns the ID of the quantity called `name`.
     pub fn find_quantity(&self, name: &str) -> Option<QuantityId> {
@@ -107,7 +123,7 @@ impl WorldDefinition {
 
     /// Returns the definition of one region, or `None` if the world has no such region.
     ///
-    /// This scans all borders; [`Self::iter_region_definitions`] scans them once for all regions.
+    /// This scans all borders; for many regions, use [`Self::index_borders`].
     /// The definition must be valid.
     pub fn get_region_definition(&self, id: RegionId) -> Option<RegionDefinition> {
         let borders = self
@@ -117,19 +133,23 @@ impl WorldDefinition {
         ((id.0 as usize) < self.regions.len()).then(|| self.build_region_definition(id, borders))
     }
 
-    /// Returns the definitions of all regions, in order of ID.
-    ///
-    /// The definition must be valid.
-    pub fn iter_region_definitions(&self) -> impl Iterator<Item = RegionDefinition> {
+    /// Groups the borders by region. The definition must be valid.
+    pub fn index_borders(&self) -> BorderIndex {
         let mut borders_by_region = vec![Vec::new(); self.regions.len()];
-        for border in &self.borders {
+        for &border in &self.borders {
             for region in border.regions {
                 borders_by_region[region.0 as usize].push(border);
             }
         }
-        (0..)
-            .zip(borders_by_region)
-            .map(|(id, borders)| self.build_region_definition(RegionId(id), borders.into_iter()))
+        BorderIndex(borders_by_region)
+    }
+
+    /// Returns the definitions of all regions, in order of ID.
+    ///
+    /// The definition must be valid.
+    pub fn iter_region_definitions(&self) -> impl Iterator<Item = RegionDefinition> {
+        let index = self.index_borders();
+        (0..).map_while(move |id| index.get_region_definition(self, RegionId(id)))
     }
 
     fn build_region_definition<'a>(

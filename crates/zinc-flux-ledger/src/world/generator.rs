@@ -9,6 +9,9 @@ use super::{MAX_REGION_COUNT, RegionParameters, WorldDefinition, WorldError};
 use crate::limits::{MAX_CELL_COUNT, MAX_LANE_COUNT};
 use crate::{QuantityDefinition, RegionId, TickRate};
 
+/// The limit on `cells_per_border` times the number of borders, which bounds the time to generate them.
+const MAX_UNIFORM_PAIR_COUNT: usize = 1 << 28;
+
 /// How the regions of a grid adjoin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -37,7 +40,8 @@ pub enum CellLayout {
     Uniform {
         /// Cells per region.
         cell_count: u32,
-        /// Cell pairs per border.
+        /// Cell pairs per border. The limit is 2^20 divided by the number of quantities, and 2^28
+        /// divided by the number of borders.
         cells_per_border: u32,
     },
 }
@@ -220,7 +224,20 @@ impl WorldDefinition {
         let region_count = grid.column_count * grid.row_count;
         let (cell_count, max_side_count) = match grid.cells {
             CellLayout::Rectangle { width, height } => (width * height, usize::MAX),
-            CellLayout::Uniform { cell_count, .. } => (cell_count, 1),
+            CellLayout::Uniform {
+                cell_count,
+                cells_per_border,
+            } => {
+                let border_count = region_count as usize * grid.get_offsets().len();
+                let max_pair_count = (MAX_LANE_COUNT / quantities.len().max(1))
+                    .min(MAX_UNIFORM_PAIR_COUNT / border_count);
+                check_range(
+                    "cells_per_border",
+                    cells_per_border as usize,
+                    1..=max_pair_count,
+                )?;
+                (cell_count, 1)
+            }
         };
         let mut side_layouts = Vec::new();
         let mut sides_by_border = BTreeMap::<[RegionId; 2], Vec<(usize, bool)>>::new();

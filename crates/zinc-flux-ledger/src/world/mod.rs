@@ -8,7 +8,8 @@ mod generator;
 mod validation;
 
 pub use definition::{
-    BorderDefinition, DEFAULT_ESCROW_BOUND, MAX_REGION_COUNT, RegionParameters, WorldDefinition,
+    BorderDefinition, BorderIndex, DEFAULT_ESCROW_BOUND, MAX_REGION_COUNT, RegionParameters,
+    WorldDefinition,
 };
 pub use generator::{CellLayout, GridLayout, Topology};
 pub use validation::{WorldError, validate_quantity};

@@ -116,6 +116,13 @@ impl DirectoryLeader {
                 let first_index = state.audits.len().saturating_sub(*max_count as usize);
                 ControlResponse::Audits(state.audits.range(first_index..).cloned().collect())
             }
+            Public(ControlRequest::ListOutdatedNodes(version)) => {
+                let nodes = view.iter_members().map(|(node, _)| node).filter(|&node| {
+                    let report = observations.get_live_report(node);
+                    report.is_some_and(|report| report.view_version < *version)
+                });
+                ControlResponse::Nodes(nodes.collect())
+            }
             Public(ControlRequest::SetMemberState { node, .. }) => ControlResponse::Member {
                 state: view.get_member(*node)?.state,
                 replica_count: self.count_replicas(view, *node),

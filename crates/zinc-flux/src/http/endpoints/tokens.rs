@@ -1,6 +1,7 @@
 //! Token management. The directory stores only the hash of a secret.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use axum::extract::Query;
 use axum::response::NoContent;
@@ -8,15 +9,18 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::{Token, TokenList, TokenRequest};
-use zinc_flux_cluster::control::{ControlRequest, TokenRecord};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, TokenRecord};
 
-use super::{ApiError, ApiResult, JsonBody, Session};
+use super::{ApiError, ApiResult, JsonBody, Session, expect_response};
 use crate::http::session::{BOOTSTRAP_TOKEN_NAME, parse_scopes};
 use crate::token_hash::hash_secret;
 
 const SECRET_LENGTH_RANGE: RangeInclusive<usize> = 32..=256;
+/// Longer than the directory counts a silent node as live.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
+const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Creates a token. Reachable nodes accept it within a second.
+/// Creates a token. The response waits until every reachable node accepts it.
 #[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
     responses((status = NO_CONTENT)))]
 pub async fn create_token(
@@ -46,10 +50,7 @@ pub async fn create_token(
             .map(|scope| scope.as_str().to_owned())
             .collect(),
     };
-    session
-        .call_control(ControlRequest::CreateToken(record))
-        .await
-        .map(|_| NoContent)
+    change_tokens(&session, ControlRequest::CreateToken(record)).await
 }
 
 /// Lists the tokens that this node accepts, except its bootstrap token.
@@ -71,17 +72,34 @@ pub struct TokenQuery {
     name: String,
 }
 
-/// Deletes a token, if it exists. Reachable nodes refuse it within a second.
+/// Deletes a token, if it exists. The response waits until every reachable node refuses it.
 #[utoipa::path(delete, path = "/v1/tokens", params(TokenQuery), responses((status = NO_CONTENT)))]
 pub async fn revoke_token(
     Extension(session): Extension<Session>,
     Query(query): Query<TokenQuery>,
 ) -> ApiResult<NoContent> {
     check_name(&query.name)?;
-    session
-        .call_control(ControlRequest::RevokeToken(query.name))
-        .await
-        .map(|_| NoContent)
+    change_tokens(&session, ControlRequest::RevokeToken(query.name)).await
+}
+
+async fn change_tokens(session: &Session, request: ControlRequest) -> ApiResult<NoContent> {
+    session.call_control(request).await?;
+    // The change is committed, so a node or directory that fails from here on is not an error.
+    let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(session)).await;
+    Ok(NoContent)
+}
+
+/// Waits until every live node has this node's view, which arrives before the response to a change.
+async fn wait_for_propagation(session: &Session) -> ApiResult<()> {
+    let version = session.server.node.get_cluster_view().version;
+    loop {
+        let request = ControlRequest::ListOutdatedNodes(version);
+        expect_response!(ControlResponse::Nodes(nodes) = session.call_control(request).await?);
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        tokio::time::sleep(PROPAGATION_POLL_INTERVAL).await;
+    }
 }
 
 fn check_name(name: &str) -> ApiResult<()> {
