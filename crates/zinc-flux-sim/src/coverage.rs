@@ -57,6 +57,18 @@ pub enum FaultPath {
     AuditIncomplete,
     /// A linearizable read was compared with the acknowledged writes.
     ReadVerified,
+    /// A region refused to create an account that another one had created.
+    CreationRefused,
+    /// A command got no answer from the account registry in time.
+    AccountUnresolved,
+    /// A command inside a tick was applied after its failure had started a claim.
+    TickClaimUsed,
+    /// A lookup that found an account in a region was compared with the acknowledged carries.
+    AccountLocated,
+    /// A lookup found an account in transit.
+    ParcelLocated,
+    /// The account registry discarded its entries while clients used it.
+    RegistryRebuilt,
     /// A quantity was added to the running world.
     QuantityAdded,
     /// The operator released a blocked group.

@@ -158,7 +158,7 @@ impl Simulation {
             .map_or(NodeId(0), |node| node.context.id)
     }
 
-    async fn submit_request(&self, node: NodeId, request: Request) -> RequestResult {
+    pub async fn submit_request(&self, node: NodeId, request: Request) -> RequestResult {
         let (sender, receiver) = oneshot::channel();
         let time = self.get_cluster().time;
         self.get_cluster()

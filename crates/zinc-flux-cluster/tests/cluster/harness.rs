@@ -35,6 +35,8 @@ pub struct TestNode {
     pub partition_index: u32,
     /// Packets between this node and these are dropped.
     pub blocked_peers: Vec<u32>,
+    /// By receiver, the additional delay of this node's packets.
+    pub peer_delays: BTreeMap<u32, Duration>,
     pub is_disk_stalled: bool,
     /// The time that a sync takes in addition to one step.
     pub sync_latency: Duration,
@@ -257,6 +259,7 @@ impl TestCluster {
         let TestNode {
             process: Some(process),
             events,
+            peer_delays,
             is_disk_stalled,
             sync_latency,
             ..
@@ -287,7 +290,8 @@ impl TestCluster {
             core.get_fatal_error()
         );
         while let Some((peer, packet)) = core.poll_transmit() {
-            let delay = STEP_DURATION + (self.draw_delay)(&mut self.random);
+            let peer_delay = peer_delays.get(&peer.0).copied().unwrap_or_default();
+            let delay = STEP_DURATION + peer_delay + (self.draw_delay)(&mut self.random);
             self.packets.push((self.time + delay, node, peer.0, packet));
         }
         self.responses

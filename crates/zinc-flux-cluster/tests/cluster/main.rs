@@ -1,6 +1,7 @@
 //! Scenarios on whole nodes, in virtual time with simulated disks.
 
 mod access;
+mod accounts;
 mod administration;
 mod audit;
 mod commands;

@@ -167,6 +167,7 @@ impl TestCluster {
                 .regions
                 .iter()
                 .map(|region| &region.group)
+                .chain(status.shards.iter().map(|shard| &shard.group))
                 .chain([&status.directory]);
             groups.all(|group| {
                 group.leader.is_some()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, RecoveryReport};
-use zinc_flux_cluster::{GroupId, NodeId};
+use zinc_flux_cluster::{GroupId, NodeId, ShardId};
 use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
@@ -115,6 +115,9 @@ fn restarts_regions_and_the_directory_from_one_replica() {
     );
     cluster.wait_for_ticks(5);
     recover_group(&mut cluster, 4, GroupId::DIRECTORY, false);
+    for shard in [0, 1].map(ShardId) {
+        recover_group(&mut cluster, 4, shard.find_group().unwrap(), false);
+    }
     cluster.wait_for_full_replication(4, 30);
     cluster.assert_balanced(4);
     // The recovered directory has taken one audit by itself.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use zinc_flux_cluster::{
     CommitOutcome, HostEvent, HostEventKind, NodeCore, Now, RegionTick, TickError,
 };
-use zinc_flux_ledger::{QuantityId, RegionId};
+use zinc_flux_ledger::{Command, CommandError, CommandOutcome, CommandReply, QuantityId, RegionId};
 use zinc_flux_workload::history::{
     RegionEvent, RegionObservation, TickObservation, to_microseconds,
 };
@@ -37,6 +37,8 @@ struct RunningTick {
 
 pub(crate) struct Host {
     pub physics_faults: BTreeMap<RegionId, PhysicsFault>,
+    /// The commands that a region's ticks execute until the account registry has answered.
+    pub tick_commands: Vec<(RegionId, Command)>,
     frame_loop: FrameLoop,
     generator: TickGenerator,
     running_ticks: Vec<RunningTick>,
@@ -46,6 +48,7 @@ impl Host {
     pub fn new(environment: &Environment, context: &NodeContext) -> Self {
         Self {
             physics_faults: BTreeMap::new(),
+            tick_commands: Vec::new(),
             frame_loop: FrameLoop::new(environment.plan.clone(), context.id.0),
             generator: environment.generator.clone(),
             running_ticks: Vec::new(),
@@ -118,6 +121,24 @@ impl Host {
         }
     }
 
+    fn execute_tick_commands(&mut self, context: &mut NodeContext, tick: &mut RegionTick) {
+        self.tick_commands.retain(|(region, command)| {
+            if *region != tick.get_region_id() {
+                return true;
+            }
+            let result = tick.execute_command(command, command.key.get_unix_time_ms());
+            if let Ok(CommandReply {
+                outcome: CommandOutcome::Applied { .. },
+                is_duplicate: false,
+                ..
+            }) = result
+            {
+                context.coverage.mark_path(FaultPath::TickClaimUsed);
+            }
+            matches!(result, Err(CommandError::AccountUnresolved { .. }))
+        });
+    }
+
     fn run_physics(
         &mut self,
         environment: &Environment,
@@ -134,6 +155,7 @@ impl Host {
             tick.publish_halo(QuantityId(0))
                 .expect("a workload has a quantity");
         }
+        self.execute_tick_commands(context, &mut tick);
         let is_throttled = observation.links.iter().any(|link| link.refused_units > 0);
         context
             .coverage

@@ -9,7 +9,7 @@ use zinc_flux_workload::file::{FramePhase, InitialPlacement, Waypoint};
 
 use super::Scenario;
 use super::random_faults::add_random_faults;
-use crate::SimulationOptions;
+use crate::{Action, SimulationOptions};
 
 pub(super) fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
     values[rng.usize(..values.len())]
@@ -23,6 +23,12 @@ impl Scenario {
         randomize_workload(&mut scenario.workload, rng);
         randomize_options(&mut scenario.options, rng);
         add_random_faults(&mut scenario, rng);
+        scenario
+            .actions
+            .push((Duration::ZERO, Action::ContestAccounts));
+        for tuning in &mut scenario.options.tunings {
+            tuning.location_report_interval_ms = choose_value(rng, &[10, 100, 500, 20_000]);
+        }
         scenario
     }
 }

@@ -9,6 +9,7 @@ use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::StopMode;
 
+use super::accounts::run_contests;
 use super::keys::{check_keys, send_large_reads};
 use crate::FaultPath;
 use crate::node::{Node, PhysicsFault};
@@ -41,6 +42,8 @@ pub enum Action {
     SendLargeReads(RegionId, Duration, u32),
     /// Sends commands for the duration, and checks that their keys are accepted and retained.
     CheckKeys(RegionId, Duration),
+    /// Until the load ends, creates accounts in several regions at once, carries them and looks them up.
+    ContestAccounts,
 }
 
 impl Action {
@@ -79,6 +82,7 @@ impl Action {
                 send_large_reads(simulation, region, ahead, read_count).await
             }
             Self::CheckKeys(region, duration) => check_keys(simulation, region, duration).await,
+            Self::ContestAccounts => simulation.spawn_task(run_contests(simulation.clone())),
             Self::JoinNode(node) => simulation
                 .get_cluster()
                 .update_node(node.0 as usize, Node::start_process),

@@ -10,6 +10,7 @@ use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, ExportLine};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{AuditObservation, CutObservation, to_microseconds};
 
+use super::accounts::FIRST_ACCOUNT;
 use crate::FaultPath;
 use crate::simulation::Simulation;
 
@@ -129,8 +130,11 @@ async fn export_region(
         panic!("ReadCutSnapshot received {response:?}")
     };
     let line = ExportLine::from_snapshot(epoch, &snapshot).expect("a cut's snapshot is valid");
-    let cut = CutObservation::from_export(&simulation.plan, &line, is_final)
+    let mut cut = CutObservation::from_export(&simulation.plan, &line, is_final)
         .expect("an export holds integers");
+    // The history has no commands of the accounts that other tasks check.
+    cut.accounts
+        .retain(|(account, _)| account.0 < FIRST_ACCOUNT);
     simulation.record_observation(Observation::Cut(cut));
     Ok(())
 }

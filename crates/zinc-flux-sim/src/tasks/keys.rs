@@ -22,7 +22,11 @@ const LATE_RETRY_DELAY: Duration = Duration::from_secs(16);
 
 type CommandResult = Result<CommandReply, CommandError>;
 
-fn create_command(simulation: &Simulation, ahead: Duration, operation: Operation) -> Command {
+pub(super) fn create_command(
+    simulation: &Simulation,
+    ahead: Duration,
+    operation: Operation,
+) -> Command {
     let unix_time = UNIX_ORIGIN + simulation.get_cluster().time + ahead;
     Command {
         key: CommandKey::new(unix_time.as_millis() as u64, simulation.fork_rng().u128(..)),

@@ -1,17 +1,18 @@
 //! Checks that the cluster heals after the faults stop.
 //!
-//! Invariant checked: every group regains a leader and all its replicas, every region ticks, and
-//! replicas at the same log index hold the same state. The operator intervenes only in the one
+//! Invariant checked: every group regains a leader and all its replicas, every region ticks, IDs can be
+//! used, and replicas at the same log index hold the same state. The operator intervenes only in the one
 //! case that the design allows: a replica is lost while another has to rejoin.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
-use zinc_flux_cluster::{NodeCore, RegionRequest};
+use zinc_flux_cluster::{NodeCore, RegionRequest, ShardId};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, RejoinStatus};
 
+use super::accounts::use_first_accounts;
 use crate::FaultPath;
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -42,6 +43,15 @@ pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: boo
             .map(|region| check_region(simulation, region)),
     )
     .await;
+    if (simulation
+        .run_with_timeout(HEALING_TIMEOUT, use_first_accounts(simulation))
+        .await)
+        .is_none()
+    {
+        simulation.record_error(format!(
+            "accounts were not created and found within {HEALING_TIMEOUT:?}"
+        ));
+    }
 }
 
 /// Cancels the drains whose cancellation failed during a fault. They may leave too few machines.
@@ -180,9 +190,13 @@ pub(super) fn list_degraded_groups(cluster: &Cluster) -> Vec<GroupId> {
             })
     };
     let groups = plan.list_regions().map(|region| GroupId(region.0));
+    let shard_count = list_cores(cluster).map(|core| core.get_cluster_view().shards.len());
+    let shards =
+        (0..shard_count.max().unwrap_or(0) as u32).filter_map(|id| ShardId(id).find_group());
     [GroupId::DIRECTORY]
         .into_iter()
         .chain(groups)
+        .chain(shards)
         .filter(|&group| !is_healthy(group))
         .collect()
 }

@@ -1,5 +1,6 @@
 //! The clients, operators and fault injectors around a simulated cluster.
 
+mod accounts;
 mod actions;
 mod audits;
 mod creation;
