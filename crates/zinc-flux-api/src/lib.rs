@@ -14,6 +14,7 @@ mod problem;
 mod read;
 mod registry;
 mod status;
+mod stream;
 
 pub use admin::*;
 pub use audit::*;
@@ -25,4 +26,5 @@ pub use problem::*;
 pub use read::*;
 pub use registry::*;
 pub use status::*;
+pub use stream::*;
 pub use zinc_flux_ledger::CommandKey;

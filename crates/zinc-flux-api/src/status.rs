@@ -224,9 +224,12 @@ pub struct RegionList {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RouteTable {
     /// The HTTP URL of each node, by node ID.
+    #[schema(value_type = BTreeMap<String, String>)]
     pub node_urls: BTreeMap<u32, String>,
     /// The intended leader of each region, indexed by region ID.
     pub leaders: Vec<Option<u32>>,
+    /// The intended replicas of each region, leader first, indexed by region ID.
+    pub replicas: Vec<Vec<u32>>,
 }
 
 /// The result of a readiness or restart check.

@@ -18,10 +18,10 @@ pub struct ClientConfig {
     pub routes_to_leaders: bool,
     /// The time after which a request is no longer retried. The default is 30 s.
     pub retry_timeout: Duration,
-    /// The time after which an unanswered command is sent to another node. The default is 2 s.
+    /// The longest silence of a region before its commands are also sent to another node. The usual
+    /// one is three times its reply time, and at least 100 ms. The default is 2 s.
     pub command_attempt_timeout: Duration,
-    /// The shortest time between two batches to one region. The default is 2 ms. It is 4 times
-    /// as long while one batch is unanswered, and doubles with each further one, up to 128 times.
+    /// The shortest time between two writes to one node. The default is zero.
     pub batch_interval: Duration,
     /// Further commands fail with [`ClientError::QueueFull`](crate::ClientError::QueueFull) until
     /// earlier ones are answered. The default is 65,536.
@@ -41,7 +41,7 @@ impl ClientConfig {
             routes_to_leaders: true,
             retry_timeout: Duration::from_secs(30),
             command_attempt_timeout: Duration::from_secs(2),
-            batch_interval: Duration::from_millis(2),
+            batch_interval: Duration::ZERO,
             max_pending_command_count: 65_536,
         }
     }

@@ -1,13 +1,16 @@
 //! An asynchronous HTTP client for Zinc Flux. It needs a Tokio runtime.
 //!
-//! The client creates idempotency keys, routes to region leaders, batches concurrent commands and
+//! The client creates idempotency keys, routes to region leaders, streams concurrent commands and
 //! retries with the same key, so that a command takes effect at most once.
 //! Start with [`Client::new`] and [`Client::execute_operations`].
 
 mod admin;
 mod commands;
 mod config;
+mod connection;
+mod dispatcher;
 mod error;
+mod pool;
 mod reads;
 mod routes;
 mod status;
@@ -22,18 +25,18 @@ pub use reads::ChangeStream;
 pub use status::NodeReachability;
 pub use zinc_flux_api as api;
 
-/// A client of one cluster. Clones share connections, routes and batches.
+/// A client of one cluster. Clones share connections and routes.
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<transport::Transport>,
-    command_queues: Arc<commands::CommandQueues>,
+    command_queue: Arc<commands::CommandQueue>,
 }
 
 impl Client {
     /// Validates `config`. It connects at the first request.
     pub fn new(config: ClientConfig) -> Result<Self, ClientError> {
         Ok(Self {
-            command_queues: Arc::new(commands::CommandQueues::new(&config)),
+            command_queue: Arc::new(commands::CommandQueue::new(&config)),
             transport: Arc::new(transport::Transport::new(config)?),
         })
     }

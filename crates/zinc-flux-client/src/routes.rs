@@ -24,6 +24,8 @@ pub(crate) struct Routes {
     /// The index in `configured_urls` of the node for requests without a usable route.
     default_index: usize,
     leaders: HashMap<u32, LeaderRoute>,
+    /// The intended replicas, by region ID.
+    replicas: Vec<Vec<NodeUrl>>,
 }
 
 struct LeaderRoute {
@@ -45,6 +47,7 @@ impl Routes {
                 .collect::<Result<_, _>>()?,
             default_index: fastrand::usize(..urls.len()),
             leaders: HashMap::new(),
+            replicas: Vec::new(),
         })
     }
 
@@ -77,6 +80,29 @@ impl Routes {
         }
     }
 
+    /// Returns the node to try for `region` after the one at `failed_url` and `failure_count`
+    /// earlier ones. The replicas come first, in turn, because they learn of a new leader first
+    /// and a majority of them is on its side of any partition.
+    pub fn choose_alternative(
+        &self,
+        region: u32,
+        failed_url: &NodeUrl,
+        failure_count: u32,
+    ) -> NodeUrl {
+        let replicas = (self.replicas.get(region as usize)).map_or(&[][..], Vec::as_slice);
+        let turn = failure_count as usize % (replicas.len() + 1);
+        if replicas.len() > 1 && turn < replicas.len() {
+            let index = replicas.iter().position(|url| url == failed_url);
+            return replicas[index.map_or(turn, |index| index + 1) % replicas.len()].clone();
+        }
+        let others: Vec<_> = self
+            .configured_urls
+            .iter()
+            .filter(|&url| url != failed_url)
+            .collect();
+        fastrand::choice(others).unwrap_or(failed_url).clone()
+    }
+
     /// Sends requests without a usable route to `url`.
     pub fn set_default_node(&mut self, url: NodeUrl) {
         let index = self.configured_urls.iter().position(|other| *other == url);
@@ -104,6 +130,16 @@ impl Routes {
     }
 
     pub fn apply_table(&mut self, table: &RouteTable) {
+        let urls: HashMap<u32, NodeUrl> = (table.node_urls.iter())
+            .filter_map(|(&node, url)| Some((node, parse_node_url(url).ok()?)))
+            .collect();
+        let list_urls = |nodes: &Vec<u32>| {
+            nodes
+                .iter()
+                .filter_map(|node| urls.get(node).cloned())
+                .collect()
+        };
+        self.replicas = table.replicas.iter().map(list_urls).collect();
         for (region, leader) in (0..).zip(&table.leaders) {
             if let Some(url) = leader.and_then(|node| table.node_urls.get(&node)) {
                 self.set_leader(region, url);

@@ -3,22 +3,23 @@
 //! Invariant: every request of the API is idempotent, so any of them may be sent again.
 
 use std::error::Error;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HeaderMap, HeaderValue, UPGRADE};
 use reqwest::{Certificate, Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zinc_flux_api::{LEADER_HEADER, Problem};
+use tokio::time::Instant;
+use zinc_flux_api::LEADER_HEADER;
 
 use crate::routes::{NodeUrl, Routes};
 use crate::{ClientConfig, ClientError};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Shorter than the server's idle timeout, so that the client closes idle connections first.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than the server's timeout for an ordinary request.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(7);
 /// Longer than the server's timeout for audits, repairs and snapshots.
@@ -42,6 +43,7 @@ pub(crate) struct ApiRequest {
     attempt_timeout: Duration,
     /// Whether `attempt_timeout` ends at the response headers.
     is_streamed: bool,
+    upgrade_protocol: Option<&'static str>,
 }
 
 impl ApiRequest {
@@ -53,6 +55,7 @@ impl ApiRequest {
             region: None,
             attempt_timeout: ATTEMPT_TIMEOUT,
             is_streamed: false,
+            upgrade_protocol: None,
         }
     }
 
@@ -78,6 +81,13 @@ impl ApiRequest {
         Self {
             is_streamed: true,
             ..self
+        }
+    }
+
+    pub fn with_upgrade(self, protocol: &'static str) -> Self {
+        Self {
+            upgrade_protocol: Some(protocol),
+            ..self.with_streamed_response()
         }
     }
 
@@ -161,18 +171,50 @@ impl Transport {
         if status.is_server_error() {
             self.routes.lock().record_failure(&url, region);
         }
-        Err(
-            match decode_json::<Box<Problem>>(&self.read_body(&url, response).await?) {
-                Ok(problem) => ClientError::Problem(problem),
-                Err(_) if status.is_server_error() => ClientError::Transport {
-                    url: url.to_string(),
-                    cause: format!("HTTP {status}"),
-                },
-                Err(_) => ClientError::MalformedResponse(format!(
-                    "HTTP {status} from {url} has no problem document"
-                )),
+        Err(self.read_error(&url, response).await)
+    }
+
+    /// Returns the error that an unsuccessful `response` states.
+    pub async fn read_error(&self, url: &NodeUrl, response: Response) -> ClientError {
+        let status = response.status();
+        match self
+            .read_body(url, response)
+            .await
+            .map(|body| decode_json(&body))
+        {
+            Err(error) => error,
+            Ok(Ok(problem)) => ClientError::Problem(problem),
+            Ok(Err(_)) if status.is_server_error() => ClientError::Transport {
+                url: url.to_string(),
+                cause: format!("HTTP {status}"),
             },
-        )
+            Ok(Err(_)) => ClientError::MalformedResponse(format!(
+                "HTTP {status} from {url} has no problem document"
+            )),
+        }
+    }
+
+    /// Sends `request` once, to the node at `url`, and returns the body of a successful response.
+    pub async fn fetch_bytes_from(
+        &self,
+        url: &NodeUrl,
+        request: &ApiRequest,
+    ) -> Result<Bytes, ClientError> {
+        let response = (self.send_unmonitored(url, request).await)
+            .map_err(|error| create_transport_error(url, &*error))?;
+        if !response.status().is_success() {
+            return Err(self.read_error(url, response).await);
+        }
+        self.read_body(url, response).await
+    }
+
+    pub async fn refresh_routes(&self) -> Result<(), ClientError> {
+        if self.config.routes_to_leaders {
+            let request = ApiRequest::new(Method::GET, "/v1/routes").with_timeout(CONNECT_TIMEOUT);
+            let table = decode_json(&self.fetch_bytes_once(&request).await?)?;
+            self.routes.lock().apply_table(&table);
+        }
+        Ok(())
     }
 
     async fn send_request(&self, url: &str, request: &ApiRequest) -> Result<Response, BoxedError> {
@@ -217,6 +259,11 @@ impl Transport {
             .request(request.method.clone(), format!("{url}{}", request.path));
         if !request.is_streamed {
             builder = builder.timeout(request.attempt_timeout);
+        }
+        if let Some(protocol) = request.upgrade_protocol {
+            builder = builder
+                .header(CONNECTION, "upgrade")
+                .header(UPGRADE, protocol);
         }
         if let Some((content_type, body)) = &request.body {
             builder = builder
@@ -263,10 +310,14 @@ impl Transport {
         error: &dyn Error,
     ) -> ClientError {
         self.routes.lock().record_failure(url, region);
-        ClientError::Transport {
-            url: url.to_string(),
-            cause: describe_root_cause(error),
-        }
+        create_transport_error(url, error)
+    }
+}
+
+pub(crate) fn create_transport_error(url: &str, error: &dyn Error) -> ClientError {
+    ClientError::Transport {
+        url: url.to_owned(),
+        cause: describe_root_cause(error),
     }
 }
 
@@ -284,6 +335,12 @@ impl Backoff {
             retry_timeout,
             delay: INITIAL_BACKOFF,
         }
+    }
+
+    /// Returns the time after which no attempt starts.
+    pub fn get_deadline(&self) -> Instant {
+        const MAX_TIMEOUT: Duration = Duration::from_hours(24 * 365);
+        self.start_time + self.retry_timeout.min(MAX_TIMEOUT)
     }
 
     /// Waits until the next attempt is due, or returns `error` if there is to be none.

@@ -7,6 +7,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication};
 
 use crate::clocks::PeerClocks;
+use crate::command_traffic::CommandTraffic;
 use crate::config::{CoreConfig, Now};
 use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub(crate) config: CoreConfig,
     pub(crate) now: Now,
     pub(crate) peer_clocks: PeerClocks,
+    pub(crate) command_traffic: CommandTraffic,
     pub(crate) random: fastrand::Rng,
     pub(crate) replication: Replication,
     pub(crate) routes: RouteTable,

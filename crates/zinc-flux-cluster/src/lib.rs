@@ -5,6 +5,7 @@
 //! and in the deterministic simulator.
 
 mod clocks;
+mod command_traffic;
 mod config;
 mod context;
 pub mod control;

@@ -7,7 +7,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, LockResult, MutexGuard};
+use std::sync::{Arc, Condvar, LockResult, MutexGuard, OnceLock, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -24,6 +24,14 @@ const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
 type StateGuard<'a> = MutexGuard<'a, DriverState>;
+
+/// Connections that the node serves when it is awake anyway. It calls them without its lock.
+pub(crate) trait RequestSource: Send + Sync {
+    /// Called before a tick. Returns whether it has submitted requests, which await processing.
+    fn submit_requests(&self) -> bool;
+    /// Called after a group of response callbacks.
+    fn flush_responses(&self);
+}
 
 /// Which events an I/O thread receives.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +90,7 @@ pub struct IoMetrics {
 
 pub(crate) struct Driver {
     pub clock: Arc<dyn Clock>,
+    pub request_source: OnceLock<Weak<dyn RequestSource>>,
     poller: Poller,
     /// The I/O threads acquire it in order.
     state: TurnstileMutex<DriverState>,
@@ -127,9 +136,29 @@ impl Driver {
         };
         Self {
             clock,
+            request_source: OnceLock::new(),
             poller,
             state: TurnstileMutex::new(state),
             state_changed: Condvar::new(),
+        }
+    }
+
+    pub fn get_request_source(&self) -> Option<Arc<dyn RequestSource>> {
+        self.request_source.get()?.upgrade()
+    }
+
+    /// Runs each callback. A callback's panic is the host's defect and does not stop the node.
+    fn run_callbacks(&self, responses: Vec<(ResponseCallback, RequestResult)>) {
+        if responses.is_empty() {
+            return;
+        }
+        for (callback, result) in responses {
+            if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
+                tracing::error!("a response callback panicked");
+            }
+        }
+        if let Some(source) = self.get_request_source() {
+            source.flush_responses();
         }
     }
 
@@ -214,7 +243,7 @@ impl Driver {
         if let Err(error) = result {
             self.stop_node(&mut self.lock_state(), Err(error.into()));
         }
-        run_callbacks(responses);
+        self.run_callbacks(responses);
     }
 
     /// Like `process_host_input`, but always leaves the processing to an I/O thread.
@@ -283,10 +312,11 @@ impl Driver {
             tracing::error!(%error, "cannot enable the standby I/O thread");
         }
         self.wake_io_thread();
-        run_callbacks(
+        self.run_callbacks(
             callbacks
                 .into_values()
-                .map(|callback| (callback, Err(RequestError::Timeout))),
+                .map(|callback| (callback, Err(RequestError::Timeout)))
+                .collect(),
         );
     }
 
@@ -316,7 +346,7 @@ impl Driver {
                 .and_then(|batch| Some((state.writer.take()?, batch)));
 
             drop(state);
-            run_callbacks(responses);
+            self.run_callbacks(responses);
             match (write, role) {
                 (Some((writer, batch)), IoRole::Primary) => {
                     self.poller.enable_standby()?;
@@ -438,14 +468,5 @@ fn deliver_transport_event(core: &mut NodeCore, now: Now, event: TransportEvent)
         TransportEvent::Activity(peer_id) => core.handle_peer_activity(now, peer_id),
         TransportEvent::Removal(version) => core.handle_removal_notice(version),
         TransportEvent::Disconnected(peer_id) => core.handle_peer_disconnected(now, peer_id),
-    }
-}
-
-/// Runs each callback. A callback's panic is the host's defect and does not stop the node.
-fn run_callbacks(responses: impl IntoIterator<Item = (ResponseCallback, RequestResult)>) {
-    for (callback, result) in responses {
-        if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
-            tracing::error!("a response callback panicked");
-        }
     }
 }

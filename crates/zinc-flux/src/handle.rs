@@ -156,25 +156,25 @@ impl NodeHandle {
         request: Request,
         callback: impl FnOnce(RequestResult) + Send + 'static,
     ) {
-        self.enqueue_request(FlushMode::Immediate, request, Box::new(callback));
+        self.enqueue_requests(FlushMode::Immediate, [(request, Box::new(callback) as _)]);
     }
 
-    pub(crate) fn enqueue_request(
+    pub(crate) fn enqueue_requests(
         &self,
         flush_mode: FlushMode,
-        request: Request,
-        callback: ResponseCallback,
+        requests: impl IntoIterator<Item = (Request, ResponseCallback)>,
     ) {
-        let mut callback = Some(callback);
+        let mut requests = requests.into_iter();
         self.apply_input(flush_mode, |state, now| {
-            let request_id = state.core.submit_request(now, request);
-            state
-                .callbacks
-                .extend(callback.take().map(|callback| (request_id, callback)));
+            for (request, callback) in &mut requests {
+                let request_id = state.core.submit_request(now, request);
+                state.callbacks.insert(request_id, callback);
+            }
+            if flush_mode == FlushMode::Deferred {
+                state.core.dispatch_commands();
+            }
         });
-        if let Some(callback) = callback {
-            callback(Err(RequestError::Timeout));
-        }
+        requests.for_each(|(_, callback)| callback(Err(RequestError::Timeout)));
     }
 
     /// Submits `request` and awaits its result. It works with any executor.

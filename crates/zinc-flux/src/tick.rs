@@ -52,11 +52,17 @@ impl Tick {
         region: RegionId,
         batch: Weak<()>,
     ) -> Result<Self, TickError> {
+        let source = node.get_driver().get_request_source();
+        let has_requests = source.is_some_and(|source| source.submit_requests());
         let (checkout, now) = node
             .apply_input(FlushMode::Deferred, |state, now| {
                 (state.core.check_out_region(now, region), now)
             })
             .ok_or(TickError::NotLeader { region })?;
+        if has_requests && checkout.is_err() {
+            // No commit follows that would process them.
+            node.get_driver().wake_io_thread();
+        }
         let region_tick = Some(checkout?.begin_tick());
         Ok(Self {
             node: node.clone(),
@@ -174,7 +180,7 @@ impl Batch {
         callback: impl FnOnce(RequestResult) + Send + 'static,
     ) {
         self.node
-            .enqueue_request(FlushMode::Deferred, request, Box::new(callback));
+            .enqueue_requests(FlushMode::Deferred, [(request, Box::new(callback) as _)]);
     }
 }
 

@@ -35,6 +35,16 @@ impl NodeCore {
         }
     }
 
+    /// Queues the submitted commands at their regions, so that ticks which begin before the next
+    /// [`process`](Self::process) include them.
+    pub fn dispatch_commands(&mut self) {
+        while self.fatal_error.is_none()
+            && let Some(inbound) = self.context.inbound_requests.poll_commands()
+        {
+            self.fatal_error = self.dispatch_request(inbound).err();
+        }
+    }
+
     fn dispatch_group_events(&mut self) -> Result<bool, FatalError> {
         let groups = self.context.replication.list_committed_groups();
         self.regions

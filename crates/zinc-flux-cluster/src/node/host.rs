@@ -115,6 +115,12 @@ impl NodeCore {
         context.send_request_as(Requester::Driver, destination, request.into(), timeout)
     }
 
+    /// Returns whether commands to fast regions currently wait for their ticks. A driver then loses
+    /// nothing by submitting them just before a tick.
+    pub fn is_batching_commands(&self) -> bool {
+        (self.context.command_traffic).is_busy(self.context.now.monotonic)
+    }
+
     /// Removes the next outcome of a submitted request.
     pub fn poll_response(&mut self) -> Option<(RequestId, RequestResult)> {
         self.responses.pop_front()

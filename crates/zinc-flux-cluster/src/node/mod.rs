@@ -66,6 +66,7 @@ impl NodeCore {
             config,
             now,
             peer_clocks: Default::default(),
+            command_traffic: Default::default(),
             random,
             routes: Default::default(),
             inbound_requests: Default::default(),

@@ -49,6 +49,13 @@ impl InboundRequests {
         self.queue.pop_front()
     }
 
+    /// Removes the next request if it carries commands.
+    pub(crate) fn poll_commands(&mut self) -> Option<InboundRequest> {
+        self.queue.pop_front_if(|inbound| {
+            matches!(&inbound.request, AnyRequest::Region(_, request) if request.estimate_command_bytes() > 0)
+        })
+    }
+
     fn cache_response(&mut self, reply_to: ReplyTo, result: RequestResult) {
         if self.cache_order.len() == MAX_CACHED_RESPONSE_COUNT
             && let Some(oldest) = self.cache_order.pop_front()

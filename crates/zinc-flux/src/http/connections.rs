@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
+
+use super::session::Session;
 
 pub(super) struct ConnectionTable {
     permits: Arc<Semaphore>,
@@ -23,9 +25,19 @@ pub(super) struct ConnectionTable {
 pub(super) struct Connection {
     table: Arc<ConnectionTable>,
     id: u64,
+    /// The caller whose request has turned the connection into a command stream.
+    stream_session: Arc<OnceLock<Session>>,
 }
 
 impl Connection {
+    pub fn request_upgrade(&self, session: Session) {
+        self.stream_session.get_or_init(|| session);
+    }
+
+    pub fn get_stream_session(&self) -> Option<Session> {
+        self.stream_session.get().cloned()
+    }
+
     pub fn exempt_from_eviction(&self) {
         self.table.lock_unauthenticated().remove(&self.id);
     }
@@ -73,6 +85,7 @@ impl ConnectionTable {
         let connection = Connection {
             table: self.clone(),
             id,
+            stream_session: Arc::default(),
         };
         let future = serve_connection(connection.clone());
         let mut unauthenticated = self.lock_unauthenticated();

@@ -1,8 +1,8 @@
 //! The HTTP API. Each endpoint translates JSON to one [`Request`](crate::Request), which the node
 //! forwards to whichever node serves it.
 //!
-//! Invariant: clients never delay a tick or grow memory without bound. The server has its own
-//! thread, encodes and decodes outside the node's lock, and refuses work beyond [`HttpLimits`].
+//! Invariant: clients never block a tick or grow memory without bound. The server has its own
+//! threads, encodes and decodes outside the node's lock, and refuses work beyond [`HttpLimits`].
 
 mod admission;
 mod connections;
@@ -15,6 +15,7 @@ mod registry;
 mod router;
 mod server;
 mod session;
+mod stream;
 
 pub use limits::HttpLimits;
 pub(crate) use server::HttpServer;

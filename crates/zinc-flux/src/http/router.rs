@@ -88,6 +88,7 @@ fn list_command_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(commands::execute_command))
         .routes(routes!(commands::execute_batch))
+        .routes(routes!(commands::open_stream))
         .routes(routes!(commands::get_routes))
 }
 

@@ -1,4 +1,4 @@
-//! The server's thread, listener and connections.
+//! The server's threads, listener and connections.
 //!
 //! Invariant: a listener on an address other than loopback speaks only TLS.
 
@@ -16,14 +16,15 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, ConnectionTable};
 use super::router::build_router;
-use super::session::ServerState;
+use super::session::{ServerState, Session};
+use super::stream::{ClientSocket, CommandStreams};
 use crate::NodeHandle;
 
 /// The size of a connection's read and write buffers, and the limit on a request's headers.
@@ -35,8 +36,9 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A running server. Dropping it closes the listener and every connection.
 pub(crate) struct HttpServer {
-    stop_sender: Option<oneshot::Sender<()>>,
-    thread: Option<JoinHandle<()>>,
+    runtime: Option<Runtime>,
+    streams: Arc<CommandStreams>,
+    stream_thread: Option<JoinHandle<()>>,
 }
 
 impl HttpServer {
@@ -70,35 +72,38 @@ impl HttpServer {
             TcpListener::from_std(listener)?
         };
         let server = Arc::new(ServerState::new(node, &config));
+        let streams = Arc::new(CommandStreams::new(
+            server.clone(),
+            runtime.handle().clone(),
+        )?);
+        let source = Arc::downgrade(&streams);
+        (server.node.get_driver().request_source).get_or_init(|| source);
         let acceptor = Acceptor {
             router: build_router(&server),
             server,
+            streams: streams.clone(),
             uses_tls: config.url.starts_with("https:") || !config.listen_address.ip().is_loopback(),
         };
         runtime.spawn(acceptor.accept_connections(listener));
-        let (stop_sender, stop_receiver) = oneshot::channel();
-        let thread = thread::Builder::new()
-            .name("flux-http".into())
-            .spawn(move || {
-                // Dropping the sender is the signal.
-                let _ = runtime.block_on(stop_receiver);
-            })?;
+        let reader = streams.clone();
+        let builder = thread::Builder::new().name("flux-stream".into());
         Ok(Self {
-            stop_sender: Some(stop_sender),
-            thread: Some(thread),
+            stream_thread: Some(builder.spawn(move || reader.run_reader())?),
+            runtime: Some(runtime),
+            streams,
         })
     }
 }
 
 impl Drop for HttpServer {
     fn drop(&mut self) {
-        self.stop_sender = None;
-        if self
-            .thread
-            .take()
-            .is_some_and(|thread| thread.join().is_err())
-        {
-            tracing::error!("the HTTP thread panicked");
+        // A runtime cannot be dropped inside the host's own runtime.
+        thread::scope(|scope| drop(scope.spawn(|| self.runtime = None)));
+        if let Some(thread) = self.stream_thread.take() {
+            self.streams.stop_reading(thread.thread());
+            if thread.join().is_err() {
+                tracing::error!("the thread of the command streams panicked");
+            }
         }
     }
 }
@@ -106,6 +111,7 @@ impl Drop for HttpServer {
 #[derive(Clone)]
 struct Acceptor {
     server: Arc<ServerState>,
+    streams: Arc<CommandStreams>,
     router: Router,
     uses_tls: bool,
 }
@@ -145,29 +151,40 @@ impl Acceptor {
         // stream longer than the system's 15 minutes of retransmissions.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(io_timeout))?;
-        let mut stream = TimeoutWriter::new(stream);
+        let mut tcp = stream;
+        let mut stream = TimeoutWriter::new(&mut tcp);
         stream.set_timeout(Some(io_timeout));
         let stream = Box::pin(stream);
-        if !self.uses_tls {
-            return self.serve_requests(stream, connection).await;
+        let (upgrade, tls) = if self.uses_tls {
+            let config = self.server.node.get_https_config();
+            let config = config.ok_or_else(|| io::Error::other("HTTPS requires a [tls] table"))?;
+            let mut stream =
+                timeout(io_timeout, TlsAcceptor::from(config).accept(stream)).await??;
+            let upgrade = self.serve_requests(&mut stream, connection).await?;
+            (upgrade, Some(stream.into_inner().1))
+        } else {
+            (self.serve_requests(stream, connection).await?, None)
+        };
+        if let Some((session, mut input)) = upgrade {
+            let socket = ClientSocket::new(tcp, tls, &mut input)?;
+            self.streams.serve_stream(session, socket, input).await;
         }
-        let config = self.server.node.get_https_config();
-        let config = config.ok_or_else(|| io::Error::other("HTTPS requires a [tls] table"))?;
-        let stream = timeout(io_timeout, TlsAcceptor::from(config).accept(stream)).await??;
-        self.serve_requests(stream, connection).await
+        Ok(())
     }
 
+    /// If the last request has upgraded the connection to a command stream, returns its caller and
+    /// the input that followed it.
     async fn serve_requests(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: Connection,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<(Session, Vec<u8>)>> {
         let router = TowerToHyperService::new(self.router.clone());
-        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+        let service = service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
             router.call(request)
         });
-        http1::Builder::new()
+        let mut http = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(self.server.limits.get_io_timeout())
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
@@ -175,15 +192,18 @@ impl Acceptor {
             .max_header_size(MAX_CONNECTION_BUFFER_BYTES)
             // Otherwise hyper may copy a body, which would release its quota before it is sent.
             .writev(true)
-            .serve_connection(TokioIo::new(&mut stream), service)
-            .await
-            .map_err(io::Error::other)?;
+            .serve_connection(TokioIo::new(&mut stream), service);
+        (&mut http).await.map_err(io::Error::other)?;
+        let input = http.into_parts().read_buf;
+        if let Some(session) = connection.get_stream_session() {
+            return Ok(Some((session, input.into())));
+        }
         // Closing with unread input resets the connection, and the client would lose a refusal.
         timeout(
             LINGER_TIMEOUT,
             tokio::io::copy(&mut stream, &mut tokio::io::sink()),
         )
         .await??;
-        Ok(())
+        Ok(None)
     }
 }

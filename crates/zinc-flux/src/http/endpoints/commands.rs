@@ -5,21 +5,23 @@
 use std::collections::BTreeMap;
 
 use axum::extract::Path;
+use axum::http::header::{CONNECTION, UPGRADE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use futures_util::future::join_all;
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT};
 use zinc_flux_api::{
-    self as api, BatchRequest, BatchResponse, BatchResult, CommandRequest, CommandResult,
-    LEADER_HEADER, RouteTable, Scope,
+    self as api, BatchRequest, BatchResponse, BatchResult, COMMAND_STREAM_PROTOCOL, CommandRequest,
+    CommandResult, LEADER_HEADER, RouteTable, Scope, StreamReply,
 };
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{
     Command, CommandKey, CommandOutcome, CommandReply, OperationOutput, Refusal,
 };
 
-use super::{ApiError, ApiResult, JsonBody, Registry, Session, expect_response};
+use super::{ApiError, ApiResult, JsonBody, Registry, Session, encode_nodes, expect_response};
+use crate::http::connections::Connection;
 use crate::http::operations::decode_operation;
 
 const _: () = assert!(MAX_BATCH_COMMAND_COUNT <= zinc_flux_cluster::MAX_BATCH_COMMAND_COUNT);
@@ -103,6 +105,34 @@ pub async fn execute_batch(
     ))
 }
 
+/// Upgrades the connection to a command stream, which needs `Upgrade: zinc-flux-commands`.
+///
+/// After status 101, send one `Command` per line. Each line from the node is a `StreamReply`.
+#[utoipa::path(get, path = "/v1/commands/stream",
+    responses((status = SWITCHING_PROTOCOLS, body = StreamReply, content_type = "application/x-ndjson")))]
+pub async fn open_stream(
+    Extension(session): Extension<Session>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
+    let mut protocols = headers.get_all(UPGRADE).into_iter();
+    let status = if protocols.any(|protocol| protocol == COMMAND_STREAM_PROTOCOL) {
+        connection.request_upgrade(session);
+        Ok(StatusCode::SWITCHING_PROTOCOLS)
+    } else {
+        let detail = format!("the header `Upgrade: {COMMAND_STREAM_PROTOCOL}` is required");
+        Err(ApiError::new(
+            StatusCode::UPGRADE_REQUIRED,
+            "upgrade_required",
+            detail,
+        ))
+    };
+    (
+        [(CONNECTION, "upgrade"), (UPGRADE, COMMAND_STREAM_PROTOCOL)],
+        status,
+    )
+}
+
 /// Returns the node to which each region's commands are best sent. It needs no directory.
 #[utoipa::path(get, path = "/v1/routes", responses((status = OK, body = RouteTable)))]
 pub async fn get_routes(Extension(session): Extension<Session>) -> Json<RouteTable> {
@@ -116,6 +146,9 @@ pub async fn get_routes(Extension(session): Extension<Session>) -> Json<RouteTab
             .regions
             .iter()
             .map(|region| region.nodes.first().map(|node| node.0))
+            .collect(),
+        replicas: (view.regions.iter())
+            .map(|region| encode_nodes(&region.nodes))
             .collect(),
     })
 }
@@ -146,7 +179,7 @@ fn create_leader_header(
 }
 
 /// Returns exactly one result per command, or one error for all of them.
-async fn execute_in_region(
+pub(in crate::http) async fn execute_in_region(
     mut session: Session,
     region: u32,
     commands: &[&api::Command],
@@ -193,7 +226,10 @@ fn decode_commands(
     (valid_commands, errors)
 }
 
-fn decode_command(session: &Session, command: &api::Command) -> ApiResult<Command> {
+pub(in crate::http) fn decode_command(
+    session: &Session,
+    command: &api::Command,
+) -> ApiResult<Command> {
     let mut operations = Vec::with_capacity(command.operations.len());
     for operation in &command.operations {
         if matches!(
@@ -213,7 +249,10 @@ fn decode_command(session: &Session, command: &api::Command) -> ApiResult<Comman
     Ok(command)
 }
 
-fn encode_reply(registry: Registry<'_>, reply: CommandReply) -> ApiResult<CommandResult> {
+pub(in crate::http) fn encode_reply(
+    registry: Registry<'_>,
+    reply: CommandReply,
+) -> ApiResult<CommandResult> {
     match reply.outcome {
         CommandOutcome::Applied { outputs } => Ok(CommandResult {
             tick: reply.tick,

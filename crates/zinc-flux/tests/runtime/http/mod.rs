@@ -6,6 +6,7 @@ mod commands;
 mod large_snapshots;
 mod limits;
 mod reads;
+mod stream;
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,243 @@
+//! Carries commands to one node: on a command stream, or in batches if a proxy refuses the upgrade.
+//!
+//! Invariant: commands are numbered in the order in which they are passed in, and every one gets a
+//! result unless the connection reports that it is closed.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::{Method, StatusCode, Upgraded};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::task::JoinSet;
+use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT, MAX_BODY_BYTES};
+use zinc_flux_api::{
+    BatchResponse, BatchResult, COMMAND_STREAM_PATH, COMMAND_STREAM_PROTOCOL, CommandResult,
+    LeaderHint, StreamReply,
+};
+
+use crate::ClientError;
+use crate::routes::NodeUrl;
+use crate::transport::{ApiRequest, Transport, create_transport_error, decode_json};
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
+const BODY_PREFIX: &[u8] = br#"{"commands":["#;
+const BODY_SUFFIX: &[u8] = b"]}";
+/// The JSON of one command, so that it fits in a batch.
+pub(crate) const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - BODY_PREFIX.len() - BODY_SUFFIX.len();
+/// Each unanswered batch occupies a connection, so batches are sent at most this often.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(crate) type AttemptResult = Result<CommandResult, ClientError>;
+
+pub(crate) struct EncodedCommand {
+    pub region: u32,
+    pub get_count: usize,
+    pub json: Vec<u8>,
+}
+
+/// A command, or `None` for a ping, which the node answers at once.
+pub(crate) type Line = Option<Arc<EncodedCommand>>;
+
+pub(crate) enum ConnectionEvent {
+    /// The node has answered the upgrade or a ping.
+    Alive,
+    Results(Vec<u64>, AttemptResult),
+    Leader(LeaderHint),
+    Closed(ClientError),
+}
+
+/// The end of a connection that its task holds.
+pub(crate) struct Connection {
+    pub id: u64,
+    pub url: NodeUrl,
+    pub transport: Arc<Transport>,
+    pub events: UnboundedSender<(u64, ConnectionEvent)>,
+}
+
+impl Connection {
+    pub async fn run_connection(self, lines: UnboundedReceiver<Vec<Line>>) {
+        let connection = Arc::new(self);
+        let Err(error) = connection.serve_lines(lines).await;
+        connection.send_event(ConnectionEvent::Closed(error));
+    }
+
+    fn send_event(&self, event: ConnectionEvent) {
+        // The dispatcher aborts this task when it ends.
+        let _ = self.events.send((self.id, event));
+    }
+
+    /// Returns `None` if something between the client and the node does not support the upgrade.
+    async fn open_stream(&self) -> Result<Option<Upgraded>, ClientError> {
+        let request =
+            ApiRequest::new(Method::GET, COMMAND_STREAM_PATH).with_upgrade(COMMAND_STREAM_PROTOCOL);
+        let response = (self.transport.send_unmonitored(&self.url, &request).await)
+            .map_err(|error| create_transport_error(&self.url, &*error))?;
+        match response.status() {
+            StatusCode::SWITCHING_PROTOCOLS => (response.upgrade().await.map(Some))
+                .map_err(|error| create_transport_error(&self.url, &error)),
+            status
+                if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
+                    || matches!(status.as_u16(), 401 | 403 | 408 | 429) =>
+            {
+                Err(self.transport.read_error(&self.url, response).await)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn serve_lines(
+        self: &Arc<Self>,
+        lines: UnboundedReceiver<Vec<Line>>,
+    ) -> Result<Infallible, ClientError> {
+        let stream = self.open_stream().await?;
+        self.send_event(ConnectionEvent::Alive);
+        let Some(stream) = stream else {
+            return Ok(self.post_batches(lines).await);
+        };
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            result = self.read_replies(reader) => result,
+            result = self.write_lines(writer, lines) => {
+                result.map_err(|error| create_transport_error(&self.url, &error))
+            }
+        }
+    }
+
+    async fn write_lines(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        mut lines: UnboundedReceiver<Vec<Line>>,
+    ) -> std::io::Result<Infallible> {
+        let batch_interval = self.transport.config.batch_interval;
+        loop {
+            let mut bytes = Vec::new();
+            for line in receive_lines(&mut lines).await {
+                bytes.extend_from_slice(line.as_ref().map_or(&[], |command| &command.json));
+                bytes.push(b'\n');
+            }
+            writer.write_all(&bytes).await?;
+            writer.flush().await?;
+            if !batch_interval.is_zero() {
+                tokio::time::sleep(batch_interval).await;
+            }
+        }
+    }
+
+    async fn read_replies(
+        &self,
+        reader: impl AsyncRead + Unpin,
+    ) -> Result<Infallible, ClientError> {
+        let (mut reader, mut line) = (
+            BufReader::with_capacity(READ_BUFFER_BYTES, reader),
+            Vec::new(),
+        );
+        loop {
+            line.clear();
+            (reader.read_until(b'\n', &mut line).await)
+                .map_err(|error| create_transport_error(&self.url, &error))?;
+            if line.last() != Some(&b'\n') {
+                let error = std::io::Error::other("the node closed the command stream");
+                return Err(create_transport_error(&self.url, &error));
+            }
+            let reply: StreamReply = decode_json(&line)?;
+            self.send_event(match (reply.applied, reply.problem, reply.leader) {
+                (Some(result), ..) => ConnectionEvent::Results(reply.indexes, Ok(result)),
+                (_, Some(problem), _) => {
+                    ConnectionEvent::Results(reply.indexes, Err(ClientError::Problem(problem)))
+                }
+                (.., Some(hint)) => ConnectionEvent::Leader(hint),
+                _ => ConnectionEvent::Alive,
+            });
+        }
+    }
+
+    /// A batch holds the commands of one region, so that an unavailable region delays no other.
+    async fn post_batches(self: &Arc<Self>, mut lines: UnboundedReceiver<Vec<Line>>) -> Infallible {
+        let (mut indexes, mut requests) = (0.., JoinSet::new());
+        loop {
+            let mut batches = BTreeMap::<u32, Batch>::new();
+            for line in receive_lines(&mut lines).await {
+                let Some((command, index)) =
+                    line.and_then(|command| Some((command, indexes.next()?)))
+                else {
+                    // Each batch has a timeout of its own.
+                    self.send_event(ConnectionEvent::Alive);
+                    continue;
+                };
+                let batch = batches.entry(command.region).or_default();
+                if !batch.has_capacity(&command) {
+                    requests.spawn(self.clone().post_batch(std::mem::take(batch)));
+                }
+                batch.push_command(index, &command);
+            }
+            for batch in batches.into_values() {
+                requests.spawn(self.clone().post_batch(batch));
+            }
+            tokio::time::sleep(self.transport.config.batch_interval.max(MIN_BATCH_INTERVAL)).await;
+            while requests.try_join_next().is_some() {}
+        }
+    }
+
+    async fn post_batch(self: Arc<Self>, batch: Batch) {
+        let body = [BODY_PREFIX, &batch.elements, BODY_SUFFIX].concat();
+        let request =
+            ApiRequest::new(Method::POST, "/v1/commands").with_body("application/json", body);
+        let response = self.transport.fetch_bytes_from(&self.url, &request).await;
+        let error = match response.and_then(|body| decode_json::<BatchResponse>(&body)) {
+            Ok(BatchResponse { results }) if results.len() == batch.indexes.len() => {
+                for (index, result) in batch.indexes.into_iter().zip(results) {
+                    let result = match result {
+                        BatchResult::Applied(result) => Ok(result),
+                        BatchResult::Problem(problem) => Err(ClientError::Problem(problem)),
+                    };
+                    self.send_event(ConnectionEvent::Results(vec![index], result));
+                }
+                return;
+            }
+            Ok(_) => ClientError::MalformedResponse("the batch lacks some results".into()),
+            Err(error) => error,
+        };
+        self.send_event(ConnectionEvent::Results(batch.indexes, Err(error)));
+    }
+}
+
+/// Waits for at least one line, and returns all that are queued.
+async fn receive_lines(
+    receiver: &mut UnboundedReceiver<Vec<Line>>,
+) -> impl Iterator<Item = Line> + use<> {
+    let mut groups = Vec::new();
+    if receiver.recv_many(&mut groups, usize::MAX).await == 0 {
+        // The dispatcher is about to abort this task.
+        std::future::pending::<()>().await;
+    }
+    groups.into_iter().flatten()
+}
+
+#[derive(Default)]
+struct Batch {
+    /// The commands, separated by commas.
+    elements: Vec<u8>,
+    indexes: Vec<u64>,
+    get_count: usize,
+}
+
+impl Batch {
+    fn has_capacity(&self, command: &EncodedCommand) -> bool {
+        self.indexes.is_empty()
+            || (self.indexes.len() < MAX_BATCH_COMMAND_COUNT
+                && self.get_count + command.get_count <= MAX_BATCH_GET_COUNT
+                && self.elements.len() + command.json.len() < MAX_COMMAND_BYTES)
+    }
+
+    fn push_command(&mut self, index: u64, command: &EncodedCommand) {
+        if !self.indexes.is_empty() {
+            self.elements.push(b',');
+        }
+        self.elements.extend_from_slice(&command.json);
+        self.indexes.push(index);
+        self.get_count += command.get_count;
+    }
+}

@@ -1,0 +1,191 @@
+//! The dispatcher's connections, and what it knows about the health of their nodes.
+//!
+//! Invariant: a silent connection is pinged, and closed only if the ping goes unanswered too, so a
+//! slow commit never loses its reply.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+use crate::connection::{Connection, ConnectionEvent, EncodedCommand, Line};
+use crate::routes::NodeUrl;
+use crate::transport::{CONNECT_TIMEOUT, POOL_IDLE_TIMEOUT, Transport, create_transport_error};
+
+/// A connection with unanswered commands is pinged after this much silence.
+pub(super) const MIN_SILENCE: Duration = Duration::from_millis(100);
+/// A failed node is probed at most this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Stream {
+    url: NodeUrl,
+    sender: UnboundedSender<Vec<Line>>,
+    task: AbortHandle,
+    unsent_lines: Vec<Line>,
+    next_index: u64,
+    /// The dispatcher's ID of each unanswered command, by its number on the connection.
+    command_ids: FxHashMap<u64, u64>,
+    /// The later of the last reply and the time since which a reply is expected.
+    activity_time: Instant,
+    is_pinged: bool,
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub(super) struct Pool {
+    transport: Arc<Transport>,
+    events: UnboundedSender<(u64, ConnectionEvent)>,
+    streams: FxHashMap<u64, Stream>,
+    stream_ids: FxHashMap<NodeUrl, u64>,
+    last_id: u64,
+    /// The streams with unsent lines.
+    dirty_ids: Vec<u64>,
+    /// The nodes that have not answered since their connection failed at the given time.
+    failure_times: FxHashMap<NodeUrl, Instant>,
+}
+
+impl Pool {
+    pub fn new(transport: Arc<Transport>, events: UnboundedSender<(u64, ConnectionEvent)>) -> Self {
+        Self {
+            transport,
+            events,
+            streams: FxHashMap::default(),
+            stream_ids: FxHashMap::default(),
+            last_id: 0,
+            dirty_ids: Vec::new(),
+            failure_times: FxHashMap::default(),
+        }
+    }
+
+    pub fn has_streams(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    pub fn get_url(&self, stream_id: u64) -> Option<&NodeUrl> {
+        Some(&self.streams.get(&stream_id)?.url)
+    }
+
+    /// Returns the ID of the stream to `url`, which it opens if necessary.
+    pub fn open_stream(&mut self, now: Instant, url: &NodeUrl) -> u64 {
+        if let Some(&id) = self.stream_ids.get(url) {
+            return id;
+        }
+        self.last_id += 1;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let connection = Connection {
+            id: self.last_id,
+            url: url.clone(),
+            transport: self.transport.clone(),
+            events: self.events.clone(),
+        };
+        let stream = Stream {
+            url: url.clone(),
+            sender,
+            task: tokio::spawn(connection.run_connection(receiver)).abort_handle(),
+            unsent_lines: Vec::new(),
+            next_index: 0,
+            command_ids: FxHashMap::default(),
+            activity_time: now,
+            is_pinged: false,
+        };
+        self.streams.insert(self.last_id, stream);
+        self.stream_ids.insert(url.clone(), self.last_id);
+        self.last_id
+    }
+
+    /// Queues `command` until the next [`flush_streams`](Self::flush_streams).
+    pub fn send_command(
+        &mut self,
+        now: Instant,
+        stream_id: u64,
+        id: u64,
+        command: Arc<EncodedCommand>,
+    ) {
+        let stream = self
+            .streams
+            .get_mut(&stream_id)
+            .expect("the stream was just opened");
+        if stream.command_ids.is_empty() {
+            stream.activity_time = now;
+        }
+        if stream.unsent_lines.is_empty() {
+            self.dirty_ids.push(stream_id);
+        }
+        stream.unsent_lines.push(Some(command));
+        stream.command_ids.insert(stream.next_index, id);
+        stream.next_index += 1;
+    }
+
+    pub fn flush_streams(&mut self) {
+        for id in self.dirty_ids.drain(..) {
+            if let Some(stream) = self.streams.get_mut(&id) {
+                // A task that has ended has reported that its connection is closed.
+                let _ = stream.sender.send(std::mem::take(&mut stream.unsent_lines));
+            }
+        }
+    }
+
+    pub fn record_reply(&mut self, now: Instant, stream_id: u64) {
+        if let Some(stream) = self.streams.get_mut(&stream_id) {
+            (stream.activity_time, stream.is_pinged) = (now, false);
+            if !self.failure_times.is_empty() {
+                self.failure_times.remove(&stream.url);
+            }
+        }
+    }
+
+    /// Returns the dispatcher's ID of the command that has the number `index` on a stream.
+    pub fn take_command_id(&mut self, stream_id: u64, index: u64) -> Option<u64> {
+        self.streams.get_mut(&stream_id)?.command_ids.remove(&index)
+    }
+
+    /// Removes a failed stream, and returns the IDs of its unanswered commands.
+    pub fn remove_stream(&mut self, now: Instant, stream_id: u64) -> Vec<u64> {
+        let Some(stream) = self.streams.remove(&stream_id) else {
+            return Vec::new();
+        };
+        self.stream_ids.remove(&stream.url);
+        self.failure_times.insert(stream.url.clone(), now);
+        stream.command_ids.values().copied().collect()
+    }
+
+    /// Returns whether the node at `url` has failed or is silent. It probes a failed one.
+    pub fn is_suspected(&mut self, now: Instant, url: &NodeUrl) -> bool {
+        let Some(&failure_time) = self.failure_times.get(url) else {
+            return (self.stream_ids.get(url)).is_some_and(|id| self.streams[id].is_pinged);
+        };
+        if now >= failure_time + PROBE_INTERVAL {
+            self.open_stream(now, url);
+        }
+        true
+    }
+
+    /// Pings the silent streams, reports the dead ones as closed, and drops the idle ones.
+    pub fn check_streams(&mut self, now: Instant) {
+        let ping_timeout = (self.transport.config.command_attempt_timeout).max(CONNECT_TIMEOUT);
+        self.streams.retain(|&id, stream| {
+            let silence = now - stream.activity_time;
+            if stream.command_ids.is_empty() {
+                if silence >= POOL_IDLE_TIMEOUT {
+                    self.stream_ids.remove(&stream.url);
+                    return false;
+                }
+            } else if silence >= MIN_SILENCE && !stream.is_pinged {
+                stream.is_pinged = true;
+                let _ = stream.sender.send(vec![None]);
+            } else if silence >= ping_timeout {
+                let cause = std::io::Error::other(format!("silent for {ping_timeout:?}"));
+                let error = create_transport_error(&stream.url, &cause);
+                let _ = self.events.send((id, ConnectionEvent::Closed(error)));
+            }
+            true
+        });
+    }
+}

@@ -1,0 +1,236 @@
+//! Turns the lines of one stream into requests.
+//!
+//! Invariant: a command gets the document that it would get over plain HTTP. The token and the rate
+//! are checked at each read, so a revocation applies to open streams.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::OwnedSemaphorePermit;
+use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BODY_BYTES};
+use zinc_flux_api::{self as api, Scope, StreamReply};
+use zinc_flux_ledger::Command;
+
+use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
+use super::replies::{ReplyAddress, ReplyQueue};
+use crate::http::endpoints::commands::{decode_command, execute_in_region};
+use crate::http::problem::{ApiError, ApiResult};
+use crate::http::session::Session;
+
+/// Consecutive commands of one stream for one region.
+pub(super) struct CommandBatch {
+    pub region: u32,
+    pub commands: Vec<Command>,
+    pub address: ReplyAddress,
+    pub session: Session,
+}
+
+pub(super) struct Input {
+    pub output: SharedOutput,
+    /// Whether the socket may hold bytes, for which no further event will arrive.
+    pub is_readable: bool,
+    /// Whether to read until the socket is empty, because the end of the input may be pending.
+    pub requires_drain: bool,
+    has_ended: bool,
+    session: Session,
+    next_index: u64,
+    /// Lines that the window did not admit, and the start of an incomplete one.
+    bytes: Vec<u8>,
+    has_lines: bool,
+    reservation: Option<OwnedSemaphorePermit>,
+}
+
+impl Input {
+    pub fn new(session: Session, output: SharedOutput, bytes: Vec<u8>) -> Self {
+        Self {
+            output,
+            is_readable: true,
+            requires_drain: true,
+            has_ended: false,
+            session,
+            next_index: 0,
+            has_lines: bytes.contains(&b'\n'),
+            bytes,
+            reservation: None,
+        }
+    }
+
+    pub fn has_pending_input(&self) -> bool {
+        self.is_readable || self.has_lines
+    }
+
+    /// Returns whether the stream is closed, or the client has ended it and has every reply.
+    pub fn is_finished(&self) -> bool {
+        let output = self.output.lock();
+        !output.is_open() || (self.has_ended && !self.has_lines && output.is_idle())
+    }
+
+    /// Reads at most `buffer.len()` bytes, and appends their commands to `batches`.
+    /// Returns false if the window is full.
+    pub fn read_commands(
+        &mut self,
+        buffer: &mut [u8],
+        replies: &Arc<ReplyQueue>,
+        batches: &mut Vec<CommandBatch>,
+    ) -> bool {
+        let mut output = self.output.lock();
+        output.is_reader_waiting = output.is_blocked();
+        if output.is_reader_waiting {
+            return false;
+        }
+        let start = if self.has_lines { 0 } else { self.bytes.len() };
+        if !self.has_lines {
+            match output.socket.read_input(buffer, &mut self.bytes) {
+                Ok(byte_count) => {
+                    output.activity_time = Instant::now();
+                    self.is_readable =
+                        byte_count == buffer.len() || (self.requires_drain && byte_count > 0);
+                }
+                Err(error) => {
+                    (self.is_readable, self.has_ended) = (false, true);
+                    if error.kind() != io::ErrorKind::UnexpectedEof {
+                        output.close_stream();
+                    }
+                }
+            }
+        }
+        let window = output.unanswered;
+        drop(output);
+        if self.bytes[start..].contains(&b'\n') {
+            self.parse_lines(window, replies, batches);
+        }
+        if self.reserve_buffer().is_err() {
+            self.output.lock().close_stream();
+        }
+        true
+    }
+
+    fn reserve_buffer(&mut self) -> ApiResult<()> {
+        self.reservation = None;
+        if self.bytes.len() <= MAX_UNTRACKED_BYTES {
+            self.bytes.shrink_to(2 * MAX_UNTRACKED_BYTES);
+        } else if self.has_lines || self.bytes.len() <= MAX_BODY_BYTES {
+            let quota = &self.session.server.request_bytes;
+            self.reservation = Some(quota.reserve_amount(self.bytes.len())?);
+        } else {
+            let error = ApiError::from_size_limit("line", MAX_BODY_BYTES);
+            let mut output = self.output.lock();
+            output.push_results(
+                Window::default(),
+                [(self.next_index, Err(error.clone()))].into_iter(),
+            );
+            output.flush_bytes(&self.session.server.response_bytes);
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    fn check_access(&mut self) -> ApiResult<()> {
+        self.session.renew_authentication()?;
+        self.session.require_scope(Scope::Command)?;
+        self.session.require_confirmed_token()?;
+        self.session.check_rate()
+    }
+
+    fn parse_lines(
+        &mut self,
+        mut window: Window,
+        replies: &Arc<ReplyQueue>,
+        batches: &mut Vec<CommandBatch>,
+    ) {
+        let (access, first_index) = (self.check_access(), self.next_index);
+        let (mut open_batches, mut offset) = (BTreeMap::<u32, CommandBatch>::new(), 0);
+        let mut added_window = Window::default();
+        let mut deferred_commands = Vec::new();
+        self.has_lines = false;
+        for end in memchr::memchr_iter(b'\n', &self.bytes) {
+            if window.is_full() {
+                self.has_lines = true;
+                break;
+            }
+            let line = &self.bytes[offset..end];
+            offset = end + 1;
+            if line.trim_ascii().is_empty() {
+                replies.send_replies(&self.output, |output| {
+                    output.push_reply(&StreamReply::default())
+                });
+                continue;
+            }
+            let index = self.next_index;
+            self.next_index += 1;
+            let command = match access.clone().and_then(|()| parse_command(line)) {
+                Ok(command) => command,
+                Err(error) => {
+                    replies.send_error(&self.output, index, error);
+                    continue;
+                }
+            };
+            let size = Window {
+                command_count: 1,
+                byte_count: line.len(),
+                get_count: command.count_gets(),
+            };
+            match decode_command(&self.session, &command) {
+                Ok(decoded) => {
+                    let region = command.region;
+                    let batch = open_batches.entry(region).or_insert_with(|| CommandBatch {
+                        region,
+                        commands: Vec::new(),
+                        address: ReplyAddress::new(&self.output),
+                        session: self.session.clone(),
+                    });
+                    batch.commands.push(decoded);
+                    batch.address.add_command(index, size);
+                    if batch.commands.len() == MAX_BATCH_COMMAND_COUNT {
+                        batches.extend(open_batches.remove(&region));
+                    }
+                }
+                Err(error) if error.0.code == "unknown_quantity" => {
+                    let mut address = ReplyAddress::new(&self.output);
+                    address.add_command(index, size);
+                    deferred_commands.push((command, address));
+                }
+                Err(error) => {
+                    replies.send_error(&self.output, index, error);
+                    continue;
+                }
+            }
+            window.add_window(size);
+            added_window.add_window(size);
+        }
+        self.bytes.drain(..offset);
+        self.output.lock().unanswered.add_window(added_window);
+        batches.extend(open_batches.into_values());
+        for (command, address) in deferred_commands {
+            self.execute_with_current_registry(command, address, replies.clone());
+        }
+        if access.is_ok() {
+            (self.session).charge_requests((self.next_index - first_index) as u32);
+        }
+    }
+
+    /// This node's registry may lag, and only an asynchronous task can wait for it.
+    fn execute_with_current_registry(
+        &self,
+        command: api::Command,
+        address: ReplyAddress,
+        replies: Arc<ReplyQueue>,
+    ) {
+        let session = self.session.clone();
+        replies.runtime.clone().spawn(async move {
+            let results = execute_in_region(session, command.region, &[&command]).await;
+            replies.send_results(address, results.map(Vec::into_iter));
+            replies.flush_streams();
+        });
+    }
+}
+
+fn parse_command(line: &[u8]) -> ApiResult<api::Command> {
+    if line.len() > MAX_BODY_BYTES {
+        return Err(ApiError::from_size_limit("line", MAX_BODY_BYTES));
+    }
+    let text = str::from_utf8(line).map_err(ApiError::from_invalid)?;
+    serde_json::from_str(text).map_err(ApiError::from_invalid)
+}

@@ -1,0 +1,123 @@
+//! Command streams: upgraded connections that carry commands and their results as JSON Lines.
+//!
+//! Invariant: a command wakes no thread while the node batches commands with its ticks. The thread
+//! that begins a tick then reads the streams, and the thread that learns of a commit writes the
+//! replies. Otherwise the streams' own thread reads each command at once. See
+//! `journal/command-stream.md`.
+
+mod input;
+mod output;
+mod reader;
+mod replies;
+mod socket;
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use input::Input;
+use mio::{Poll, Waker};
+use output::SharedOutput;
+use reader::{Reader, WAKER_TOKEN};
+use replies::ReplyQueue;
+pub(super) use socket::ClientSocket;
+use tokio::sync::oneshot;
+use zinc_flux_cluster::NodeCore;
+
+use super::session::{ServerState, Session};
+use crate::driver::RequestSource;
+use crate::handle::FlushMode;
+
+/// Ticks that begin within this time share one read.
+const MIN_TICK_READ_INTERVAL: Duration = Duration::from_millis(2);
+/// The streams' thread reads often enough to leave about this many commands to a tick.
+const TARGET_COMMAND_COUNT: usize = 256;
+/// The range of its interval. The maximum bounds the delay of a command when ticks stop.
+const READ_INTERVALS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(100)];
+
+/// The command streams of one node.
+pub(super) struct CommandStreams {
+    reader: Mutex<Reader>,
+    replies: Arc<ReplyQueue>,
+    new_streams: mpsc::Sender<Input>,
+    are_ticks_reading: AtomicBool,
+    is_stopped: AtomicBool,
+}
+
+impl CommandStreams {
+    pub fn new(server: Arc<ServerState>, runtime: tokio::runtime::Handle) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
+        let replies = Arc::new(ReplyQueue::new(server, runtime, waker));
+        let (sender, receiver) = mpsc::channel();
+        Ok(Self {
+            reader: Mutex::new(Reader::new(poll, receiver, replies.clone())),
+            replies,
+            new_streams: sender,
+            are_ticks_reading: AtomicBool::new(false),
+            is_stopped: AtomicBool::new(false),
+        })
+    }
+
+    /// Serves `socket`, from which `bytes` have been read, and returns when its stream is closed.
+    pub async fn serve_stream(&self, session: Session, socket: ClientSocket, bytes: Vec<u8>) {
+        let (open_marker, closed_signal) = oneshot::channel();
+        let input = Input::new(session, SharedOutput::new(socket, open_marker), bytes);
+        // The reader lives as long as `self`, and dropping the marker is the signal.
+        let _ = self.new_streams.send(input);
+        self.replies.wake_reader();
+        let _ = closed_signal.await;
+    }
+
+    /// The body of the streams' thread. It returns after [`stop_reading`](Self::stop_reading).
+    pub fn run_reader(&self) {
+        let (mut command_count, mut sample_time) = (0, Instant::now());
+        while !self.is_stopped.load(Ordering::Acquire) {
+            let mut reader = self.reader.lock().unwrap_or_else(PoisonError::into_inner);
+            let is_batching = if self.are_ticks_reading.load(Ordering::Relaxed) {
+                reader.read_streams(Some(Duration::ZERO), FlushMode::Immediate);
+                let node = &self.replies.server.node;
+                reader.command_count > command_count
+                    && node.inspect_core(NodeCore::is_batching_commands)
+            } else {
+                let timeout = reader.get_wait_timeout();
+                reader.read_streams(timeout, FlushMode::Immediate) == Some(true)
+            };
+            self.are_ticks_reading.store(is_batching, Ordering::Relaxed);
+            let read_count = reader.command_count - command_count;
+            let sample_duration = sample_time.elapsed();
+            (command_count, sample_time) = (reader.command_count, Instant::now());
+            if is_batching && !reader.has_backlog {
+                drop(reader);
+                let interval =
+                    sample_duration.mul_f64(TARGET_COMMAND_COUNT as f64 / read_count.max(1) as f64);
+                thread::park_timeout(interval.clamp(READ_INTERVALS[0], READ_INTERVALS[1]));
+            }
+        }
+    }
+
+    /// Makes [`run_reader`](Self::run_reader) return on `thread`.
+    pub fn stop_reading(&self, thread: &thread::Thread) {
+        self.is_stopped.store(true, Ordering::Release);
+        self.replies.wake_reader();
+        thread.unpark();
+    }
+}
+
+impl RequestSource for CommandStreams {
+    fn submit_requests(&self) -> bool {
+        if self.are_ticks_reading.load(Ordering::Relaxed)
+            && let Ok(mut reader) = self.reader.try_lock()
+            && reader.read_time.elapsed() >= MIN_TICK_READ_INTERVAL
+        {
+            return (reader.read_streams(Some(Duration::ZERO), FlushMode::Deferred)).is_some();
+        }
+        false
+    }
+
+    fn flush_responses(&self) {
+        self.replies.flush_streams();
+    }
+}

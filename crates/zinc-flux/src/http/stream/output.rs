@@ -1,0 +1,164 @@
+//! The replies of one stream, which any thread appends and writes.
+//!
+//! Invariant: a stream is not read while its window is full, so a client that sends faster than its
+//! commands commit, or that does not read, is slowed down by TCP and costs no further memory.
+
+use std::net::Shutdown;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
+use zinc_flux_api::{CommandResult, StreamReply};
+
+use super::ClientSocket;
+use crate::http::limits::Quota;
+use crate::http::problem::ApiResult;
+
+const MAX_UNANSWERED: Window = Window {
+    command_count: 1 << 16,
+    byte_count: 8 << 20,
+    get_count: MAX_BATCH_GET_COUNT,
+};
+/// A larger buffer counts against the node's quota, and is freed once it is empty.
+pub(super) const MAX_UNTRACKED_BYTES: usize = 64 << 10;
+
+/// The size of some unanswered commands.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Window {
+    pub command_count: usize,
+    pub byte_count: usize,
+    pub get_count: usize,
+}
+
+impl Window {
+    pub fn add_window(&mut self, other: Self) {
+        self.command_count += other.command_count;
+        self.byte_count += other.byte_count;
+        self.get_count += other.get_count;
+    }
+
+    fn subtract_window(&mut self, other: Self) {
+        self.command_count -= other.command_count;
+        self.byte_count -= other.byte_count;
+        self.get_count -= other.get_count;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.command_count >= MAX_UNANSWERED.command_count
+            || self.byte_count >= MAX_UNANSWERED.byte_count
+            || self.get_count >= MAX_UNANSWERED.get_count
+    }
+}
+
+pub(super) struct Output {
+    pub socket: ClientSocket,
+    pub unanswered: Window,
+    /// When the stream last received input or wrote a reply.
+    pub activity_time: Instant,
+    /// Whether the reader has left input unread because of [`is_blocked`](Self::is_blocked).
+    pub is_reader_waiting: bool,
+    /// Whether the stream is in the list of those to flush.
+    pub is_queued: bool,
+    bytes: Vec<u8>,
+    reservation: Option<OwnedSemaphorePermit>,
+    /// `None` once the stream is closed, which frees its place among the node's connections.
+    open_marker: Option<oneshot::Sender<()>>,
+}
+
+#[derive(Clone)]
+pub(super) struct SharedOutput(Arc<Mutex<Output>>);
+
+impl SharedOutput {
+    pub fn new(socket: ClientSocket, open_marker: oneshot::Sender<()>) -> Self {
+        Self(Arc::new(Mutex::new(Output {
+            socket,
+            unanswered: Window::default(),
+            activity_time: Instant::now(),
+            is_reader_waiting: false,
+            is_queued: false,
+            bytes: Vec::new(),
+            reservation: None,
+            open_marker: Some(open_marker),
+        })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Output> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Output {
+    pub fn is_open(&self) -> bool {
+        self.open_marker.is_some()
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.unanswered.is_full() || self.bytes.len() > MAX_UNTRACKED_BYTES
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.command_count == 0 && self.bytes.is_empty()
+    }
+
+    pub fn close_stream(&mut self) {
+        (self.open_marker, self.reservation, self.bytes) = Default::default();
+        // It fails only if the client has closed the connection too.
+        let _ = self.socket.tcp.shutdown(Shutdown::Both);
+    }
+
+    pub fn push_reply(&mut self, reply: &StreamReply) {
+        if self.is_open() {
+            serde_json::to_writer(&mut self.bytes, reply).expect("API types serialize to JSON");
+            self.bytes.push(b'\n');
+        }
+    }
+
+    /// Appends the results of the commands that occupy `window`. Equal successors share a line.
+    pub fn push_results(
+        &mut self,
+        window: Window,
+        results: impl Iterator<Item = (u64, ApiResult<CommandResult>)>,
+    ) {
+        self.unanswered.subtract_window(window);
+        let mut reply = StreamReply::default();
+        for (index, result) in results {
+            let fields = match result {
+                Ok(result) => (Some(result), None),
+                Err(error) => (None, Some(error.0)),
+            };
+            if (&fields.0, &fields.1) != (&reply.applied, &reply.problem) {
+                self.push_pending_results(&mut reply);
+                (reply.applied, reply.problem) = fields;
+            }
+            reply.indexes.push(index);
+        }
+        self.push_pending_results(&mut reply);
+    }
+
+    fn push_pending_results(&mut self, reply: &mut StreamReply) {
+        if !reply.indexes.is_empty() {
+            self.push_reply(reply);
+            reply.indexes.clear();
+        }
+    }
+
+    /// Writes what the socket accepts. It closes the stream if the rest exceeds `quota`.
+    pub fn flush_bytes(&mut self, quota: &Quota) {
+        let previous_length = self.bytes.len();
+        if !self.is_open() || self.socket.write_output(&mut self.bytes).is_err() {
+            return self.close_stream();
+        }
+        if self.bytes.len() < previous_length {
+            self.activity_time = Instant::now();
+        }
+        self.reservation = None;
+        if self.bytes.len() <= MAX_UNTRACKED_BYTES {
+            self.bytes.shrink_to(MAX_UNTRACKED_BYTES);
+        } else if let Ok(reservation) = quota.reserve_amount(self.bytes.len()) {
+            self.reservation = Some(reservation);
+        } else {
+            self.close_stream();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Reads every stream of a node, and submits their commands together.
+
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Interest, Poll, Token};
+use rustc_hash::FxHashMap;
+use zinc_flux_api::{LeaderHint, StreamReply};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestResult, Response};
+use zinc_flux_ledger::RegionId;
+
+use super::input::{CommandBatch, Input};
+use super::replies::ReplyQueue;
+use crate::driver::ResponseCallback;
+use crate::handle::FlushMode;
+use crate::http::endpoints::commands::encode_reply;
+use crate::http::problem::{ApiResult, expect_response};
+use crate::poller::SocketEvent;
+
+pub(super) const WAKER_TOKEN: Token = Token(0);
+/// One round reads this much of each stream.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+const MAX_EVENT_COUNT: usize = 1024;
+/// Streams are checked for their timeout this often per `io_timeout_ms`.
+const SWEEPS_PER_TIMEOUT: u32 = 4;
+
+pub(super) struct Reader {
+    poll: Poll,
+    events: Events,
+    new_streams: mpsc::Receiver<Input>,
+    streams: FxHashMap<Token, Input>,
+    last_token: Token,
+    /// The streams with input that no further event announces.
+    pending_tokens: Vec<Token>,
+    /// Whether the window of one of them admits more.
+    pub has_backlog: bool,
+    /// The number of commands submitted so far.
+    pub command_count: usize,
+    pub read_time: Instant,
+    sweep_time: Instant,
+    buffer: Vec<u8>,
+    replies: Arc<ReplyQueue>,
+}
+
+impl Reader {
+    pub fn new(poll: Poll, new_streams: mpsc::Receiver<Input>, replies: Arc<ReplyQueue>) -> Self {
+        Self {
+            poll,
+            events: Events::with_capacity(MAX_EVENT_COUNT),
+            new_streams,
+            streams: FxHashMap::default(),
+            last_token: WAKER_TOKEN,
+            pending_tokens: Vec::new(),
+            has_backlog: false,
+            command_count: 0,
+            read_time: Instant::now(),
+            sweep_time: Instant::now(),
+            buffer: Vec::new(),
+            replies,
+        }
+    }
+
+    /// Returns how long a thread may wait for events, or `None` for no limit.
+    pub fn get_wait_timeout(&self) -> Option<Duration> {
+        if self.has_backlog {
+            return Some(Duration::ZERO);
+        }
+        (!self.streams.is_empty())
+            .then(|| self.sweep_time.saturating_duration_since(Instant::now()))
+    }
+
+    /// Waits for input for at most `timeout`, and submits its commands. Returns whether the node
+    /// is batching commands with its ticks, or `None` if there was no command.
+    pub fn read_streams(
+        &mut self,
+        timeout: Option<Duration>,
+        flush_mode: FlushMode,
+    ) -> Option<bool> {
+        if let Err(error) = self.poll_events(timeout) {
+            tracing::error!(%error, "cannot poll the command streams");
+        }
+        self.read_time = Instant::now();
+        let mut batches = Vec::new();
+        self.has_backlog = self.events.iter().count() == MAX_EVENT_COUNT;
+        self.pending_tokens.sort_unstable();
+        self.pending_tokens.dedup();
+        self.pending_tokens.retain(|token| {
+            let Some(input) = self.streams.get_mut(token) else {
+                return false;
+            };
+            let is_admitted = !input.has_pending_input()
+                || input.read_commands(&mut self.buffer, &self.replies, &mut batches);
+            if input.is_finished() {
+                self.streams.remove(token);
+                return false;
+            }
+            self.has_backlog |= is_admitted && input.has_pending_input();
+            input.has_pending_input()
+        });
+        let is_batching = (!batches.is_empty()).then(|| self.submit_batches(batches, flush_mode));
+        if self.read_time >= self.sweep_time {
+            self.close_inactive_streams();
+        }
+        self.replies.flush_streams();
+        is_batching
+    }
+
+    fn poll_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => result?,
+        }
+        for event in &self.events {
+            let Some(input) = self.streams.get_mut(&event.token()) else {
+                continue;
+            };
+            let readiness = SocketEvent::from(event);
+            input.is_readable |= readiness.is_readable;
+            input.requires_drain = readiness.requires_drain;
+            self.pending_tokens.push(event.token());
+            if event.is_writable() {
+                self.replies.send_replies(&input.output, |_| ());
+            }
+        }
+        while let Ok(input) = self.new_streams.try_recv() {
+            self.last_token.0 += 1;
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            let registry = self.poll.registry();
+            registry.register(
+                &mut input.output.lock().socket.tcp,
+                self.last_token,
+                interest,
+            )?;
+            self.streams.insert(self.last_token, input);
+            self.pending_tokens.push(self.last_token);
+            self.buffer.resize(READ_BUFFER_BYTES, 0);
+        }
+        Ok(())
+    }
+
+    fn close_inactive_streams(&mut self) {
+        let io_timeout = self.replies.server.limits.get_io_timeout();
+        self.sweep_time = self.read_time + io_timeout / SWEEPS_PER_TIMEOUT;
+        self.streams.retain(|_, input| {
+            let is_finished = input.is_finished();
+            let mut output = input.output.lock();
+            let is_awaiting_commit = output.unanswered.command_count > 0;
+            if is_finished || (!is_awaiting_commit && output.activity_time.elapsed() > io_timeout) {
+                output.close_stream();
+            }
+            output.is_open()
+        });
+    }
+
+    /// Returns whether the node is batching commands with its ticks.
+    fn submit_batches(&mut self, batches: Vec<CommandBatch>, flush_mode: FlushMode) -> bool {
+        let node = &self.replies.server.node;
+        let (leaders, is_batching): (Vec<_>, _) = node.inspect_core(|core| {
+            let leaders = batches
+                .iter()
+                .map(|batch| core.get_leader_hint(GroupId(batch.region)));
+            (leaders.collect(), core.is_batching_commands())
+        });
+        let mut requests = Vec::with_capacity(batches.len());
+        for (batch, leader) in batches.into_iter().zip(leaders) {
+            let other_leader = leader.filter(|&leader| leader != node.get_config().node_id);
+            if let Some(member) = other_leader.and_then(|id| batch.session.view.members.get(&id)) {
+                let reply = StreamReply {
+                    leader: Some(LeaderHint {
+                        region: batch.region,
+                        url: member.descriptor.http_url.clone(),
+                    }),
+                    ..StreamReply::default()
+                };
+                (self.replies)
+                    .send_replies(&batch.address.output, |output| output.push_reply(&reply));
+            }
+            self.command_count += batch.commands.len();
+            requests.extend(self.create_request(batch));
+        }
+        node.enqueue_requests(flush_mode, requests);
+        is_batching
+    }
+
+    /// Returns `None` if the batch has been refused for lack of memory.
+    fn create_request(&self, batch: CommandBatch) -> Option<(Request, ResponseCallback)> {
+        let (replies, address, session) = (self.replies.clone(), batch.address, batch.session);
+        let reservation = (replies.server.request_bytes).reserve_amount(address.window.byte_count);
+        if let Err(error) = reservation {
+            replies.send_results(address, Err::<std::iter::Empty<_>, _>(error));
+            return None;
+        }
+        let request = RegionRequest::ExecuteCommands(batch.commands);
+        let callback = move |result: RequestResult| {
+            drop(reservation);
+            let encode_results = || -> ApiResult<_> {
+                expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
+                Ok((results.into_iter())
+                    .map(|result| encode_reply(session.get_registry(), result?)))
+            };
+            replies.send_results(address, encode_results());
+        };
+        Some((
+            Request::Region(RegionId(batch.region), request),
+            Box::new(callback),
+        ))
+    }
+}

@@ -1,0 +1,173 @@
+//! The command stream, through a plain socket.
+
+use std::collections::BTreeMap;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use zinc_flux_client::api::Scope;
+use zinc_flux_client::api::limits::MAX_BODY_BYTES;
+
+use super::*;
+
+struct Replies(Lines<BufReader<OwnedReadHalf>>);
+
+impl Replies {
+    async fn read_line(&mut self) -> Option<String> {
+        let line = tokio::time::timeout(TIMEOUT, self.0.next_line()).await;
+        line.unwrap().ok().flatten()
+    }
+
+    /// Returns the status and the document of the next `count` results, in the order of their indexes.
+    async fn read_results(&mut self, count: usize) -> Vec<(u16, Value)> {
+        let mut results = BTreeMap::new();
+        while results.len() < count {
+            let reply: Value = serde_json::from_str(&self.read_line().await.unwrap()).unwrap();
+            let result = match reply["problem"]["status"].as_u64() {
+                Some(status) => (status as u16, reply["problem"].clone()),
+                None => (200, reply["applied"].clone()),
+            };
+            for index in reply["indexes"].as_array().into_iter().flatten() {
+                assert_eq!(results.insert(index.as_u64(), result.clone()), None);
+            }
+        }
+        results.into_values().collect()
+    }
+}
+
+/// Sends `early_input` together with the request for the upgrade.
+async fn open_stream(
+    cluster: &HttpCluster,
+    token: &str,
+    early_input: &str,
+) -> (OwnedWriteHalf, Replies) {
+    let socket = TcpStream::connect(cluster.get_http_config().listen_address).await;
+    let (reader, mut writer) = socket.unwrap().into_split();
+    let request = format!(
+        "GET /v1/commands/stream HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\
+         Connection: upgrade\r\nUpgrade: zinc-flux-commands\r\n\r\n{early_input}"
+    );
+    writer.write_all(request.as_bytes()).await.unwrap();
+    let mut replies = Replies(BufReader::new(reader).lines());
+    assert_eq!(
+        replies.read_line().await.unwrap(),
+        "HTTP/1.1 101 Switching Protocols"
+    );
+    while !replies.read_line().await.unwrap().is_empty() {}
+    (writer, replies)
+}
+
+fn format_line(region: u32, key: impl ToString, operation: Value) -> String {
+    let command = json!({"region": region, "key": key.to_string(), "operations": [operation]});
+    format!("{command}\n")
+}
+
+fn format_new_line(operation: Value) -> String {
+    format_line(0, generate_command_key(), operation)
+}
+
+#[tokio::test]
+async fn shares_keys_with_plain_requests_and_refuses_bad_lines_singly() {
+    let cluster = HttpCluster::start(1);
+    assert_problem(
+        &cluster.get_json("/v1/commands/stream").await,
+        426,
+        "Upgrade",
+    );
+    let key = generate_command_key();
+    let original = cluster.post_command(key, json!([build_mine(42, 5)])).await;
+    let cases = [
+        (format_line(0, key, build_mine(42, 5)), 200),
+        (format_line(0, key, build_mine(42, 6)), 422),
+        ("{\"region\":\n".to_owned(), 400),
+        (format_line(0, "not a key", build_mine(42, 1)), 400),
+        (
+            format_line(99, generate_command_key(), build_mine(42, 1)),
+            404,
+        ),
+        (format_new_line(build_source("unobtainium", 1)), 400),
+        (format_new_line(build_mine(42, u64::MAX)), 409),
+        (
+            format_new_line(build_mine(42, 2)).replace('\n', "\r\n"),
+            200,
+        ),
+    ];
+    let (lines, expected_statuses): (String, Vec<u16>) = cases.into_iter().unzip();
+    let (early_input, later_input) = lines.split_at(lines.len() / 2);
+    let (mut writer, mut replies) =
+        open_stream(&cluster, &cluster.client_config.token, early_input).await;
+    writer.write_all(later_input.as_bytes()).await.unwrap();
+    writer.shutdown().await.unwrap();
+    let results = replies.read_results(expected_statuses.len()).await;
+    assert_eq!(results[0], original);
+    assert_eq!(
+        Vec::from_iter(results.iter().map(|result| result.0)),
+        expected_statuses
+    );
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 7);
+}
+
+#[tokio::test]
+async fn scopes_and_revocation_apply_to_an_open_stream() {
+    let cluster = HttpCluster::start(1);
+    let secret = cluster
+        .client
+        .create_token("gateway", &[Scope::Command])
+        .await
+        .unwrap();
+    wait_until(|| !cluster.nodes[0].get_cluster_view().tokens.is_empty());
+    let lines = format_new_line(build_mine(42, 1)) + &format_new_line(build_source("ore", 1));
+    let (mut writer, mut replies) = open_stream(&cluster, &secret, &lines).await;
+    let results = replies.read_results(2).await;
+    assert_eq!((results[0].0, results[1].0), (200, 403));
+
+    cluster.client.revoke_token("gateway").await.unwrap();
+    wait_until(|| cluster.nodes[0].get_cluster_view().tokens.is_empty());
+    writer
+        .write_all(format_new_line(build_mine(42, 1)).as_bytes())
+        .await
+        .unwrap();
+    assert_problem(&replies.read_results(1).await[0], 401, "revoked");
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 1);
+}
+
+#[tokio::test]
+async fn closes_an_idle_stream_and_one_with_an_endless_line() {
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.io_timeout_ms = 1000.try_into().unwrap()
+    });
+    let token = &cluster.client_config.token;
+    let (_idle_writer, mut idle_replies) = open_stream(&cluster, token, "\n").await;
+    let (mut writer, mut replies) = open_stream(&cluster, token, "").await;
+    writer
+        .write_all(&vec![b' '; MAX_BODY_BYTES + 1])
+        .await
+        .unwrap();
+    assert_problem(&replies.read_results(1).await[0], 413, "line");
+    assert_eq!(replies.read_line().await, None);
+    assert_eq!(idle_replies.read_line().await.unwrap(), "{}");
+    assert_eq!(idle_replies.read_line().await, None);
+}
+
+/// The `get`s exceed the window, and their results the socket's buffers.
+#[tokio::test]
+async fn a_client_that_reads_late_loses_no_reply() {
+    const GET_COUNT: usize = 400;
+    let cluster = HttpCluster::start(1);
+    let put = json!([{"type": "put", "key": "map", "value": "AAAA".repeat(10_000)}]);
+    assert_eq!(cluster.post_new_command(put).await.0, 200);
+    let lines: String = (0..GET_COUNT)
+        .map(|_| format_new_line(json!({"type": "get", "key": "map"})))
+        .collect();
+    let (_writer, mut replies) = open_stream(&cluster, &cluster.client_config.token, &lines).await;
+    for _ in 0..20 {
+        let operations = parse_operations([build_mine(42, 1)]);
+        cluster
+            .client
+            .execute_operations(0, operations)
+            .await
+            .unwrap();
+    }
+    let results = replies.read_results(GET_COUNT).await;
+    assert!(results.iter().all(|result| result.0 == 200));
+}
