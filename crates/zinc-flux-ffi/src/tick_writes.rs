@@ -50,7 +50,9 @@ fn check_not_cells<T>(
     pointer: *const T,
     length: usize,
 ) -> CallResult {
-    let cells = tick.get_cells(QuantityId(quantity));
+    let cells = tick
+        .find_dense_cells(QuantityId(quantity))
+        .unwrap_or_default();
     check_disjoint(
         [parameter, "the cells that it changes"],
         pointer,

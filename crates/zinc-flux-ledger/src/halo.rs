@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use crate::Direction;
 use crate::codec::{DecodeError, PackedVector, Reader, Update, encode_vector, write_index};
+use crate::fields::FieldStore;
 use crate::limits::MAX_QUANTITY_COUNT;
 use crate::state::Link;
 
@@ -45,7 +46,7 @@ impl HaloEncoder {
         &self,
         link: &Link,
         quantities: &[usize],
-        live_columns: &[Vec<u64>],
+        fields: &FieldStore,
         halo: &mut Vec<u8>,
     ) {
         if !quantities.is_empty() {
@@ -53,12 +54,11 @@ impl HaloEncoder {
         }
         let mut values = Vec::new();
         for &quantity in quantities {
+            let field = fields
+                .get_field(quantity)
+                .expect("the tick checked the quantity");
             values.clear();
-            values.extend(
-                link.local_cells
-                    .iter()
-                    .map(|&cell| live_columns[quantity][cell as usize]),
-            );
+            values.extend(link.local_cells.iter().map(|&cell| field.get_value(cell)));
             write_index(quantity, halo);
             encode_vector(&values, halo);
             encode_vector(link.get_lanes_or_zeros(Direction::Inbound, quantity), halo);

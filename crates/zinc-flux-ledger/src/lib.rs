@@ -18,6 +18,7 @@ mod config;
 mod definition;
 mod error;
 mod exchange;
+mod fields;
 mod halo;
 mod ids;
 mod leader;
@@ -35,11 +36,12 @@ pub use error::WriteError;
 pub use exchange::{
     DeferrableRecord, FrameError, FrameReceipt, LinkExchange, LinkStatus, OutgoingFrame,
 };
+pub use fields::{Flux, LoggedColumn};
 pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader};
 pub use state::{
     AccountPointer, AccountPresence, AccountTrace, AppliedRecord, Arrival, Cut, CutError,
-    CutMarker, Direction, HaltCause, HistoryContext, KnownAccount, LinkCounters, LoggedColumn,
-    ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
+    CutMarker, Direction, HaltCause, HistoryContext, KnownAccount, LinkCounters, ParcelId,
+    ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
 };
-pub use tick::{Flux, OpenTick, SealedTick, SendSummary};
+pub use tick::{OpenTick, SealedTick, SendSummary};

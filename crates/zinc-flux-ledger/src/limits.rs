@@ -4,8 +4,8 @@
 pub const MAX_QUANTITY_COUNT: usize = 1024;
 /// Cells in a region.
 pub const MAX_CELL_COUNT: usize = 1 << 22;
-/// Cells times quantities in a region.
-pub const MAX_REGION_VALUE_COUNT: usize = 1 << 24;
+/// Cells times quantities in a region. Absent and sparse columns take no memory for their zeros.
+pub const MAX_REGION_VALUE_COUNT: usize = 1 << 26;
 /// Borders of a region.
 pub const MAX_LINK_COUNT: usize = 1024;
 /// Cell pairs times quantities on a link.

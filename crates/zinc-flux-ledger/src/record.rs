@@ -10,6 +10,7 @@ use crate::codec::{
     DecodeError, PackedVector, Reader, check_field, read_section, write_index, write_integer,
     write_value,
 };
+use crate::fields::CellVector;
 use crate::state::{KeyClock, NumberSkip, Parcel};
 use crate::{
     AccountId, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
@@ -28,6 +29,8 @@ const TAG_CHECKPOINT: u8 = 7;
 const TAG_TICK: u8 = 8;
 const TAG_COMMAND: u8 = 9;
 const TAG_EVENT: u8 = 10;
+const TAG_DEFERRED_SOURCES: u8 = 20;
+const TAG_DEFERRED_SINKS: u8 = 21;
 
 /// Whether a write adds to a balance or subtracts from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +70,13 @@ pub(crate) struct ReasonWrite<'a> {
 /// One step of a record. Its link and quantity indexes have been checked, except in an `Event`.
 pub(crate) enum Entry<'a> {
     Reason(ReasonWrite<'a>),
+    /// Sources or sinks whose cells the next checkpoint gives.
+    DeferredReason {
+        sign: Sign,
+        quantity: usize,
+        reason: &'a str,
+        total: u128,
+    },
     /// Sends or credits the amounts of `section`, and adds `step` to the sequence number.
     Transfers {
         link: usize,
@@ -87,10 +97,10 @@ pub(crate) enum Entry<'a> {
         lag: u64,
         escrow: PackedVector<'a>,
     },
-    /// A field checkpoint: `live - logged` per cell, zigzag-encoded.
+    /// A field checkpoint: `live - logged` per cell.
     Checkpoint {
         quantity: usize,
-        differences: PackedVector<'a>,
+        differences: CellVector<'a>,
     },
     /// Increments the tick number.
     Tick,
@@ -203,9 +213,18 @@ impl<'a> Entry<'a> {
                     amounts,
                 })
             }
+            tag @ (TAG_DEFERRED_SOURCES | TAG_DEFERRED_SINKS) => Self::DeferredReason {
+                sign: match tag {
+                    TAG_DEFERRED_SOURCES => Sign::Credit,
+                    _ => Sign::Debit,
+                },
+                quantity: read_quantity(reader)?,
+                reason: reader.read_value()?,
+                total: reader.read_value()?,
+            },
             TAG_CHECKPOINT => Self::Checkpoint {
                 quantity: read_quantity(reader)?,
-                differences: PackedVector::read(reader, cell_count)?,
+                differences: CellVector::read(reader, cell_count)?,
             },
             TAG_TICK => Self::Tick,
             TAG_COMMAND => {
@@ -274,7 +293,23 @@ pub(crate) fn write_reason_header(
     write_value(&(reason, cells.start, cells.len()), record);
 }
 
-/// Starts an [`Entry::Checkpoint`]. The packed differences follow.
+/// Appends an [`Entry::DeferredReason`].
+pub(crate) fn write_deferred_reason(
+    sign: Sign,
+    quantity: usize,
+    reason: &str,
+    total: u128,
+    record: &mut Vec<u8>,
+) {
+    record.push(match sign {
+        Sign::Credit => TAG_DEFERRED_SOURCES,
+        Sign::Debit => TAG_DEFERRED_SINKS,
+    });
+    write_index(quantity, record);
+    write_value(&(reason, total), record);
+}
+
+/// Starts an [`Entry::Checkpoint`]. The encoded differences follow.
 pub(crate) fn write_checkpoint_header(quantity: usize, record: &mut Vec<u8>) {
     record.push(TAG_CHECKPOINT);
     write_index(quantity, record);

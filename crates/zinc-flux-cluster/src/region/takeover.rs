@@ -23,7 +23,7 @@ const VALUE_COUNT_PER_ACCOUNT: usize = 8;
 
 /// Returns the cost of copying or encoding `state`, in cell values.
 pub(super) fn count_values(state: &RegionState) -> usize {
-    state.get_cell_count() as usize * state.get_quantities().len()
+    state.count_stored_values()
         + state.get_accounts().len() * VALUE_COUNT_PER_ACCOUNT
         + state.count_departed_accounts()
 }
@@ -90,7 +90,11 @@ mod tests {
             links: Vec::new(),
             host_parameters: Default::default(),
         };
-        RegionState::new(&definition, Default::default()).unwrap()
+        let contents = RegionContents {
+            columns: vec![vec![1; cell_count]],
+            ..Default::default()
+        };
+        RegionState::new(&definition, contents).unwrap()
     }
 
     #[test]

@@ -8,12 +8,11 @@ mod section;
 mod unpack;
 
 pub(crate) use block::{BLOCK_LENGTH, encode_block};
-pub(crate) use packed::{PackedVector, encode_and_overwrite, encode_vector};
+pub(crate) use packed::{PackedVector, Update, encode_vector};
 pub(crate) use section::{
     for_each_section_vector, read_section, write_section_quantity, write_section_vector,
 };
 use serde::{Deserialize, Serialize};
-pub(crate) use unpack::Update;
 
 /// Why bytes are not a valid record, frame or snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +76,11 @@ impl<'a> Reader<'a> {
     /// Returns the format version of the input.
     pub fn get_version(&self) -> u8 {
         self.version
+    }
+
+    /// Returns the bytes that have not been read.
+    pub fn get_remainder(&self) -> &'a [u8] {
+        self.bytes
     }
 
     pub fn is_empty(&self) -> bool {

@@ -6,65 +6,24 @@
 use std::ops::Range;
 
 use multiversion::multiversion;
-use zinc_flux_prefetch::{CACHE_LINE_BYTES, prefetch_item};
 
 use super::block::{BLOCK_LENGTH, encode_block};
-use super::unpack::{PackedBlock, Update, UpdateTotals};
+use super::unpack::PackedBlock;
 use super::{DecodeError, Reader};
 
-/// How many values ahead a long vector is prefetched.
-const PREFETCH_DISTANCE: usize = 6 * BLOCK_LENGTH;
-/// A block with fewer non-zero values predicts that most cache lines ahead stay untouched.
-const MIN_PREFETCHED_COUNT: u32 = 3;
-
-#[inline(always)]
-fn prefetch_later_block(values: &[u64]) {
-    if let Some(block) = values.get(PREFETCH_DISTANCE..PREFETCH_DISTANCE + BLOCK_LENGTH) {
-        block
-            .iter()
-            .step_by(CACHE_LINE_BYTES / size_of::<u64>())
-            .for_each(prefetch_item);
-    }
+/// How a packed value changes its target. The arithmetic wraps.
+#[derive(Clone, Copy)]
+pub(crate) enum Update {
+    Add,
+    Subtract,
 }
 
 /// Appends `values`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(crate) fn encode_vector(values: &[u64], output: &mut Vec<u8>) {
-    for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
-        prefetch_later_block(&values[index * BLOCK_LENGTH..]);
+    for block in values.chunks(BLOCK_LENGTH) {
         encode_block(block, output, |_, _| {});
     }
-}
-
-/// Appends the differences `values - bases`, for [`Update::AddSignedDifference`], and overwrites
-/// `bases` with `values`. Returns the exact change of their sum.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-pub(crate) fn encode_and_overwrite(
-    values: &[u64],
-    bases: &mut [u64],
-    output: &mut Vec<u8>,
-) -> i128 {
-    let (mut low_change, mut high_change) = (0i64, 0i64);
-    let mut differences = [0; BLOCK_LENGTH];
-    for (index, block) in values.chunks(BLOCK_LENGTH).enumerate() {
-        let bases = &mut bases[index * BLOCK_LENGTH..];
-        prefetch_later_block(&values[index * BLOCK_LENGTH..]);
-        prefetch_later_block(bases);
-        for ((encoded, value), &base) in differences.iter_mut().zip(block).zip(&*bases) {
-            let difference = value.wrapping_sub(base);
-            *encoded = (difference << 1) ^ (difference >> 63).wrapping_neg();
-        }
-        if encode_block(&differences[..block.len()], output, |_, _| {}) == 0 {
-            continue;
-        }
-        // Summing the halves separately vectorizes, and is exact for fewer than 2^31 values.
-        for (base, &value) in bases.iter_mut().zip(block) {
-            low_change += i64::from(value as u32) - i64::from(*base as u32);
-            high_change += (value >> 32).cast_signed() - (*base >> 32).cast_signed();
-            *base = value;
-        }
-    }
-    (i128::from(high_change) << 32) + i128::from(low_change)
 }
 
 /// An encoded vector whose structure has been validated, so that reading it cannot fail.
@@ -112,14 +71,27 @@ impl<'a> PackedVector<'a> {
         }
     }
 
-    /// Applies each value to the element of `targets` with the same index.
+    /// Applies each value to the element of `targets` with the same index. Returns their sum.
     #[inline(always)]
-    pub fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
-        let targets = &mut targets[..self.length];
-        if self.length <= BLOCK_LENGTH {
-            return self.first_block.update_targets(update, targets);
-        }
-        update_long_targets(self.first_block, update, targets)
+    pub fn update_targets(self, update: Update, targets: &mut [u64]) -> u128 {
+        let mut sum = 0;
+        self.for_each_block(
+            #[inline(always)]
+            |indexes, block| {
+                let targets = &mut targets[indexes];
+                block.for_each_value(
+                    #[inline(always)]
+                    |index, value| {
+                        targets[index] = match update {
+                            Update::Add => targets[index].wrapping_add(value),
+                            Update::Subtract => targets[index].wrapping_sub(value),
+                        };
+                        sum += u128::from(value);
+                    },
+                );
+            },
+        );
+        sum
     }
 
     /// Replaces the contents of `values`.
@@ -136,45 +108,8 @@ impl<'a> PackedVector<'a> {
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-#[inline(never)]
-fn update_long_targets(
-    first_block: PackedBlock,
-    update: Update,
-    targets: &mut [u64],
-) -> UpdateTotals {
-    let vector = PackedVector {
-        length: targets.len(),
-        first_block,
-    };
-    let mut totals = UpdateTotals::default();
-    vector.for_each_block(
-        #[inline(always)]
-        |indexes, block| {
-            if block.count_nonzero() >= MIN_PREFETCHED_COUNT {
-                prefetch_later_block(&targets[indexes.start..]);
-            }
-            let targets = &mut targets[indexes];
-            // A constant `update` takes its branches out of the loop of the most common case.
-            let block_totals = match update {
-                Update::AddSignedDifference => {
-                    block.update_targets(Update::AddSignedDifference, targets)
-                }
-                _ => block.update_targets(update, targets),
-            };
-            totals.sum += block_totals.sum;
-            totals.wrap_count += block_totals.wrap_count;
-        },
-    );
-    totals
-}
-
 #[cfg(test)]
 mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-    use proptest::test_runner::RngSeed;
-
     use super::super::block::{DENSE_FLAG, LAST_INDEX_FLAG, LIST_FLAG};
     use super::*;
 
@@ -226,23 +161,5 @@ mod tests {
         bytes.clear();
         encode_vector(&values, &mut bytes);
         assert_eq!(bytes, [LIST_FLAG | 3, 3, LAST_INDEX_FLAG | 41, 0b010_101]);
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
-        #[test]
-        fn signed_differences_restore_the_values(pairs in vec(any::<(u64, u64)>(), 0..150)) {
-            let (values, mut bases): (Vec<u64>, Vec<u64>) = pairs.into_iter().unzip();
-            let mut bytes = Vec::new();
-            let mut overwritten_bases = bases.clone();
-            let change = encode_and_overwrite(&values, &mut overwritten_bases, &mut bytes);
-            let [value_sum, base_sum] = [&values, &bases]
-                .map(|values| values.iter().copied().map(i128::from).sum::<i128>());
-            prop_assert_eq!((change, &overwritten_bases), (value_sum - base_sum, &values));
-            let differences = PackedVector::read(&mut Reader::new(&bytes), values.len())?;
-            differences.update_targets(Update::AddSignedDifference, &mut bases);
-            prop_assert_eq!(bases, values);
-        }
     }
 }

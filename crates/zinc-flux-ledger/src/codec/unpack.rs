@@ -9,24 +9,6 @@ use super::block::{
 };
 use super::{DecodeError, check_field};
 
-/// How a packed value changes its target. All arithmetic wraps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Update {
-    Add,
-    /// Adds without counting wraps.
-    AddToCounter,
-    Subtract,
-    /// Adds a signed difference, as an unsigned value in two's complement.
-    AddSignedDifference,
-}
-
-/// What an update added or subtracted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct UpdateTotals {
-    pub sum: u128,
-    pub wrap_count: u64,
-}
-
 /// Reads the little-endian word at `offset`. Bytes past the end are zero.
 #[inline(always)]
 pub(super) fn load_word(bytes: &[u8], offset: usize) -> u64 {
@@ -99,11 +81,6 @@ impl<'a> PackedBlock<'a> {
         &self.bytes[self.value_bytes..]
     }
 
-    #[inline(always)]
-    pub(super) fn count_nonzero(self) -> u32 {
-        self.bitmap.count_ones()
-    }
-
     /// Calls `visit(index, value)` for each non-zero value.
     #[inline(always)]
     pub fn for_each_value(self, mut visit: impl FnMut(usize, u64)) {
@@ -138,27 +115,5 @@ impl<'a> PackedBlock<'a> {
                 bit_offset += self.width;
             },
         );
-    }
-
-    /// Applies each value to the element of `targets` with the same index.
-    #[inline(always)]
-    pub(super) fn update_targets(self, update: Update, targets: &mut [u64]) -> UpdateTotals {
-        let mut totals = UpdateTotals::default();
-        self.for_each_value(
-            #[inline(always)]
-            |index, mut value| {
-                if update == Update::AddSignedDifference {
-                    value = (value >> 1) ^ (value & 1).wrapping_neg();
-                }
-                let (result, has_wrapped) = match update {
-                    Update::Subtract => targets[index].overflowing_sub(value),
-                    _ => targets[index].overflowing_add(value),
-                };
-                targets[index] = result;
-                totals.sum += u128::from(value);
-                totals.wrap_count += u64::from(has_wrapped && update != Update::AddToCounter);
-            },
-        );
-        totals
     }
 }

@@ -91,16 +91,17 @@ impl RegionLeader {
     }
 
     fn append_quantity(&mut self, definition: QuantityDefinition, bound: u64) {
+        self.fields.add_quantity(&definition);
         self.append_event(&Event::AddQuantity { definition, bound });
-        self.live_columns
-            .push(vec![0; self.logged.cell_count as usize]);
-        self.fields.push(Default::default());
     }
 
     /// Appends `marker`, unless the region has already reached its epoch.
     pub fn append_marker(&mut self, marker: CutMarker) {
         if marker.epoch > self.logged.marker.epoch {
-            self.checkpoint_wrapped_fields();
+            // A report states only totals, which every record logs. A snapshot shows the cells.
+            if marker.retains_state {
+                self.checkpoint_fields();
+            }
             // Only committed states retain cuts, so the event is not applied here.
             self.write_event(&Event::Marker(marker));
             self.logged.marker = marker;
@@ -172,6 +173,7 @@ impl RegionLeader {
         let reconciliation = self.logged.plan_reconciliation(link, receiver)?;
         self.check_quantity_count(receiver.registry.len())?;
         self.append_registry(&receiver.registry);
+        (self.fields).detach_from_counters(&self.logged.links, &mut self.record);
         self.append_reconciliation(
             link,
             &Event::ReconcileOutbound {

@@ -78,7 +78,7 @@ impl RegionLeader {
         let savepoint = self.create_savepoint();
         let mut execution = Execution::for_leader(
             &mut self.logged,
-            &mut self.live_columns,
+            &mut self.fields,
             &mut self.undo_log,
             &self.account_claims.claims,
         );
@@ -93,17 +93,6 @@ impl RegionLeader {
                 }
             }
         };
-        for undo in &self.undo_log[savepoint.undo_length..] {
-            if let Undo::Cell {
-                quantity,
-                sign,
-                amount,
-                ..
-            } = *undo
-            {
-                self.fields[quantity].count_logged_units(sign, amount.into());
-            }
-        }
         let tick = self.logged.tick;
         let undo = self.logged.keys.insert(key, fingerprint, tick, &outcome);
         self.logged.command_count += 1;

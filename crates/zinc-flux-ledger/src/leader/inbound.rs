@@ -6,9 +6,10 @@
 use multiversion::multiversion;
 use zinc_flux_prefetch::prefetch_slice;
 
-use super::{FieldStatus, RegionLeader};
+use super::RegionLeader;
 use crate::codec::{for_each_section_vector, write_section_vector};
 use crate::exchange::ReceivedTransfers;
+use crate::fields::FieldStore;
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Event, Sign, write_transfers_header};
 use crate::state::Link;
@@ -58,8 +59,6 @@ impl RegionLeader {
     /// Takes what `exchange` has received, for the next tick. The epoch, new quantities and halts
     /// are logged at once.
     pub fn collect_input(&mut self, exchange: &mut LinkExchange) {
-        prefetch_slice(&self.live_columns);
-        prefetch_slice(&self.fields);
         prefetch_slice(&self.links);
         prefetch_slice(&self.logged.links);
         if self.spare_output.capacity() == 0 {
@@ -90,6 +89,15 @@ impl RegionLeader {
                 std::mem::swap(&mut link.encoded_halo, &mut session.inbound_halo);
                 session.inbound_halo.clear();
             }
+        }
+    }
+
+    /// Prefetches the counters and the collected transfers.
+    pub(crate) fn prefetch_links(&self) {
+        for (link, leader_link) in self.logged.links.iter().zip(&self.links) {
+            prefetch_slice(&link.local_cells);
+            link.prefetch_counters();
+            prefetch_slice(leader_link.received.lanes.as_section());
         }
     }
 
@@ -167,7 +175,6 @@ impl RegionLeader {
         credit_lanes(
             received.lanes.as_section(),
             &mut self.logged.links[link],
-            &mut self.live_columns,
             &mut self.fields,
         )?;
         for parcel in &received.parcels {
@@ -184,19 +191,14 @@ impl RegionLeader {
 /// Adds `section` to the live cells and the `applied` counters. It does so even where
 /// a cell overflows, so that a rollback can treat every entry alike.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn credit_lanes(
-    section: &[u8],
-    link: &mut Link,
-    live_columns: &mut [Vec<u64>],
-    fields: &mut [FieldStatus],
-) -> Result<(), Refusal> {
+fn credit_lanes(section: &[u8], link: &mut Link, fields: &mut FieldStore) -> Result<(), Refusal> {
     let mut overflow = None;
     for_each_section_vector(
         section,
         link.get_pair_count(),
         #[inline(always)]
         |quantity, amounts| {
-            let (column, mut total) = (live_columns[quantity].as_mut_slice(), 0);
+            let (field, mut total) = (fields.get_field_mut(quantity), 0);
             let (row, lanes) = link.inbound.counters.lanes.get_or_insert_row(quantity);
             amounts.for_each_block(
                 #[inline(always)]
@@ -205,12 +207,11 @@ fn credit_lanes(
                     block.for_each_value(
                         #[inline(always)]
                         |pair, amount| {
-                            let balance = &mut column[cells[pair] as usize];
+                            let balance = field.write_transfer(cells[pair], Sign::Credit, amount);
                             if balance.checked_add(amount).is_none() {
                                 std::hint::cold_path();
-                                overflow = Some((cells[pair], quantity, amount, *balance));
+                                overflow = Some((cells[pair], quantity, amount, balance));
                             }
-                            *balance = balance.wrapping_add(amount);
                             lanes[pair] = lanes[pair].wrapping_add(amount);
                             total += u128::from(amount);
                         },
@@ -218,7 +219,7 @@ fn credit_lanes(
                 },
             );
             row.total = row.total.wrapping_add(total);
-            fields[quantity].count_logged_units(Sign::Credit, total);
+            fields.count_logged_units(quantity, total);
         },
     );
     overflow.map_or(Ok(()), |(cell, quantity, amount, balance)| {

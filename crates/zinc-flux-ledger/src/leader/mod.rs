@@ -1,9 +1,8 @@
 //! The speculative state of a region's leader, which runs ahead of the committed state.
 //!
 //! Invariant: `logged` equals what every replica will hold after it applies all records that this
-//! leader has produced, the open one included. `live_columns` differs from its columns only by
-//! conserving interior flow that awaits a field checkpoint. Neither is ever exposed as a
-//! [`RegionState`], so neither can reach a frame or a cut.
+//! leader has produced, the open one included, except that `fields` holds the cells. Neither is ever
+//! exposed as a [`RegionState`], so neither can reach a frame or a cut.
 
 mod accounts;
 mod administration;
@@ -12,16 +11,15 @@ mod commands;
 mod escrow;
 mod inbound;
 mod key_clock;
-mod prefetch;
 
 use accounts::AccountClaims;
 pub use accounts::MissingAccount;
 use bytes::Bytes;
-use checkpoint::FieldStatus;
-use zinc_flux_prefetch::{CACHE_LINE_BYTES, RecordArena};
+use zinc_flux_prefetch::RecordArena;
 
 use crate::codec::FORMAT_VERSION;
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
+use crate::fields::FieldStore;
 use crate::halo::{HaloEncoder, HaloView};
 use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, write_event};
@@ -84,13 +82,9 @@ pub(crate) struct Savepoint {
 pub struct RegionLeader {
     pub(crate) config: LedgerConfig,
     pub(crate) logged: RegionState,
-    pub(crate) live_columns: Vec<Vec<u64>>,
-    /// Indexed by quantity.
-    pub(crate) fields: Vec<FieldStatus>,
+    pub(crate) fields: FieldStore,
     pub(crate) links: Vec<LeaderLink>,
     pub(crate) halo_encoders: Vec<HaloEncoder>,
-    /// One border cell of each cache line that holds any.
-    border_line_cells: Vec<u32>,
     /// The open record. It always starts with the format version.
     pub(crate) record: Vec<u8>,
     /// The leading bytes of the open record that do not count against its limit.
@@ -107,29 +101,29 @@ pub struct RegionLeader {
 }
 
 impl RegionLeader {
-    /// Starts from the committed `state`.
+    /// Starts from the committed `state`. If cells of that are overdrawn, the open record repairs them.
     pub fn new(state: &RegionState, config: LedgerConfig) -> Self {
         let mut logged = state.clone();
         logged.feed = Default::default();
         logged.cuts = Default::default();
         logged.keys.convert_format_1();
-        let mut border_line_cells: Vec<u32> = state
-            .links
-            .iter()
-            .flat_map(|link| link.local_cells.clone())
-            .collect();
-        border_line_cells.sort_unstable();
-        border_line_cells.dedup_by_key(|cell| *cell as usize * size_of::<u64>() / CACHE_LINE_BYTES);
+        logged.fields = Default::default();
+        let (mut record, cell_count) = (vec![FORMAT_VERSION], state.cell_count as usize);
+        let fields = FieldStore::new(
+            &state.fields,
+            &state.quantities,
+            cell_count,
+            &state.links,
+            &mut record,
+        );
         Self {
             config,
             logged,
-            live_columns: state.copy_columns(),
-            fields: vec![FieldStatus::default(); state.quantities.len()],
+            fields,
             links: state.links.iter().map(LeaderLink::new).collect(),
             halo_encoders: HaloEncoder::for_links(&state.links).collect(),
-            border_line_cells,
-            record: vec![FORMAT_VERSION],
-            exempt_record_bytes: 0,
+            exempt_record_bytes: record.len(),
+            record,
             is_record_deferrable: true,
             spare_output: Vec::new(),
             sealed_records: RecordArena::default(),
@@ -181,7 +175,7 @@ impl RegionLeader {
     }
 
     pub(crate) fn seal_record(&mut self) -> Bytes {
-        self.checkpoint_wrapped_fields();
+        (self.fields).checkpoint_written_fields(&self.logged.links, &mut self.record);
         self.undo_log.clear();
         self.exempt_record_bytes = 0;
         self.is_record_deferrable = true;
@@ -224,12 +218,10 @@ impl RegionLeader {
     /// Reverts every logged write after `savepoint`, in the live and the logged state.
     pub(crate) fn roll_back_to(&mut self, savepoint: Savepoint) {
         for undo in self.undo_log.drain(savepoint.undo_length..).rev() {
-            self.logged.revert_write(undo, &mut self.live_columns);
+            self.logged.revert_write(undo, &mut self.fields);
         }
-        self.logged.revert_entries(
-            &self.record[savepoint.record_length..],
-            &mut self.live_columns,
-        );
+        self.logged
+            .revert_entries(&self.record[savepoint.record_length..], &mut self.fields);
         self.record.truncate(savepoint.record_length);
     }
 
@@ -251,7 +243,7 @@ impl RegionLeader {
     #[inline]
     pub(crate) fn check_quantity(&self, quantity: QuantityId) -> Result<usize, WriteError> {
         let index = usize::from(quantity.0);
-        if index < self.live_columns.len() {
+        if index < self.fields.get_quantity_count() {
             Ok(index)
         } else {
             Err(Refusal::UnknownQuantity { quantity }.into())

@@ -93,17 +93,22 @@ fn apply_entries(
                 state.links[link].add_amounts(direction, quantity, amounts);
             }
             Entry::Reason(write) => state.apply_reason(write),
+            Entry::DeferredReason {
+                sign,
+                quantity,
+                reason,
+                total,
+            } => {
+                state.fields.write_total(quantity, sign, total);
+                state.add_reason_total(reason, QuantityId(quantity as u16), sign, total);
+            }
             Entry::Acknowledge { link, lag, escrow } => {
                 state.apply_acknowledgement(link, lag, escrow)
             }
             Entry::Checkpoint {
                 quantity,
                 differences,
-            } => {
-                state
-                    .columns
-                    .apply_checkpoint(quantity, differences, &state.links);
-            }
+            } => (state.fields).apply_checkpoint(quantity, differences, &state.links)?,
             Entry::Tick => {
                 state.tick = state.tick.wrapping_add(1);
                 summary.tick = Some(state.tick);
@@ -123,8 +128,8 @@ fn apply_entries(
 }
 
 impl RegionState {
-    /// Applies the committed record at log index `index` and checks that it balances. A send
-    /// that overdraws its cell is detected later, at the next field checkpoint or marker.
+    /// Applies the committed record at log index `index` and checks that it balances. A write
+    /// that overdraws a live cell is detected later, at the next field checkpoint or marker.
     ///
     /// After an error the state is partly changed, and the replica must not use it again.
     pub fn apply_record(
@@ -134,11 +139,14 @@ impl RegionState {
     ) -> Result<AppliedRecord, RecordError> {
         let mut summary = AppliedRecord::default();
         let reader = Reader::open_versioned(record)?;
-        if reader.get_version() > 1 {
+        let version = reader.get_version();
+        if version > 1 {
             self.keys.convert_format_1();
         }
         apply_entries(self, reader, &mut summary)?;
-        self.columns.check_balance(&self.links)?;
+        if version == 1 {
+            self.fields.settle_fields(&self.links)?;
+        }
         self.keys.end_format_1_record();
         self.applied_index = index;
         Ok(summary)
@@ -170,9 +178,7 @@ impl RegionState {
             first_cell,
             amounts,
         } = write;
-        let total = self
-            .columns
-            .write_cells(quantity, first_cell, sign, amounts);
+        let total = self.fields.write_cells(quantity, first_cell, sign, amounts);
         self.add_reason_total(reason, QuantityId(quantity as u16), sign, total);
     }
 
@@ -258,8 +264,7 @@ impl RegionState {
         );
         match event {
             Event::Marker(marker) => {
-                self.take_cut(marker);
-                self.columns.check_balance(&self.links)?;
+                self.take_cut(marker)?;
                 summary.marker = Some(marker);
             }
             Event::KeyClock(clock) => self.keys.advance_clock(clock),
@@ -289,8 +294,7 @@ impl RegionState {
                 self.links
                     .iter_mut()
                     .for_each(|link| link.add_quantity(bound));
-                self.columns
-                    .push_column(vec![0; self.cell_count as usize], &self.links);
+                (self.fields).push_field(self.cell_count as usize, Vec::new(), &self.links);
             }
             Event::Arrival { link, parcel } => {
                 let link = check_link(link)?;

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{RegionState, sum_values};
+use super::{RecordError, RegionState};
+use crate::QuantityId;
 use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 
@@ -94,17 +95,15 @@ impl RegionState {
             (id.to_string(), balances.collect())
         });
         CutContents {
-            cells: self.copy_columns(),
+            cells: (0..)
+                .map_while(|id| self.get_cells(QuantityId(id)))
+                .collect(),
             accounts: accounts.collect(),
         }
     }
 
     /// Recomputes the sums of this state from its cells and accounts.
     pub fn build_cut_report(&self) -> CutReport {
-        self.complete_cut_report(self.sum_cells())
-    }
-
-    fn complete_cut_report(&self, cell_totals: Vec<u128>) -> CutReport {
         let reason_totals = self.reasons.iter().flat_map(|(reason, quantities)| {
             quantities.iter().map(|(&quantity, totals)| ReasonTotal {
                 quantity,
@@ -132,7 +131,7 @@ impl RegionState {
             region: self.id,
             epoch: self.marker.epoch,
             tick: self.tick,
-            cell_totals,
+            cell_totals: self.fields.sum_cells(&self.links),
             account_totals: self.sum_accounts(),
             initial_totals: self.initial_totals.clone(),
             reason_totals: reason_totals.collect(),
@@ -142,19 +141,19 @@ impl RegionState {
     }
 
     /// Advances to `marker` and retains its cut.
-    pub(super) fn take_cut(&mut self, marker: CutMarker) {
+    pub(super) fn take_cut(&mut self, marker: CutMarker) -> Result<(), RecordError> {
         let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
-        let cell_totals = (0..self.quantities.len())
-            .map(|quantity| sum_values(self.columns.get_settled_values(quantity, &self.links)))
-            .collect();
         let snapshot = (marker.retains_state && !self.omits_cut_snapshots)
             .then(|| Bytes::from(self.encode_snapshot()));
+        let report = self.build_cut_report();
+        self.fields.check_totals(&report.cell_totals)?;
         self.cuts.push_back(Cut {
-            report: self.complete_cut_report(cell_totals),
+            report,
             snapshot,
             previous_epoch,
         });
         self.evict_cuts();
+        Ok(())
     }
 
     /// An audit never evicts a snapshot, because a download may outlast any number of audits.
@@ -168,12 +167,6 @@ impl RegionState {
             .epoch;
         self.cuts
             .retain(|cut| cut.snapshot.is_some() || cut.report.epoch >= first_recent_epoch);
-    }
-
-    pub(super) fn sum_cells(&self) -> Vec<u128> {
-        self.list_columns()
-            .map(|column| column.sum_values())
-            .collect()
     }
 
     pub(super) fn sum_accounts(&self) -> Vec<u128> {

@@ -1,7 +1,7 @@
 //! Execution of a command's operations, on the leader and again on every replica.
 //!
 //! Invariant: only the leader decides. It validates cell writes against live values, so a replica
-//! writes logged cells unchecked and relies on the record's balance check.
+//! writes logged cells unchecked and relies on the next checkpoint's balance check.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::{RegionState, Undo};
 use crate::codec::FORMAT_VERSION;
+use crate::fields::FieldStore;
 use crate::limits::{
     MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_COMMAND_STATE_BYTES,
     MAX_REASON_COUNT, MAX_REGION_STATE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
@@ -90,7 +91,7 @@ pub(crate) type Claims = BTreeMap<AccountId, Option<u64>>;
 /// The context in which operations run.
 pub(crate) struct Execution<'a> {
     state: &'a mut RegionState,
-    live_columns: Option<&'a mut [Vec<u64>]>,
+    fields: Option<&'a mut FieldStore>,
     undo_log: Option<&'a mut Vec<Undo>>,
     /// A replica creates whatever its leader did.
     claims: Option<&'a Claims>,
@@ -100,13 +101,13 @@ pub(crate) struct Execution<'a> {
 impl<'a> Execution<'a> {
     pub fn for_leader(
         state: &'a mut RegionState,
-        live_columns: &'a mut [Vec<u64>],
+        fields: &'a mut FieldStore,
         undo_log: &'a mut Vec<Undo>,
         claims: &'a Claims,
     ) -> Self {
         Self {
             state,
-            live_columns: Some(live_columns),
+            fields: Some(fields),
             undo_log: Some(undo_log),
             claims: Some(claims),
             format_version: FORMAT_VERSION,
@@ -116,7 +117,7 @@ impl<'a> Execution<'a> {
     pub fn for_replica(state: &'a mut RegionState, format_version: u8) -> Self {
         Self {
             state,
-            live_columns: None,
+            fields: None,
             undo_log: None,
             claims: None,
             format_version,
@@ -244,12 +245,16 @@ impl<'a> Execution<'a> {
         }
         match location {
             Location::Cell(cell) => {
-                let cell = self.state.check_cell(cell)?;
-                if let Some(live_columns) = &mut self.live_columns {
-                    let balance = &mut live_columns[column][cell];
-                    *balance = sign.apply_checked(location, quantity, *balance, amount)?;
+                self.state.check_cell(cell)?;
+                match &mut self.fields {
+                    Some(fields) => {
+                        fields
+                            .get_field_mut(column)
+                            .check_write(cell, sign, amount)?;
+                        fields.write_cell(column, cell, sign, amount);
+                    }
+                    None => self.state.fields.write_cell(column, cell, sign, amount),
                 }
-                self.state.columns.write_cell(column, cell, sign, amount);
                 self.record_undo(|| Undo::Cell {
                     quantity: column,
                     cell,
@@ -301,7 +306,7 @@ impl<'a> Execution<'a> {
             reason: reason.to_owned(),
             quantity,
             sign,
-            amount,
+            amount: amount.into(),
         });
         Ok(())
     }

@@ -101,7 +101,7 @@ impl LaneTable {
     #[inline(always)]
     pub fn add_amounts(&mut self, quantity: usize, amounts: PackedVector) -> (&mut LaneRow, u128) {
         let (row, lanes) = self.get_or_insert_row(quantity);
-        let sum = amounts.update_targets(Update::AddToCounter, lanes).sum;
+        let sum = amounts.update_targets(Update::Add, lanes);
         row.total = row.total.wrapping_add(sum);
         (row, sum)
     }

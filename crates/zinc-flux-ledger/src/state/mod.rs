@@ -5,7 +5,6 @@
 //! before the record that it reflects has committed.
 
 mod apply;
-mod columns;
 mod cut;
 mod dense_link;
 mod departures;
@@ -16,8 +15,6 @@ mod history;
 mod keys;
 mod lanes;
 mod link;
-mod logged_column;
-mod parallel;
 mod parcel;
 mod reconcile;
 mod snapshot;
@@ -27,8 +24,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;
-use columns::Columns;
-pub(crate) use columns::{find_wrap_bit, sum_values};
 pub use cut::{Cut, CutError, CutMarker};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
 pub(crate) use execution::{Claims, Execution};
@@ -38,11 +33,11 @@ pub(crate) use keys::KeyClock;
 pub(crate) use lanes::LaneTable;
 pub use link::{Direction, HaltCause, LinkCounters};
 pub(crate) use link::{Link, Parcel};
-pub use logged_column::LoggedColumn;
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
 use serde::{Deserialize, Serialize};
 pub(crate) use undo::Undo;
 
+use crate::fields::{LoggedColumn, LoggedFields};
 use crate::{
     Account, AccountId, ApplicationState, FeedPage, LinkId, QuantityDefinition, QuantityId,
     RegionId, TickRate,
@@ -55,8 +50,8 @@ pub(crate) struct ReasonTotals {
     sink_total: u128,
 }
 
-/// A region's state at one log index. Cell values are the logged ones: they exclude interior flow
-/// since the latest field checkpoint.
+/// A region's state at one log index. Its cells exclude the interior flow since the latest field
+/// checkpoint; see [`LoggedColumn`].
 ///
 /// Store and transmit it with [`encode_snapshot`](Self::encode_snapshot).
 #[derive(Clone, Debug)]
@@ -69,7 +64,7 @@ pub struct RegionState {
     pub(crate) tick: u64,
     pub(crate) tick_rate: TickRate,
     pub(crate) marker: CutMarker,
-    pub(crate) columns: Columns,
+    pub(crate) fields: LoggedFields,
     pub(crate) links: Vec<Link>,
     pub(crate) accounts: BTreeMap<AccountId, Account>,
     pub(crate) departures: departures::Departures,
@@ -92,7 +87,7 @@ pub struct RegionState {
     omits_cut_snapshots: bool,
 }
 
-/// Replicas settle their columns at different times, so states compare by their snapshots.
+/// Replicas store equal contents in different forms, so states compare by their snapshots.
 impl PartialEq for RegionState {
     fn eq(&self, other: &Self) -> bool {
         self.encode_snapshot() == other.encode_snapshot()
@@ -153,19 +148,12 @@ impl RegionState {
 
     /// Returns the logged column of `quantity`, if it is registered, without copying it.
     pub fn get_column(&self, quantity: QuantityId) -> Option<LoggedColumn<'_>> {
-        let index = usize::from(quantity.0);
-        (index < self.quantities.len()).then(|| self.columns.get_logged_column(index, &self.links))
+        self.fields.get_column(quantity.0.into(), &self.links)
     }
 
-    fn list_columns(&self) -> impl Iterator<Item = LoggedColumn<'_>> {
-        (0..self.quantities.len()).map(|index| self.columns.get_logged_column(index, &self.links))
-    }
-
-    /// Returns a copy of each logged column.
-    pub(crate) fn copy_columns(&self) -> Vec<Vec<u64>> {
-        parallel::map_columns(self.quantities.len(), self.cell_count as usize, |index| {
-            self.columns.get_logged_column(index, &self.links).to_vec()
-        })
+    /// Returns the number of cell values that occupy memory. Absent and sparse columns omit zeros.
+    pub fn count_stored_values(&self) -> usize {
+        self.fields.count_stored_values()
     }
 
     /// Returns the neighbors, in [`LinkId`] order.

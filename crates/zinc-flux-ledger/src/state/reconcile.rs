@@ -208,7 +208,7 @@ impl RegionState {
         }
         self.log_discrepancies(Sign::Credit, &plan.reconciliation.source_totals);
         let sent_sequence = plan.sent.sequence;
-        self.columns.rewrite_counters(&mut self.links, |links| {
+        self.fields.rewrite_counters(&mut self.links, |links| {
             links[link].outbound.counters = plan.sent
         });
         let link = &mut self.links[link];

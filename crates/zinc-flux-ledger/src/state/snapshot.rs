@@ -9,9 +9,9 @@ use super::departures::decode_departures;
 use super::execution::measure_state;
 use super::keys::KeyTable;
 use super::link::measure_parcel;
-use super::parallel::map_columns;
-use super::{Columns, Link, RegionState};
-use crate::codec::{DecodeError, FORMAT_VERSION, PackedVector, Reader, check_field, write_value};
+use super::{Link, RegionState};
+use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
+use crate::fields::LoggedFields;
 use crate::limits::{
     MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_INITIAL_STATE_VERSION, MAX_LANE_COUNT, MAX_LINK_COUNT,
     MAX_QUANTITY_COUNT, MAX_REGION_VALUE_COUNT,
@@ -51,7 +51,7 @@ impl RegionState {
             tick: 0,
             tick_rate: definition.tick_rate,
             marker: CutMarker::default(),
-            columns: Columns::default(),
+            fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
             state_version,
             accounts,
@@ -77,16 +77,19 @@ impl RegionState {
             columns.len(),
         )?;
         columns.resize(state.quantities.len(), Vec::new());
-        for mut column in columns {
+        for column in columns {
             check_field(
                 [0, cell_count].contains(&column.len()),
                 "column length",
                 column.len(),
             )?;
-            column.resize(cell_count, 0);
-            state.columns.push_column(column, &state.links);
+            state.fields.push_field(cell_count, column, &state.links);
         }
-        let totals = state.sum_cells().into_iter().zip(state.sum_accounts());
+        let totals = state
+            .fields
+            .sum_cells(&state.links)
+            .into_iter()
+            .zip(state.sum_accounts());
         state.initial_totals = totals.map(|(cells, accounts)| cells + accounts).collect();
         state.recount_bytes();
         Ok(state)
@@ -113,7 +116,7 @@ impl RegionState {
     /// Encodes everything except the retained cuts. Equal states have equal snapshots.
     pub fn encode_snapshot(&self) -> Vec<u8> {
         // Growing the buffer would touch more than twice its final size in new pages.
-        let column_bytes = self.quantities.len() * self.cell_count as usize * 4;
+        let column_bytes = self.count_stored_values() * 4;
         let command_bytes = self.feed.measure_bytes() + self.keys.measure_bytes();
         let mut snapshot = Vec::with_capacity(column_bytes + command_bytes);
         snapshot.push(FORMAT_VERSION);
@@ -137,9 +140,7 @@ impl RegionState {
         write_value(&self.command_count, &mut snapshot);
         write_value(&self.feed, &mut snapshot);
         write_value(&self.history, &mut snapshot);
-        for column in self.list_columns() {
-            column.encode_values(&mut snapshot);
-        }
+        self.fields.encode(&self.links, &mut snapshot);
         snapshot.shrink_to_fit();
         snapshot
     }
@@ -176,22 +177,17 @@ impl RegionState {
                 1 => Default::default(),
                 _ => reader.read_value()?,
             },
-            columns: Columns::default(),
+            fields: LoggedFields::default(),
             state_bytes: 0,
             balance_count: 0,
             cuts: Default::default(),
             omits_cut_snapshots: false,
         };
         state.check_shape()?;
-        let columns = (state.quantities.iter())
-            .map(|_| PackedVector::read(&mut reader, state.cell_count as usize))
-            .collect::<Result<Vec<_>, _>>()?;
+        let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
+        state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;
         state.keys.finish_decoding(&mut reader)?;
         reader.check_end()?;
-        let decode_column = |index: usize| columns[index].to_vec();
-        for column in map_columns(columns.len(), state.cell_count as usize, decode_column) {
-            state.columns.push_column(column, &state.links);
-        }
         state.recount_bytes();
         Ok(state)
     }

@@ -1,6 +1,6 @@
 //! Reversal of uncommitted writes in a leader's speculative state.
 //!
-//! Invariant: cell, counter and sequence changes are wrapping additions, which commute. Bulk writes
+//! Invariant: cell, counter and sequence changes are wrapping additions, which commute. Transfers
 //! are therefore reverted from their record entries, in any order, and need no undo log. Writes
 //! that replace a value leave an [`Undo`], and those are reverted newest first.
 
@@ -9,14 +9,15 @@ use super::keys::KeyUndo;
 use super::link::adjust_total;
 use super::parcel::ArrivalUndo;
 use crate::codec::{Reader, Update, for_each_section_vector};
-use crate::record::{Entry, ReasonWrite, Sign};
+use crate::fields::FieldStore;
+use crate::record::{Entry, Sign};
 use crate::{AccountId, Direction, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
     Cell {
         quantity: usize,
-        cell: usize,
+        cell: u32,
         sign: Sign,
         amount: u64,
     },
@@ -24,7 +25,7 @@ pub(crate) enum Undo {
         reason: String,
         quantity: QuantityId,
         sign: Sign,
-        amount: u64,
+        amount: u128,
     },
     Balance {
         account_id: AccountId,
@@ -63,26 +64,21 @@ impl RegionState {
         }
     }
 
-    pub(crate) fn revert_write(&mut self, undo: Undo, live_columns: &mut [Vec<u64>]) {
+    pub(crate) fn revert_write(&mut self, undo: Undo, fields: &mut FieldStore) {
         match undo {
             Undo::Cell {
                 quantity,
                 cell,
                 sign,
                 amount,
-            } => {
-                let balance = &mut live_columns[quantity][cell];
-                *balance = sign.invert().apply(*balance, amount).0;
-                self.columns
-                    .write_cell(quantity, cell, sign.invert(), amount);
-            }
+            } => fields.write_cell(quantity, cell, sign.invert(), amount),
             Undo::ReasonTotal {
                 reason,
                 quantity,
                 sign,
                 amount,
             } => {
-                self.add_reason_total(&reason, quantity, sign, u128::from(amount).wrapping_neg());
+                self.add_reason_total(&reason, quantity, sign, amount.wrapping_neg());
             }
             Undo::Balance {
                 account_id,
@@ -119,14 +115,11 @@ impl RegionState {
         }
     }
 
-    /// Reverts the bulk writes among `entries`, which the leader has applied.
-    pub(crate) fn revert_entries(&mut self, entries: &[u8], live_columns: &mut [Vec<u64>]) {
+    /// Reverts the transfers among `entries`, which the leader has applied.
+    pub(crate) fn revert_entries(&mut self, entries: &[u8], fields: &mut FieldStore) {
         let mut reader = Reader::new(entries);
         while !reader.is_empty() {
             match Entry::read(&mut reader, self).expect("the leader encoded these entries") {
-                Entry::Reason(write) => {
-                    self.revert_reason(write, &mut live_columns[write.quantity])
-                }
                 Entry::Transfers {
                     link,
                     direction,
@@ -134,10 +127,13 @@ impl RegionState {
                     section,
                 } => {
                     self.advance_sequence(link, direction, step.wrapping_neg());
-                    self.revert_section(link, direction, section, live_columns);
+                    self.revert_section(link, direction, section, fields);
                 }
                 Entry::Tick => self.tick -= 1,
-                Entry::Command { .. } | Entry::Event(_) => {}
+                Entry::Reason(_)
+                | Entry::DeferredReason { .. }
+                | Entry::Command { .. }
+                | Entry::Event(_) => {}
                 Entry::Acknowledge { .. } | Entry::Checkpoint { .. } | Entry::Lanes { .. } => {
                     unreachable!("the leader writes no such entry after a savepoint")
                 }
@@ -150,46 +146,25 @@ impl RegionState {
         link: usize,
         direction: Direction,
         section: &[u8],
-        live_columns: &mut [Vec<u64>],
+        fields: &mut FieldStore,
     ) {
         let (link, sign) = (&mut self.links[link], direction.get_sign().invert());
         for_each_section_vector(section, link.get_pair_count(), |quantity, amounts| {
             for (&cell, amount) in link.local_cells.iter().zip(amounts.to_vec()) {
-                let balance = &mut live_columns[quantity][cell as usize];
-                *balance = sign.apply(*balance, amount).0;
+                fields
+                    .get_field_mut(quantity)
+                    .write_transfer(cell, sign, amount);
             }
             let (row, lanes) = link
                 .get_end_mut(direction)
                 .counters
                 .lanes
                 .get_or_insert_row(quantity);
-            let sum = amounts.update_targets(Update::Subtract, lanes).sum;
+            let sum = amounts.update_targets(Update::Subtract, lanes);
             adjust_total(&mut row.total, Sign::Debit, sum);
             if direction == Direction::Outbound {
                 row.escrow -= sum as u64;
             }
         });
-    }
-
-    fn revert_reason(&mut self, write: ReasonWrite, live_column: &mut [u64]) {
-        let ReasonWrite {
-            sign,
-            quantity,
-            reason,
-            first_cell,
-            amounts,
-        } = write;
-        for (balance, amount) in live_column[first_cell..].iter_mut().zip(amounts.to_vec()) {
-            *balance = sign.invert().apply(*balance, amount).0;
-        }
-        let total = self
-            .columns
-            .write_cells(quantity, first_cell, sign.invert(), amounts);
-        self.add_reason_total(
-            reason,
-            QuantityId(quantity as u16),
-            sign,
-            total.wrapping_neg(),
-        );
     }
 }

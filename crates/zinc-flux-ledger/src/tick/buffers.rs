@@ -5,14 +5,12 @@
 
 use std::cell::Cell;
 
-use super::interior::InteriorLog;
 use super::output::LoggedSend;
 use crate::RegionLeader;
 use crate::leader::IDLE_RECORD_BYTES;
 
 #[derive(Default)]
 pub(super) struct TickBuffers {
-    pub interior_log: InteriorLog,
     pub sends: Vec<LoggedSend>,
     pub halo_quantities: Vec<usize>,
     /// The sections of one link's output.
@@ -35,7 +33,6 @@ impl TickBuffers {
     pub fn release(mut self: Box<Self>, leader: &mut RegionLeader) {
         self.swap_record_buffer(leader);
         leader.record.shrink_to(IDLE_RECORD_BYTES);
-        self.interior_log.clear();
         self.sends.clear();
         self.halo_quantities.clear();
         SPARE_BUFFERS.set(Some(self));

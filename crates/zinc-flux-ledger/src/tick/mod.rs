@@ -4,17 +4,15 @@
 //! leader, so physics runs on any thread without a lock.
 
 mod buffers;
-mod interior;
+mod cells;
 mod output;
 mod reads;
 mod send;
-mod sources;
 
 use std::time::Duration;
 
 use buffers::TickBuffers;
 use bytes::Bytes;
-pub use interior::Flux;
 pub use send::SendSummary;
 
 use crate::exchange::TickOutput;
@@ -63,7 +61,8 @@ impl OpenTick {
     /// the work, and needs no access to the exchange.
     pub fn begin_with_collected_input(mut leader: Box<RegionLeader>, now: Duration) -> Box<Self> {
         let buffers = TickBuffers::acquire(&mut leader);
-        leader.prefetch_tick_state();
+        leader.prefetch_links();
+        leader.fields.begin_tick();
         leader.apply_control_input();
         let savepoint = leader.create_savepoint();
         leader.append_entries(write_tick);
@@ -121,11 +120,12 @@ impl OpenTick {
         self.leader.set_link_bound(link, quantity, bound)
     }
 
-    /// Adds the field checkpoints that are due, checks the balance and encodes the record.
+    /// Adds the field checkpoints that are due and encodes the record.
     #[allow(clippy::boxed_local, reason = "the type is unsized")]
     pub fn seal(mut self: Box<Self>) -> SealedTick {
         let output = self.encode_output();
         let mut leader = self.leader;
+        leader.fields.commit_tick(&leader.logged.links);
         leader.set_tick_rate(self.tick_rate);
         leader.checkpoint_due_fields();
         let deferrable_record = leader.get_deferrable_record();
@@ -142,9 +142,9 @@ impl OpenTick {
 
     /// Reverts the tick, its credits included. Writes from before the tick stay in the open record.
     #[allow(clippy::boxed_local, reason = "the type is unsized")]
-    pub fn roll_back(mut self: Box<Self>) -> Box<RegionLeader> {
+    pub fn roll_back(self: Box<Self>) -> Box<RegionLeader> {
         let mut leader = self.leader;
-        self.buffers.interior_log.revert(&mut leader.live_columns);
+        leader.fields.roll_back_tick();
         leader.roll_back_to(self.savepoint);
         leader.exempt_record_bytes = 0;
         self.buffers.release(&mut leader);

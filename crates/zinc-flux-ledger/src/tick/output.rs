@@ -43,12 +43,7 @@ impl OpenTick {
             let lanes_end = buffer.len();
             encode_totals(&link.inbound.counters, buffer);
             let totals_end = buffer.len();
-            leader.halo_encoders[index].encode_halo(
-                link,
-                halo_quantities,
-                &leader.live_columns,
-                buffer,
-            );
+            leader.halo_encoders[index].encode_halo(link, halo_quantities, &leader.fields, buffer);
             output.push_link(&LinkOutput {
                 sent_sequence: link.outbound.counters.sequence,
                 applied_sequence: link.inbound.counters.sequence,

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::OpenTick;
+use crate::fields::LiveField;
 use crate::halo::HaloColumn;
 use crate::state::Link;
 use crate::{
@@ -52,12 +53,34 @@ impl OpenTick {
     }
 
     /// Returns the live value of every cell.
+    ///
+    /// For a sparse quantity this builds the whole column, and keeps it while ticks read it. Use
+    /// [`get_cell`](Self::get_cell) or [`list_nonzero_cells`](Self::list_nonzero_cells) to save that
+    /// memory.
     #[inline]
     pub fn get_cells(&self, quantity: QuantityId) -> &[u64] {
+        self.leader.fields.get_cells(quantity.0.into())
+    }
+
+    /// Returns what [`get_cells`](Self::get_cells) would, if that column is already in memory.
+    pub fn find_dense_cells(&self, quantity: QuantityId) -> Option<&[u64]> {
         self.leader
-            .live_columns
-            .get(usize::from(quantity.0))
-            .map_or(&[], Vec::as_slice)
+            .fields
+            .get_field(quantity.0.into())?
+            .find_slice()
+    }
+
+    /// Returns the live value of one cell.
+    #[inline]
+    pub fn get_cell(&self, quantity: QuantityId, cell: u32) -> u64 {
+        let field = self.leader.fields.get_field(quantity.0.into());
+        (field.filter(|_| cell < self.get_cell_count())).map_or(0, |field| field.get_value(cell))
+    }
+
+    /// Returns the index and the live value of each non-zero cell, in ascending order.
+    pub fn list_nonzero_cells(&self, quantity: QuantityId) -> Vec<(u32, u64)> {
+        let field = self.leader.fields.get_field(quantity.0.into());
+        field.map(LiveField::list_values).unwrap_or_default()
     }
 
     /// Returns the accounts that the region holds.

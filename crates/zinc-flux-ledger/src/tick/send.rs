@@ -6,8 +6,9 @@ use multiversion::multiversion;
 
 use super::OpenTick;
 use super::output::LoggedSend;
-use crate::codec::{BLOCK_LENGTH, encode_block, mix_bits, write_section_quantity};
+use crate::codec::{BLOCK_LENGTH, encode_block, write_section_quantity};
 use crate::exchange::{weigh_amount, weigh_block};
+use crate::fields::{LiveField, ProportionalShares};
 use crate::record::{Sign, write_transfers_header};
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
@@ -78,17 +79,17 @@ impl OpenTick {
         capacity: u64,
     ) -> u128 {
         let leader = &mut *self.leader;
-        let column = leader.live_columns[quantity].as_mut_slice();
+        let field = leader.fields.get_field_mut(quantity);
         let cells = &leader.logged.links[link_index].local_cells;
         let mut total = 0u128;
         // Several pairs may share a cell, so each amount is debited until all are limited.
         for (amount, &cell) in amounts.iter_mut().zip(cells) {
-            *amount = column[cell as usize].min(*amount);
-            column[cell as usize] -= *amount;
+            *amount = field.get_value(cell).min(*amount);
+            field.write_transfer(cell, Sign::Debit, *amount);
             total += u128::from(*amount);
         }
         for (amount, &cell) in amounts.iter().zip(cells) {
-            column[cell as usize] += amount;
+            field.write_transfer(cell, Sign::Credit, *amount);
         }
         let refused_total = total.saturating_sub(capacity.into());
         if refused_total > 0 {
@@ -132,15 +133,12 @@ impl OpenTick {
         let (start, link) = (record.len(), &mut leader.logged.links[link_index]);
         write_section_quantity(quantity, record);
         let (row, lanes) = link.outbound.counters.lanes.get_or_insert_row(quantity);
-        let (column, cells) = (
-            leader.live_columns[quantity].as_mut_slice(),
-            &link.local_cells,
-        );
-        let totals = move_to_lanes(quantity, amounts, column, cells, lanes, record);
+        let (field, cells) = (leader.fields.get_field_mut(quantity), &link.local_cells);
+        let totals = move_to_lanes(quantity, amounts, field, cells, lanes, record);
         if totals.has_wrapped || totals.units > capacity {
             for ((amount, lane), &cell) in amounts.iter().zip(lanes).zip(cells) {
                 *lane = lane.wrapping_sub(*amount);
-                column[cell as usize] = column[cell as usize].wrapping_add(*amount);
+                field.write_transfer(cell, Sign::Credit, *amount);
             }
             record.truncate(previous_length);
             return None;
@@ -165,7 +163,9 @@ impl OpenTick {
             leader.logged.links[link_index].bounds_at_send[quantity] = bound;
         }
         (leader.logged).advance_sequence(link_index, Direction::Outbound, step);
-        leader.fields[quantity].count_logged_units(Sign::Debit, totals.units.into());
+        leader
+            .fields
+            .count_logged_units(quantity, totals.units.into());
         Some(SendSummary {
             transfer_count: totals.transfer_count,
             accepted_total: totals.units,
@@ -183,13 +183,13 @@ struct SendTotals {
     has_wrapped: bool,
 }
 
-/// Moves `amounts` from `cells` of `column` to `sent_lanes`, with wrapping arithmetic, and appends
+/// Moves `amounts` from `cells` of `field` to `sent_lanes`, with wrapping arithmetic, and appends
 /// them to `record`.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn move_to_lanes(
     quantity: usize,
     amounts: &[u64],
-    column: &mut [u64],
+    field: &mut LiveField,
     cells: &[u32],
     sent_lanes: &mut [u64],
     record: &mut Vec<u8>,
@@ -203,12 +203,11 @@ fn move_to_lanes(
             record,
             #[inline(always)]
             |pair, amount| {
-                let balance = &mut column[cells[pair] as usize];
-                if amount > *balance || totals.units.checked_add(amount).is_none() {
+                let balance = field.write_transfer(cells[pair], Sign::Debit, amount);
+                if amount > balance || totals.units.checked_add(amount).is_none() {
                     std::hint::cold_path();
                     totals.has_wrapped = true;
                 }
-                *balance = balance.wrapping_sub(amount);
                 lanes[pair] = lanes[pair].wrapping_add(amount);
                 totals.units = totals.units.wrapping_add(amount);
                 sum = sum.wrapping_add(weigh_amount(pair, amount));
@@ -219,29 +218,4 @@ fn move_to_lanes(
             .wrapping_add(weigh_block(quantity, block_index, sum));
     }
     totals
-}
-
-/// Divides `capacity` exactly among amounts that sum to `total`, by carrying the remainder from
-/// lane to lane. The first remainder varies with the tick, so rounding favors no lane over time.
-struct ProportionalShares {
-    capacity: u128,
-    total: u128,
-    remainder: u128,
-}
-
-impl ProportionalShares {
-    fn new(capacity: u64, total: u128, tick: u64) -> Self {
-        let random_bits = u128::from(mix_bits(tick)) << 64 | u128::from(mix_bits(!tick));
-        Self {
-            capacity: capacity.into(),
-            total,
-            remainder: random_bits % total,
-        }
-    }
-
-    fn take_share(&mut self, amount: u64) -> u64 {
-        let scaled = self.remainder + u128::from(amount) * self.capacity;
-        self.remainder = scaled % self.total;
-        (scaled / self.total) as u64
-    }
 }

@@ -110,13 +110,13 @@ fn spending_a_credit_does_not_checkpoint_other_quantities() {
 }
 
 #[test]
-fn overdrawn_logged_cell_checkpoints_its_whole_group() {
+fn overdraft_checkpoints_only_its_quantity_if_the_difference_is_small() {
     let mut world = defer_flow();
     world.regions[0]
         .commit_tick(|tick| tick.send(LINK, WATER, &[1200, 0, 0, 0], &mut [0; 4]))
         .unwrap();
     assert_eq!(world.regions[0].state.get_cells(WATER).unwrap()[0], 300);
-    assert_eq!(get_logged_sources(&world), [1000, 500, 500]);
+    assert_eq!(get_logged_sources(&world), [1000, 500, 1000]);
     world.assert_balanced();
 }
 
@@ -191,7 +191,7 @@ fn replica_detects_a_send_that_overdraws_its_cell() {
         error,
         RecordError::Unbalanced {
             quantity: ORE,
-            imbalance: 1 << 64
+            imbalance: 1
         }
     );
 }
@@ -209,30 +209,6 @@ fn simultaneous_logged_overdraft_and_overflow_do_not_cancel() {
     world.exchange_until_idle();
     world.regions[0].commit_send([1200, 0, 0, 0]);
     assert_eq!(world.regions[0].get_ore()[..2], [300, u64::MAX - 300]);
-}
-
-#[test]
-fn credit_that_overflows_a_logged_cell_by_one_unit_forces_a_checkpoint() {
-    let mut world = create_world(Duration::from_hours(1000));
-    let headroom = 100;
-    let source_units = u64::MAX - INITIAL_BALANCE - headroom;
-    let region = &mut world.regions[0];
-    region
-        .commit_command(&[create_ore(Location::Cell(1), source_units)])
-        .unwrap();
-    region
-        .commit_tick(|tick| tick.apply_deltas(ORE, 1, &[-500, 0, 0, 0, 500]))
-        .unwrap();
-    for (amount, expected_balances) in [
-        (headroom, [u64::MAX, INITIAL_BALANCE]),
-        (1, [u64::MAX - 499, INITIAL_BALANCE + 500]),
-    ] {
-        world.regions[1].commit_send([0, amount, 0, 0]);
-        world.exchange_until_idle();
-        world.regions[0].commit_tick(|_| ());
-        let ore = world.regions[0].get_ore();
-        assert_eq!([ore[1], ore[5]], expected_balances);
-    }
 }
 
 #[test]

@@ -243,7 +243,13 @@ impl Region {
     }
 
     pub fn restore_snapshot(&mut self, snapshot: &[u8]) {
-        let state = RegionState::decode_snapshot(snapshot).unwrap();
+        self.state = RegionState::decode_snapshot(snapshot).unwrap();
+        self.elect_replica();
+    }
+
+    /// Discards everything uncommitted and elects a replica that has the committed state.
+    pub fn elect_replica(&mut self) {
+        let state = self.state.clone();
         *self = Self {
             command_count: self.command_count,
             now: self.now,

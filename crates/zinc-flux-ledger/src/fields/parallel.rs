@@ -9,13 +9,14 @@ use std::thread;
 const MIN_VALUES_PER_THREAD: usize = 1 << 19;
 const MAX_THREAD_COUNT: usize = 8;
 
-/// Returns `build_column(index)` for each of `column_count` columns of `cell_count` values.
-pub(crate) fn map_columns<T: Send>(
+/// Returns `build_column(index)` for each of `column_count` columns, which store `value_count`
+/// values in total.
+pub(super) fn map_columns<T: Send>(
     column_count: usize,
-    cell_count: usize,
+    value_count: usize,
     build_column: impl Fn(usize) -> T + Sync,
 ) -> Vec<T> {
-    let thread_count = (column_count * cell_count / MIN_VALUES_PER_THREAD).min(MAX_THREAD_COUNT);
+    let thread_count = (value_count / MIN_VALUES_PER_THREAD).min(MAX_THREAD_COUNT);
     if thread_count <= 1 {
         return (0..column_count).map(build_column).collect();
     }
@@ -61,7 +62,7 @@ mod tests {
             (1001, 1 << 14, 8),
             (1, 1 << 22, 1),
         ] {
-            let results = map_columns(column_count, cell_count, |index| {
+            let results = map_columns(column_count, column_count * cell_count, |index| {
                 (index, thread::current().id())
             });
             let (indexes, threads): (Vec<_>, HashSet<_>) = results.into_iter().unzip();

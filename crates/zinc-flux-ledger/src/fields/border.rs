@@ -1,0 +1,42 @@
+//! The flow over a region's borders, as its lane counters state it.
+//!
+//! A transfer changes only its lane counter, which is contiguous in memory. The scattered border
+//! cells of a logged field take the flow once per checkpoint.
+
+use crate::Direction;
+use crate::state::Link;
+
+/// Returns the number of cell pairs of all `links`.
+pub(super) fn count_pairs(links: &[Link]) -> usize {
+    links.iter().map(Link::get_pair_count).sum()
+}
+
+/// Returns the cumulative `applied - sent` of `quantity`, modulo 2^128.
+pub(super) fn sum_net_flow(links: &[Link], quantity: usize) -> u128 {
+    links.iter().fold(0, |total, link| {
+        total
+            .wrapping_add(link.inbound.counters.get_lane_total(quantity))
+            .wrapping_sub(link.outbound.counters.get_lane_total(quantity))
+    })
+}
+
+/// Calls `visit(pair, cell, flow)` with the cumulative, wrapping `applied - sent` of each cell pair,
+/// except on links that have never carried `quantity`. Pairs are numbered across all `links`.
+pub(super) fn for_each_net_flow(
+    links: &[Link],
+    quantity: usize,
+    mut visit: impl FnMut(usize, u32, u64),
+) {
+    let mut first_pair = 0;
+    for link in links {
+        let [applied, sent] = [Direction::Inbound, Direction::Outbound]
+            .map(|direction| link.get_end(direction).counters.get_lanes(quantity));
+        if applied.is_some() || sent.is_some() {
+            for (pair, &cell) in link.local_cells.iter().enumerate() {
+                let [applied, sent] = [applied, sent].map(|lanes| lanes.map_or(0, |l| l[pair]));
+                visit(first_pair + pair, cell, applied.wrapping_sub(sent));
+            }
+        }
+        first_pair += link.get_pair_count();
+    }
+}

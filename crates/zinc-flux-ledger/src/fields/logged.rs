@@ -1,0 +1,307 @@
+//! The fields as the log describes them.
+//!
+//! Invariant: a cell's logged value is its value at the latest checkpoint, plus the exact writes and
+//! the border flow since. Those two are stored modulo 2^64 and read as signed: the leader writes a
+//! checkpoint before either could reach 2^63. Each checkpoint must restore the field's total, so a
+//! replica refuses one that leaves a cell out of range.
+
+use std::sync::Arc;
+
+use super::border::{count_pairs, for_each_net_flow, sum_net_flow};
+use super::column::{Column, get_max_sparse_count};
+use super::encoding::CellVector;
+use super::parallel::map_columns;
+use crate::codec::{DecodeError, PackedVector, Reader, write_value};
+use crate::record::Sign;
+use crate::state::Link;
+use crate::{QuantityId, RecordError};
+
+#[derive(Clone, Debug)]
+pub(super) struct LoggedField {
+    quantity: usize,
+    /// The values at the latest checkpoint.
+    pub values: Column,
+    /// What commands and exact sources and sinks have added since.
+    pub exact_writes: Column,
+    /// The `applied - sent` of each cell pair that `values` includes. Missing elements are zero.
+    settled_flows: Vec<u64>,
+    /// Adding the cumulative `applied - sent` gives the units that `values` lacks, modulo 2^128.
+    unsettled_offset: u128,
+    /// The encoded differences of the latest checkpoint, or nothing. They only guide a repair, so
+    /// snapshots omit them.
+    pub previous_differences: Vec<u8>,
+    pub checkpoint_count: u64,
+    /// The encoded bytes of the checkpoints since the form of `values` was last reviewed.
+    unreviewed_bytes: usize,
+}
+
+impl LoggedField {
+    /// Creates a field whose `values` include all flow that the counters of `links` state.
+    fn new(quantity: usize, values: Column, links: &[Link]) -> Self {
+        let mut field = Self {
+            quantity,
+            exact_writes: Column::new(values.get_cell_count()),
+            values,
+            settled_flows: Vec::new(),
+            unsettled_offset: 0,
+            previous_differences: Vec::new(),
+            checkpoint_count: 0,
+            unreviewed_bytes: 0,
+        };
+        field.count_as_settled(links, Sign::Credit);
+        field
+    }
+
+    /// Counts the cumulative flow as part of `values`, or with `Sign::Debit` reverts that.
+    fn count_as_settled(&mut self, links: &[Link], sign: Sign) {
+        for_each_net_flow(links, self.quantity, |pair, _, flow| {
+            let settled_flow = get_settled_flow(&mut self.settled_flows, pair, links);
+            *settled_flow = sign.apply(*settled_flow, flow).0;
+        });
+        self.add_to_total(sign.invert(), sum_net_flow(links, self.quantity));
+    }
+
+    fn add_to_total(&mut self, sign: Sign, units: u128) {
+        self.unsettled_offset = match sign {
+            Sign::Credit => self.unsettled_offset.wrapping_add(units),
+            Sign::Debit => self.unsettled_offset.wrapping_sub(units),
+        };
+    }
+
+    /// Returns the field's total minus the sum of `values`.
+    pub fn get_unsettled_units(&self, links: &[Link]) -> i128 {
+        (self
+            .unsettled_offset
+            .wrapping_add(sum_net_flow(links, self.quantity)))
+        .cast_signed()
+    }
+
+    fn sum_cells(&self, links: &[Link]) -> u128 {
+        (self.values.sum_values()).wrapping_add_signed(self.get_unsettled_units(links))
+    }
+
+    /// Calls `visit(pair, cell, flow)` for each cell pair with a net flow since the checkpoint.
+    pub fn for_each_unsettled_flow(&self, links: &[Link], mut visit: impl FnMut(usize, u32, u64)) {
+        for_each_net_flow(links, self.quantity, |pair, cell, flow| {
+            match flow.wrapping_sub(self.settled_flows.get(pair).copied().unwrap_or(0)) {
+                0 => {}
+                flow => visit(pair, cell, flow),
+            }
+        });
+    }
+
+    /// Folds the exact writes and the border flow into `values`, whose sum a checkpoint has just
+    /// changed by `change`. The result must have the field's total.
+    fn settle(&mut self, mut change: i128, links: &[Link]) -> Result<(), RecordError> {
+        let absent_column = Column::new(self.values.get_cell_count());
+        change +=
+            (self.values).add_column(&std::mem::replace(&mut self.exact_writes, absent_column));
+        for_each_net_flow(links, self.quantity, |pair, cell, flow| {
+            let settled_flow = get_settled_flow(&mut self.settled_flows, pair, links);
+            match flow.wrapping_sub(std::mem::replace(settled_flow, flow)) {
+                0 => {}
+                flow => change += self.values.add_and_measure(cell, flow),
+            }
+        });
+        self.add_to_total(Sign::Debit, change.cast_unsigned());
+        match self.get_unsettled_units(links) {
+            0 => Ok(()),
+            units => Err(self.report_imbalance(units.wrapping_neg())),
+        }
+    }
+
+    fn report_imbalance(&self, imbalance: i128) -> RecordError {
+        let quantity = QuantityId(self.quantity as u16);
+        RecordError::Unbalanced {
+            quantity,
+            imbalance,
+        }
+    }
+
+    fn encode(&self, links: &[Link], output: &mut Vec<u8>) {
+        let mut flows = Column::new(count_pairs(links));
+        self.for_each_unsettled_flow(links, |pair, _, flow| {
+            flows.add_amount(pair as u32, flow);
+        });
+        for column in [&self.values, &self.exact_writes, &flows] {
+            column.encode(output);
+        }
+        write_value(&self.get_unsettled_units(links), output);
+    }
+
+    fn decode(quantity: usize, encoding: &FieldEncoding, links: &[Link]) -> Self {
+        let &([values, exact_writes, flows], unsettled_units) = encoding;
+        let mut field = Self::new(quantity, Column::decode(values), links);
+        field.exact_writes = Column::decode(exact_writes);
+        flows.for_each_value(|pair, flow| {
+            let settled_flow = get_settled_flow(&mut field.settled_flows, pair as usize, links);
+            *settled_flow = settled_flow.wrapping_sub(flow);
+        });
+        field.add_to_total(Sign::Credit, unsettled_units.cast_unsigned());
+        field
+    }
+}
+
+/// The values, the exact writes, the unsettled flows and the unsettled units of a field.
+type FieldEncoding<'a> = ([CellVector<'a>; 3], i128);
+
+#[inline(always)]
+fn get_settled_flow<'a>(flows: &'a mut Vec<u64>, pair: usize, links: &[Link]) -> &'a mut u64 {
+    if pair >= flows.len() {
+        flows.resize(count_pairs(links), 0);
+    }
+    &mut flows[pair]
+}
+
+/// The fields of a replica, indexed by quantity. A clone shares them until either side writes.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LoggedFields {
+    pub(super) fields: Arc<Vec<LoggedField>>,
+}
+
+impl LoggedFields {
+    fn get_field_mut(&mut self, quantity: usize) -> &mut LoggedField {
+        &mut Arc::make_mut(&mut self.fields)[quantity]
+    }
+
+    /// Adds the next quantity. `values` has `cell_count` elements, or none if all are zero.
+    pub fn push_field(&mut self, cell_count: usize, values: Vec<u64>, links: &[Link]) {
+        let values = match values.len() {
+            0 => Column::new(cell_count),
+            _ => Column::from_values(values),
+        };
+        let fields = Arc::make_mut(&mut self.fields);
+        fields.push(LoggedField::new(fields.len(), values, links));
+    }
+
+    /// Returns the number of cell values that occupy memory.
+    pub fn count_stored_values(&self) -> usize {
+        let fields = self.fields.iter();
+        fields.map(|field| field.values.count_stored_values()).sum()
+    }
+
+    /// Recomputes each field's total from its cells and the writes since its checkpoint.
+    pub fn sum_cells(&self, links: &[Link]) -> Vec<u128> {
+        let fields = self.fields.iter();
+        fields.map(|field| field.sum_cells(links)).collect()
+    }
+
+    /// Checks that `totals`, the result of [`sum_cells`](Self::sum_cells), are not negative.
+    pub fn check_totals(&self, totals: &[u128]) -> Result<(), RecordError> {
+        for (field, total) in self.fields.iter().zip(totals) {
+            if total.cast_signed() < 0 {
+                return Err(field.report_imbalance(total.cast_signed().wrapping_neg()));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write_cell(&mut self, quantity: usize, cell: u32, sign: Sign, amount: u64) {
+        let field = self.get_field_mut(quantity);
+        field.exact_writes.add_amount(cell, sign.apply(0, amount).0);
+        field.add_to_total(sign, amount.into());
+    }
+
+    /// Writes `amounts` to the cells from `first_cell` on. Returns their sum.
+    pub fn write_cells(
+        &mut self,
+        quantity: usize,
+        first_cell: usize,
+        sign: Sign,
+        amounts: PackedVector,
+    ) -> u128 {
+        let (field, mut total) = (self.get_field_mut(quantity), 0);
+        amounts.for_each_block(|indexes, block| {
+            block.for_each_value(|index, amount| {
+                let cell = (first_cell + indexes.start + index) as u32;
+                field.exact_writes.add_amount(cell, sign.apply(0, amount).0);
+                total += u128::from(amount);
+            })
+        });
+        field.add_to_total(sign, total);
+        total
+    }
+
+    /// Writes `units` whose cells the next checkpoint will give.
+    pub fn write_total(&mut self, quantity: usize, sign: Sign, units: u128) {
+        self.get_field_mut(quantity).add_to_total(sign, units);
+    }
+
+    pub fn apply_checkpoint(
+        &mut self,
+        quantity: usize,
+        differences: CellVector,
+        links: &[Link],
+    ) -> Result<(), RecordError> {
+        let field = self.get_field_mut(quantity);
+        let change = field.values.add_vector(differences);
+        field.settle(change, links)?;
+        let encoding = &mut field.previous_differences;
+        differences.as_bytes().clone_into(encoding);
+        encoding.shrink_to(2 * encoding.len());
+        field.checkpoint_count += 1;
+        // A review may scan the column, so frequent small checkpoints share one.
+        field.unreviewed_bytes += encoding.len();
+        let max_bytes = get_max_sparse_count(differences.get_cell_count());
+        if !differences.is_sparse() || field.unreviewed_bytes >= max_bytes {
+            field.unreviewed_bytes = 0;
+            field.values.compact();
+        }
+        Ok(())
+    }
+
+    /// Settles every field, after a record of format 1. That format overdraws no cell, but also has
+    /// no limit on the units between two checkpoints.
+    pub fn settle_fields(&mut self, links: &[Link]) -> Result<(), RecordError> {
+        let mut fields = Arc::make_mut(&mut self.fields).iter_mut();
+        fields.try_for_each(|field| field.settle(0, links))
+    }
+
+    /// Changes the counters of `links` without changing any cell.
+    pub fn rewrite_counters(&mut self, links: &mut [Link], rewrite: impl FnOnce(&mut [Link])) {
+        let fields = Arc::make_mut(&mut self.fields);
+        for field in &mut *fields {
+            field.count_as_settled(links, Sign::Debit);
+        }
+        rewrite(links);
+        for field in fields {
+            field.count_as_settled(links, Sign::Credit);
+        }
+    }
+
+    pub fn encode(&self, links: &[Link], output: &mut Vec<u8>) {
+        for field in &*self.fields {
+            field.encode(links, output);
+        }
+    }
+
+    pub fn decode(
+        reader: &mut Reader,
+        quantity_count: usize,
+        cell_count: usize,
+        links: &[Link],
+    ) -> Result<Self, DecodeError> {
+        if reader.get_version() == 1 {
+            let mut fields = Self::default();
+            for _ in 0..quantity_count {
+                let values = PackedVector::read(reader, cell_count)?.to_vec();
+                fields.push_field(cell_count, values, links);
+            }
+            return Ok(fields);
+        }
+        let (mut encodings, mut value_count) = (Vec::<FieldEncoding>::new(), 0);
+        for _ in 0..quantity_count {
+            let values = CellVector::read(reader, cell_count)?;
+            let exact_writes = CellVector::read(reader, cell_count)?;
+            let flows = CellVector::read(reader, count_pairs(links))?;
+            encodings.push(([values, exact_writes, flows], reader.read_value()?));
+            value_count += if values.is_sparse() { 0 } else { cell_count };
+        }
+        let fields = map_columns(quantity_count, value_count, |quantity| {
+            LoggedField::decode(quantity, &encodings[quantity], links)
+        });
+        Ok(Self {
+            fields: Arc::new(fields),
+        })
+    }
+}

@@ -1,0 +1,34 @@
+//! The cells of a region: one field per quantity.
+//!
+//! Invariant: totals are logged with every record, and positions once per interval. Sends, credits,
+//! commands and exact sources are logged with their cells. Interior moves and deferred sources
+//! reach the log as the differences of the next *checkpoint*. A logged cell may therefore be
+//! *overdrawn*, but the logged total of a field always equals its live total, so a new leader can
+//! always *repair* the field.
+//!
+//! | Type | Held by | Job |
+//! |---|---|---|
+//! | [`FieldStore`] | The leader | Live values, their undo, and checkpoints |
+//! | [`LoggedFields`] | Every replica | The latest checkpoint and the writes logged since |
+
+mod border;
+mod column;
+mod encoding;
+mod kernels;
+mod live;
+mod logged;
+mod parallel;
+mod pending;
+mod repair;
+mod shares;
+mod store;
+mod tick_log;
+mod view;
+
+pub(crate) use encoding::CellVector;
+pub use kernels::Flux;
+pub(crate) use live::LiveField;
+pub(crate) use logged::LoggedFields;
+pub(crate) use shares::ProportionalShares;
+pub(crate) use store::{FieldStore, Logging};
+pub use view::LoggedColumn;

@@ -1,0 +1,186 @@
+//! Bulk writes to the cells of one region.
+//!
+//! Invariant: a move changes only live values, and reaches the log with the next field checkpoint.
+//! The total of a source or a sink is always in the tick's own record, because rewinding half of a
+//! conversion would duplicate matter.
+
+use std::ops::Range;
+
+use super::OpenTick;
+use crate::codec::encode_vector;
+use crate::fields::Logging;
+use crate::limits::MAX_NAME_BYTES;
+use crate::record::{Sign, write_deferred_reason, write_reason_header};
+use crate::state::Undo;
+use crate::{Flux, QuantityId, Refusal, WriteError};
+
+impl OpenTick {
+    /// Applies `fluxes` in order. If one would overdraw or overflow a cell, none takes effect.
+    pub fn apply_fluxes(
+        &mut self,
+        quantity: QuantityId,
+        fluxes: &[Flux],
+    ) -> Result<(), WriteError> {
+        let quantity = self.leader.check_quantity(quantity)?;
+        Ok((self.leader.fields).apply_fluxes(quantity, fluxes, |_, _, _| false)?)
+    }
+
+    /// Like [`apply_fluxes`](Self::apply_fluxes), but first lowers each amount, in place, to the
+    /// balance that its source cell has at that point.
+    pub fn apply_limited_fluxes(
+        &mut self,
+        quantity: QuantityId,
+        fluxes: &mut [Flux],
+    ) -> Result<(), WriteError> {
+        let quantity = self.leader.check_quantity(quantity)?;
+        let limit_flux = |fluxes: &mut &mut [Flux], index: usize, balance| {
+            fluxes[index].amount = balance;
+            true
+        };
+        Ok(self
+            .leader
+            .fields
+            .apply_fluxes(quantity, fluxes, limit_flux)?)
+    }
+
+    /// Adds `deltas`, which must sum to zero, to the cells from `first_cell` on. For a stencil that
+    /// changes most cells, this is several times faster than a list of fluxes.
+    pub fn apply_deltas(
+        &mut self,
+        quantity: QuantityId,
+        first_cell: u32,
+        deltas: &[i64],
+    ) -> Result<(), WriteError> {
+        let quantity = self.leader.check_quantity(quantity)?;
+        let cells = self.check_cell_range(first_cell, deltas.len())?;
+        self.leader
+            .fields
+            .apply_deltas(quantity, cells.start, deltas)
+    }
+
+    /// Creates `amounts` in the cells from `first_cell` on, and logs their sum under `reason`.
+    pub fn apply_sources(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        self.write_with_reason(
+            Sign::Credit,
+            Logging::Exact,
+            quantity,
+            reason,
+            first_cell,
+            amounts,
+        )
+    }
+
+    /// Destroys `amounts` in the cells from `first_cell` on, and logs their sum under `reason`.
+    pub fn apply_sinks(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        self.write_with_reason(
+            Sign::Debit,
+            Logging::Exact,
+            quantity,
+            reason,
+            first_cell,
+            amounts,
+        )
+    }
+
+    /// Like [`apply_sources`](Self::apply_sources), for a field such as sunlight. The sum is logged
+    /// with this tick, but a failover may move the units to other cells of the region.
+    pub fn apply_deferred_sources(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        self.write_with_reason(
+            Sign::Credit,
+            Logging::Deferred,
+            quantity,
+            reason,
+            first_cell,
+            amounts,
+        )
+    }
+
+    /// Like [`apply_sinks`](Self::apply_sinks), for a field such as radiation. The sum is logged
+    /// with this tick, but a failover may take the units from other cells of the region.
+    pub fn apply_deferred_sinks(
+        &mut self,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        self.write_with_reason(
+            Sign::Debit,
+            Logging::Deferred,
+            quantity,
+            reason,
+            first_cell,
+            amounts,
+        )
+    }
+
+    fn write_with_reason(
+        &mut self,
+        sign: Sign,
+        logging: Logging,
+        quantity: QuantityId,
+        reason: &str,
+        first_cell: u32,
+        amounts: &[u64],
+    ) -> Result<(), WriteError> {
+        let index = self.leader.check_quantity(quantity)?;
+        let cells = self.check_cell_range(first_cell, amounts.len())?;
+        if !(1..=MAX_NAME_BYTES).contains(&reason.len()) {
+            return Err(WriteError::InvalidReason {
+                length: reason.len(),
+            });
+        }
+        let leader = &mut *self.leader;
+        leader.check_record_size()?;
+        leader.logged.check_reason_count(reason)?;
+        let total = (leader.fields).apply_sources(index, cells.start, amounts, sign, logging)?;
+        if total == 0 {
+            return Ok(());
+        }
+        match logging {
+            Logging::Exact => {
+                write_reason_header(sign, index, reason, cells, &mut leader.record);
+                encode_vector(amounts, &mut leader.record);
+            }
+            Logging::Deferred => {
+                write_deferred_reason(sign, index, reason, total, &mut leader.record)
+            }
+        }
+        leader
+            .logged
+            .add_reason_total(reason, quantity, sign, total);
+        leader.undo_log.push(Undo::ReasonTotal {
+            reason: reason.to_owned(),
+            quantity,
+            sign,
+            amount: total,
+        });
+        Ok(())
+    }
+
+    fn check_cell_range(&self, first_cell: u32, length: usize) -> Result<Range<usize>, Refusal> {
+        let cells = first_cell as usize..first_cell as usize + length;
+        if let Some(last_cell) = cells.end.checked_sub(1) {
+            (self.leader.logged).check_cell(u32::try_from(last_cell).unwrap_or(u32::MAX))?;
+        }
+        Ok(cells)
+    }
+}
