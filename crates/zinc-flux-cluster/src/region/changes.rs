@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{AccountId, QuantityId, RegionState};
 
+use super::cell_reads::select_quantities;
 use super::leadership::Leadership;
-use super::reads::select_quantities;
 use crate::context::Context;
 use crate::message::{
     ChangeCursor, ChangeSet, MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse, RequestError, Response,
@@ -41,11 +41,17 @@ struct TrackedCell {
     log_index: u64,
 }
 
+struct TrackedColumn {
+    cells: Vec<TrackedCell>,
+    /// The quantity's checkpoint count at the latest scan.
+    checkpoint_count: Option<u64>,
+}
+
 /// Serves the change readers of one leadership. It exists only while there are any.
 pub(super) struct ChangeTracker {
     id: u64,
     readers: Vec<Reader>,
-    columns: BTreeMap<QuantityId, Vec<TrackedCell>>,
+    columns: BTreeMap<QuantityId, TrackedColumn>,
     arrivals: VecDeque<(u64, AccountId)>,
     /// The log index of the newest arrival that is no longer retained.
     evicted_index: u64,
@@ -175,23 +181,30 @@ impl ChangeTracker {
     fn scan_columns(&mut self, state: &RegionState, quantities: BTreeSet<QuantityId>) {
         let log_index = state.get_applied_index();
         for quantity in quantities {
-            let values = state.get_cells(quantity).unwrap_or_default();
-            let create_column = || {
-                vec![
-                    TrackedCell {
-                        value: 0,
-                        log_index
-                    };
-                    values.len()
-                ]
-            };
-            for (cell, value) in self
+            let column = state
+                .get_column(quantity)
+                .expect("readers select existing quantities");
+            let tracked = self
                 .columns
                 .entry(quantity)
-                .or_insert_with(create_column)
-                .iter_mut()
-                .zip(values)
+                .or_insert_with(|| TrackedColumn {
+                    cells: vec![
+                        TrackedCell {
+                            value: 0,
+                            log_index
+                        };
+                        state.get_cell_count() as usize
+                    ],
+                    checkpoint_count: None,
+                });
+            let count = Some(column.get_checkpoint_count());
+            // An overdrawn column shows its checkpoint, which may be older than the previous scan.
+            if std::mem::replace(&mut tracked.checkpoint_count, count) == count
+                && !column.is_current()
             {
+                continue;
+            }
+            for (cell, value) in tracked.cells.iter_mut().zip(column.to_vec()) {
                 if cell.value != value {
                     *cell = TrackedCell { value, log_index };
                 }
@@ -209,7 +222,7 @@ impl ChangeTracker {
             .filter(|cursor| cursor.tracker_id == self.id && cursor.log_index >= self.evicted_index)
             .map(|cursor| cursor.log_index);
         let list_changed_cells = |quantity| -> Vec<(u32, u64)> {
-            let cells = (0..).zip(&self.columns[&quantity]);
+            let cells = (0..).zip(&self.columns[&quantity].cells);
             cells
                 .filter(|(_, cell)| Some(cell.log_index) > base_index)
                 .map(|(index, cell)| (index, cell.value))

@@ -14,6 +14,7 @@ use zinc_flux_ledger::{
 use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
 
 use super::account_gate::AccountGate;
+use super::cell_reads::CellReads;
 use super::changes::ChangeTracker;
 use super::cut_pacing::MarkerGate;
 use super::handover::Handover;
@@ -78,6 +79,7 @@ pub(super) struct Leadership {
     pub committed_responses: Vec<(ReplyTo, DeferredResponse)>,
     pub pending_reads: VecDeque<PendingRead>,
     pub read_count: u64,
+    pub cell_reads: CellReads,
     pub change_tracker: Option<Box<ChangeTracker>>,
 }
 
@@ -124,6 +126,7 @@ impl Leadership {
             committed_responses: Vec::new(),
             pending_reads: VecDeque::new(),
             read_count: 0,
+            cell_reads: CellReads::default(),
             change_tracker: None,
         }
     }
@@ -347,6 +350,7 @@ impl Leadership {
             .map(|(reply_to, _)| reply_to);
         let origins = writers
             .chain(self.write_queue.into_origins())
+            .chain(self.cell_reads.into_origins())
             .chain(self.account_gate.into_origins())
             .chain(self.pending_reads.into_iter().map(|read| read.reply_to))
             .chain(
@@ -364,6 +368,7 @@ impl Leadership {
             self.exchange.get_next_timeout(),
             self.fold_deadline,
             self.account_gate.get_next_timeout(now),
+            self.cell_reads.get_next_timeout(now),
             self.pause_deadline,
             self.marker_gate.retry_time,
             self.handover.and_then(Handover::get_deadline),

@@ -5,6 +5,7 @@
 
 mod account_gate;
 mod backlog;
+mod cell_reads;
 mod changes;
 mod commit_latency;
 mod cut_pacing;

@@ -4,14 +4,15 @@
 //! leadership (ReadIndex). There is no lease, so no clock affects it.
 
 use bytes::Bytes;
-use zinc_flux_ledger::{Account, AccountTrace, QuantityId, Refusal, RegionState};
+use zinc_flux_ledger::{Account, AccountTrace, QuantityId, RegionState};
 
+use super::cell_reads::{CellSelection, select_quantities};
 use super::leadership::{DeferredResponse, Leadership};
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, CellRange, CellSample, ControlError, MAX_BATCH_ACCOUNT_COUNT,
-    MAX_FEED_PAGE_ENTRY_COUNT, MAX_READ_VALUE_COUNT, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest,
-    RegionRequest, RegionResponse, RegionStatus, RequestError, TraceRequest, get_group_id,
+    AnyRegionRequest, CellSample, ControlError, MAX_BATCH_ACCOUNT_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
+    MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus,
+    RequestError, Response, TraceRequest, get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -65,6 +66,20 @@ impl Leadership {
                     cursor,
                     quantities,
                 })) => self.add_change_reader(context, state, read.reply_to, cursor, quantities),
+                DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadCells {
+                    quantities,
+                    first_cell,
+                    cell_count,
+                })) => {
+                    let result = CellSelection::new(state, quantities, first_cell, cell_count)
+                        .and_then(|cells| {
+                            self.cell_reads.read_or_wait(state, read.reply_to, cells)
+                        });
+                    if let Some(result) = result.transpose() {
+                        let result = result.map(RegionResponse::Cells).map(Response::Region);
+                        context.respond(read.reply_to, result);
+                    }
+                }
                 response => self.send_response(context, state, read.reply_to, response),
             }
         }
@@ -102,11 +117,6 @@ impl Leadership {
             RegionRequest::ReadAccount(account) => {
                 RegionResponse::Account(state.find_account(account))
             }
-            RegionRequest::ReadCells {
-                quantities,
-                first_cell,
-                cell_count,
-            } => RegionResponse::Cells(read_cells(state, quantities, first_cell, cell_count)?),
             RegionRequest::SampleCells {
                 quantities,
                 row_length,
@@ -170,39 +180,6 @@ fn get_cut_snapshot(state: &RegionState, epoch: u64) -> Result<&Bytes, RequestEr
         .ok_or(RequestError::CutEvicted { region, epoch })
 }
 
-fn read_cells(
-    state: &RegionState,
-    quantities: Option<Vec<QuantityId>>,
-    first_cell: u32,
-    cell_count: Option<u32>,
-) -> Result<CellRange, RequestError> {
-    let region_cell_count = state.get_cell_count();
-    let cell_count = cell_count.unwrap_or(region_cell_count.saturating_sub(first_cell));
-    if first_cell
-        .checked_add(cell_count)
-        .is_none_or(|end| end > region_cell_count)
-    {
-        return Err(RequestError::Invalid(format!(
-            "first_cell {first_cell} plus cell_count {cell_count} exceeds the region's {region_cell_count} cells"
-        )));
-    }
-    let cells = first_cell as usize..(first_cell + cell_count) as usize;
-    let columns = select_quantities(state, quantities, cell_count)?
-        .into_iter()
-        .filter_map(|quantity| {
-            let mut values = Vec::new();
-            state
-                .get_column(quantity)?
-                .append_range(cells.clone(), &mut values);
-            Some((quantity, values))
-        });
-    Ok(CellRange {
-        tick: state.get_tick(),
-        first_cell,
-        columns: columns.collect(),
-    })
-}
-
 fn sample_cells(
     state: &RegionState,
     quantities: Option<Vec<QuantityId>>,
@@ -239,33 +216,4 @@ fn sample_cells(
         width: offsets.len() as u32,
         columns: columns.collect(),
     })
-}
-
-/// Validates a read of `cell_count` cells of `quantities`, where `None` selects every quantity.
-pub(super) fn select_quantities(
-    state: &RegionState,
-    quantities: Option<Vec<QuantityId>>,
-    cell_count: u32,
-) -> Result<Vec<QuantityId>, RequestError> {
-    let list_all = || {
-        (0..state.get_quantities().len() as u16)
-            .map(QuantityId)
-            .collect()
-    };
-    let quantities: Vec<QuantityId> = quantities.unwrap_or_else(list_all);
-    if let Some(&quantity) = quantities
-        .iter()
-        .find(|&&quantity| usize::from(quantity.0) >= state.get_quantities().len())
-    {
-        return Err(RequestError::from_invalid(Refusal::UnknownQuantity {
-            quantity,
-        }));
-    }
-    let quantity_count = quantities.len();
-    if quantity_count.saturating_mul(cell_count as usize) > MAX_READ_VALUE_COUNT {
-        return Err(RequestError::Invalid(format!(
-            "{quantity_count} quantities of {cell_count} cells exceed the limit of {MAX_READ_VALUE_COUNT} values"
-        )));
-    }
-    Ok(quantities)
 }

@@ -122,6 +122,7 @@ mod tests {
         let accounts =
             (0..MAX_VALUE_COUNT as u64 / 4).map(|id| (AccountId(id), Default::default()));
         let contents = RegionContents {
+            columns: vec![vec![1]],
             accounts: accounts.collect(),
             ..Default::default()
         };

@@ -123,6 +123,13 @@ impl Leadership {
             (self.open_responses)
                 .push((reply_to, response.unwrap_or_else(DeferredResponse::Failed)));
         }
+        for (reply_to, range) in self
+            .cell_reads
+            .checkpoint_reads(leader, context.now.monotonic)
+        {
+            let response = DeferredResponse::Ready(RegionResponse::Cells(range));
+            self.open_responses.push((reply_to, response));
+        }
         leader.get_open_record_bytes()
     }
 

@@ -4,6 +4,7 @@ mod access;
 mod accounts;
 mod administration;
 mod audit;
+mod cells;
 mod commands;
 mod creation;
 mod failover;
