@@ -14,6 +14,8 @@ const QUANTITY_COUNT: u16 = 16;
 const CELL_COUNT: u32 = 1 << 20;
 /// No encoding shortens this value.
 const BALANCE: u64 = u64::MAX;
+/// These values and their differences take 64 bits each.
+const CELL_PAIR: [u64; 2] = [1 << 62, 1 << 63];
 
 fn build_definition() -> WorldDefinition {
     let grid = GridLayout {
@@ -42,7 +44,7 @@ fn build_snapshot(definition: &WorldDefinition) -> Bytes {
         value: vec![7; 64_000].into(),
     };
     let contents = RegionContents {
-        columns: vec![vec![BALANCE; CELL_COUNT as usize]; QUANTITY_COUNT.into()],
+        columns: vec![CELL_PAIR.repeat(CELL_COUNT as usize / 2); QUANTITY_COUNT.into()],
         accounts: (0..400_000)
             .map(|id| (AccountId(id), account.clone()))
             .collect(),
