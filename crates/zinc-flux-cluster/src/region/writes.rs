@@ -197,14 +197,9 @@ fn execute_write(
             leader.set_reported_recovery_count(count)
         }
         Public(RegionRequest::SetTickRate(tick_rate)) => leader.set_tick_rate(tick_rate),
-        Peer(RegionPeerRequest::AddQuantities(entries)) => {
-            let (registry, bounds): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-            for (index, bound) in bounds.into_iter().enumerate() {
-                leader
-                    .add_quantities(&registry[..=index], bound)
-                    .map_err(RequestError::from_invalid)?;
-            }
-        }
+        Peer(RegionPeerRequest::AddQuantities(registry)) => leader
+            .add_quantities(&registry)
+            .map_err(RequestError::from_invalid)?,
         _ => {}
     }
     Ok(DeferredResponse::Ready(RegionResponse::Committed))

@@ -49,15 +49,16 @@ impl RegionLeader {
         Ok(())
     }
 
-    /// Extends the region's registry to `registry`, which lists all quantities from ID 0. New
-    /// quantities start at zero, with the escrow bound `bound` on every link.
+    /// Extends the region's registry to `registry`, which lists all quantities from ID 0, each with
+    /// its escrow bound on every link. New quantities start at zero. An error changes nothing.
     pub fn add_quantities(
         &mut self,
-        registry: &[QuantityDefinition],
-        bound: u64,
+        registry: &[(QuantityDefinition, u64)],
     ) -> Result<(), WriteError> {
-        check_bound(bound)?;
-        for (index, (registered, definition)) in
+        registry
+            .iter()
+            .try_for_each(|&(_, bound)| check_bound(bound))?;
+        for (index, (registered, (definition, _))) in
             self.logged.quantities.iter().zip(registry).enumerate()
         {
             if registered.name != definition.name {
@@ -69,9 +70,7 @@ impl RegionLeader {
             }
         }
         self.check_quantity_count(registry.len())?;
-        for definition in registry.iter().skip(self.logged.quantities.len()) {
-            self.append_quantity(definition.clone(), bound);
-        }
+        self.append_registry(registry);
         Ok(())
     }
 

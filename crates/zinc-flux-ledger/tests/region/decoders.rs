@@ -34,7 +34,10 @@ fn create_busy_world() -> World {
         &[QuantityDefinition::new("salt")],
     ]
     .concat();
-    region.get_leader().add_quantities(&registry, 50).unwrap();
+    region
+        .get_leader()
+        .add_quantities(&attach_bound(&registry, 50))
+        .unwrap();
     region.get_leader().append_marker(marker);
     region.run_tick(|tick| {
         tick.apply_deltas(WATER, 3, &[-5, 5]).unwrap();

@@ -46,6 +46,13 @@ pub fn define_region(id: usize, region_count: usize) -> RegionDefinition {
     }
 }
 
+pub fn attach_bound(registry: &[QuantityDefinition], bound: u64) -> Vec<(QuantityDefinition, u64)> {
+    registry
+        .iter()
+        .map(|definition| (definition.clone(), bound))
+        .collect()
+}
+
 pub fn build_command(number: u64, operations: &[Operation]) -> Command {
     Command {
         key: CommandKey::new(UNIX_TIME_MS, number.into()),

@@ -347,7 +347,7 @@ fn receiver_learns_a_new_quantity_from_its_neighbor() {
         let salt = QuantityId(3);
         world.regions[0]
             .get_leader()
-            .add_quantities(&registry, 50)
+            .add_quantities(&attach_bound(&registry, 50))
             .unwrap();
         world.regions[0].commit_tick(|tick| {
             tick.apply_sources(salt, "deposit", 1, &[80]).unwrap();
@@ -364,7 +364,10 @@ fn receiver_learns_a_new_quantity_from_its_neighbor() {
             ),
             (1007, 50)
         );
-        receiver.get_leader().add_quantities(&registry, 50).unwrap();
+        receiver
+            .get_leader()
+            .add_quantities(&attach_bound(&registry, 50))
+            .unwrap();
         assert_eq!(receiver.get_leader().take_record(), None);
         world.assert_balanced();
     }
@@ -378,7 +381,7 @@ fn sparse_sends_of_256_quantities_arrive() {
         .extend((registry.len()..256).map(|index| QuantityDefinition::new(format!("ore{index}"))));
     world.regions[0]
         .get_leader()
-        .add_quantities(&registry, 50)
+        .add_quantities(&attach_bound(&registry, 50))
         .unwrap();
     let get_amount = |index: u16| u64::from(index.is_multiple_of(7));
     world.regions[0].commit_tick(|tick| {
@@ -471,4 +474,16 @@ fn halo_includes_later_sends_and_waits_for_its_commit() {
         assert_eq!(tick.get_halo(LINK, ORE).unwrap(), expected_halo);
         assert_eq!(tick.get_sends_after_halo(LINK, ORE).unwrap(), [0; 4]);
     });
+}
+
+#[test]
+fn refused_registry_adds_no_quantity() {
+    let mut world = World::create_pair();
+    let region = &mut world.regions[0];
+    let mut registry = attach_bound(region.state.get_quantities(), BOUND);
+    registry.push((QuantityDefinition::new("salt"), BOUND));
+    registry.push((QuantityDefinition::new("sand"), u64::MAX));
+    let result = region.get_leader().add_quantities(&registry);
+    assert_eq!(result, Err(WriteError::InvalidBound { bound: u64::MAX }));
+    assert_eq!(region.get_leader().take_record(), None);
 }

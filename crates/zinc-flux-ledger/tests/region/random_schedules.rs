@@ -180,7 +180,7 @@ impl Schedule {
                 .concat();
                 region
                     .get_leader()
-                    .add_quantities(&registry, BOUND)
+                    .add_quantities(&attach_bound(&registry, BOUND))
                     .unwrap();
             }
             67 | 68 => self.advance_audit(index),
