@@ -21,6 +21,10 @@ pub struct RegionStatus {
     pub tick_cost: Duration,
     /// The number of quantities in the region's registry.
     pub quantity_count: u16,
+    /// The number of cells.
+    pub cell_count: u32,
+    /// The sequence number of the latest committed command.
+    pub command_count: u64,
     /// The number of resident accounts.
     pub account_count: u32,
     /// The highest ratio of escrow to its bound, over all outbound links and quantities.

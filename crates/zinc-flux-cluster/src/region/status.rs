@@ -22,6 +22,8 @@ impl RegionStatus {
             tick_rate: state.get_tick_rate(),
             tick_cost: leadership.map_or(Duration::ZERO, |leadership| leadership.tick_cost),
             quantity_count: state.get_quantities().len() as u16,
+            cell_count: state.get_cell_count(),
+            command_count: state.get_command_count(),
             account_count: state.get_accounts().len() as u32,
             escrow_fraction: leadership.map_or(0.0, |leadership| {
                 (leadership.exchange).compute_escrow_fraction(state, leadership.leader.as_deref())

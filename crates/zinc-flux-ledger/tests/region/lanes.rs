@@ -12,7 +12,10 @@ fn measure_send_bytes(quantity_count: usize) -> (usize, usize) {
     let define_quantity = |index| QuantityDefinition::new(format!("item{index}"));
     registry.extend((registry.len()..quantity_count).map(define_quantity));
     for region in &mut world.regions {
-        region.get_leader().add_quantities(&attach_bound(&registry, 50)).unwrap();
+        region
+            .get_leader()
+            .add_quantities(&attach_bound(&registry, 50))
+            .unwrap();
     }
     let mut sizes = (0, 0);
     for _ in 0..3 {
