@@ -83,6 +83,17 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} refuses requests" }
 
+      - alert: ZincFluxCertificateExpiring
+        expr: zinc_flux_certificate_expiry_timestamp_seconds - time() and zinc_flux_certificate_expiring == 1
+        labels: { severity: warning }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}" }
+
+      - alert: ZincFluxConfigInvalid
+        expr: zinc_flux_config_valid == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} could not start again with its files" }
+
       - alert: ZincFluxPeerRefused
         expr: increase(zinc_flux_peer_refused_connections_total[5m]) > 0
         for: 5m

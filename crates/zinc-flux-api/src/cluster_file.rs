@@ -24,7 +24,7 @@ pub struct ClusterFile {
 pub struct ClusterNode {
     /// The node's ID.
     pub id: u32,
-    /// The ID of the process that `up` started.
+    /// The ID of the node's latest process, in a cluster that `up` created.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pid: Option<u32>,
     /// The node's data directory.
@@ -32,7 +32,7 @@ pub struct ClusterNode {
     pub data_dir: PathBuf,
     /// The URL of the node's HTTP API.
     pub http_url: String,
-    /// The program and arguments that restart the node.
+    /// The program and arguments that restart the node. It is empty if a host embeds the node.
     #[serde(default)]
     pub command: Vec<String>,
 }

@@ -130,6 +130,9 @@ pub struct UpArguments {
     /// The directory of the cluster's data, configurations and logs
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DATA_DIRECTORY)]
     pub data_dir: PathBuf,
+    /// The HTTP port of node 0 of a new cluster. Node N uses PORT + N [default: free ports]
+    #[arg(long, visible_alias = "port", value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    pub http_port: Option<u16>,
     /// The factor by which ticks run faster than their nominal rate [default: 1]
     #[arg(long, value_name = "R")]
     pub clock_rate: Option<f64>,
@@ -275,6 +278,12 @@ pub struct AddNodeArguments {
     /// The cluster file, in the directory that `up` or `configure` wrote
     #[arg(long, value_name = "FILE", env = "ZINC_FLUX_CLUSTER", default_value = DEFAULT_CLUSTER_FILE)]
     pub cluster: PathBuf,
+    /// The node's PEM certificate chain, if the cluster uses your own authority
+    #[arg(long, value_name = "FILE", requires = "private_key")]
+    pub certificate: Option<PathBuf>,
+    /// The PEM private key of --certificate
+    #[arg(long, value_name = "FILE", requires = "certificate")]
+    pub private_key: Option<PathBuf>,
     #[command(flatten)]
     pub ports: PortArguments,
 }

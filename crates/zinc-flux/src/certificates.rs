@@ -3,6 +3,7 @@
 //! Invariant: a certificate names one node, so its holder cannot act as any other node.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,13 +11,15 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
-use rustls::client::Resumption;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+use x509_parser::prelude::{FromDer, X509Certificate};
 use zinc_flux_replication::NodeId;
 
 /// Why a certificate cannot be issued or used.
@@ -85,7 +88,11 @@ impl CertificateAuthority {
     /// Generates an authority with a random ECDSA P-256 key.
     pub fn generate() -> Result<Self, CertificateError> {
         let key = generate_key()?;
-        let certificate = build_authority_parameters().self_signed(&key)?;
+        let mut parameters = CertificateParams::default();
+        (parameters.distinguished_name).push(DnType::CommonName, "Zinc Flux cluster authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = parameters.self_signed(&key)?;
         Ok(Self {
             certificate_pem: certificate.pem(),
             private_key_pem: key.serialize_pem(),
@@ -107,10 +114,10 @@ impl CertificateAuthority {
             ExtendedKeyUsagePurpose::ServerAuth,
             ExtendedKeyUsagePurpose::ClientAuth,
         ];
-        let issuer = Issuer::new(
-            build_authority_parameters(),
+        let issuer = Issuer::from_ca_cert_pem(
+            &self.certificate_pem,
             KeyPair::from_pem(&self.private_key_pem)?,
-        );
+        )?;
         let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &issuer)?;
         Ok(NodeCertificate {
@@ -120,22 +127,14 @@ impl CertificateAuthority {
     }
 }
 
-fn build_authority_parameters() -> CertificateParams {
-    let mut parameters = CertificateParams::default();
-    parameters
-        .distinguished_name
-        .push(DnType::CommonName, "Zinc Flux cluster authority");
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    parameters
-}
-
 /// The TLS settings that result from one reading of a node's PEM files.
 #[derive(Clone)]
 pub(crate) struct Credentials {
     pub peer_client: Arc<ClientConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub https_server: Arc<ServerConfig>,
+    /// The validity period of the chain's first certificate to expire.
+    pub validity_unix_s: Range<i64>,
 }
 
 impl Credentials {
@@ -155,8 +154,9 @@ impl Credentials {
         };
 
         let mut roots = RootCertStore::empty();
-        for certificate in ca_file.read_certificates()? {
-            ca_file.annotate_error(roots.add(certificate))?;
+        let authorities = ca_file.read_certificates()?;
+        for certificate in &authorities {
+            ca_file.annotate_error(roots.add(certificate.clone()))?;
         }
         let roots = Arc::new(roots);
         let chain = chain_file.read_certificates()?;
@@ -165,12 +165,19 @@ impl Credentials {
         let provider = Arc::new(build_crypto_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let verifier = ca_file.annotate_error(verifier.build())?;
-        chain_file.annotate_error(verifier.verify_client_cert(
-            &chain[0],
-            &chain[1..],
-            UnixTime::now(),
-        ))?;
-        chain_file.annotate_error(verify_node_name(&chain[0], node_id))?;
+        let server_verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let server_verifier = ca_file.annotate_error(server_verifier.build())?;
+        let verify_chain = || {
+            let (name, now) = (get_server_name(node_id), UnixTime::now());
+            verifier.verify_client_cert(&chain[0], &chain[1..], now)?;
+            verify_node_name(&chain[0], node_id)?;
+            server_verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now)
+        };
+        chain_file.annotate_error(verify_chain())?;
+        let validity_unix_s = find_validity_period(&chain, &authorities);
+        let validity_unix_s =
+            chain_file.annotate_error(validity_unix_s.ok_or("it has a malformed certificate"))?;
 
         let build_configs = || -> Result<Self, rustls::Error> {
             let versions = [&rustls::version::TLS13];
@@ -194,10 +201,33 @@ impl Credentials {
                 peer_client: peer_client.into(),
                 peer_server: peer_server.into(),
                 https_server: https_server.into(),
+                validity_unix_s,
             })
         };
         key_file.annotate_error(build_configs())
     }
+}
+
+/// Returns the validity period that ends first, among `chain` and the authority that issued it.
+/// Peers ignore the expiry of an authority, but most HTTPS clients do not.
+fn find_validity_period(
+    chain: &[CertificateDer<'_>],
+    authorities: &[CertificateDer<'_>],
+) -> Option<Range<i64>> {
+    fn parse_certificate<'a>(der: &'a CertificateDer<'_>) -> Option<X509Certificate<'a>> {
+        Some(X509Certificate::from_der(der).ok()?.1)
+    }
+    let chain: Vec<_> = chain.iter().map(parse_certificate).collect::<Option<_>>()?;
+    let issuer = chain.last()?.issuer();
+    let authority = (authorities.iter().filter_map(parse_certificate))
+        .filter(|authority| authority.subject() == issuer)
+        .max_by_key(|authority| authority.validity.not_after);
+    (chain
+        .iter()
+        .chain(&authority)
+        .map(|certificate| &certificate.validity))
+    .map(|validity| validity.not_before.timestamp()..validity.not_after.timestamp())
+    .min_by_key(|period| period.end)
 }
 
 /// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.

@@ -58,6 +58,9 @@ pub struct NodeConfig {
     /// Performance trade-offs.
     #[serde(default)]
     pub tuning: Tuning,
+    /// The file that [`NodeConfig::load`] read. The node reports it if it becomes invalid.
+    #[serde(skip)]
+    pub file_path: Option<PathBuf>,
 }
 
 /// How a node and its peers reach each other.
@@ -161,6 +164,7 @@ impl NodeConfig {
             tls: None,
             http: None,
             tuning: Tuning::default(),
+            file_path: None,
         }
     }
 
@@ -177,6 +181,7 @@ impl NodeConfig {
             cause: Box::new(cause),
         })?;
         let mut base_directory = std::path::absolute(path).map_err(to_read_error)?;
+        config.file_path = Some(base_directory.clone()).filter(|path| path.is_file());
         base_directory.pop();
         config.resolve_paths(&base_directory);
         config.validate()?;

@@ -36,7 +36,7 @@ pub struct NodeHandle {
 struct SharedNode {
     config: NodeConfig,
     driver: Driver,
-    https_config: RwLock<Option<Arc<rustls::ServerConfig>>>,
+    credentials: RwLock<Option<Credentials>>,
 }
 
 impl NodeHandle {
@@ -45,12 +45,11 @@ impl NodeHandle {
         driver: Driver,
         credentials: Option<Credentials>,
     ) -> Self {
-        let https_config = RwLock::new(credentials.map(|credentials| credentials.https_server));
         Self {
             shared: Arc::new(SharedNode {
                 config,
                 driver,
-                https_config,
+                credentials: RwLock::new(credentials),
             }),
         }
     }
@@ -226,19 +225,20 @@ impl NodeHandle {
         self.get_driver().lock_state().get_metrics()
     }
 
-    /// Reads the files of the `[tls]` table again, for future connections.
+    /// Reads the files of the `[tls]` table again, for future connections. The node also does this
+    /// by itself, within 5 s of a change.
     /// On an error the node keeps its previous certificates.
     pub fn reload_certificates(&self) -> Result<(), CertificateError> {
         let Some(tls) = &self.get_config().tls else {
             return Ok(());
         };
         let credentials = Credentials::load(tls, self.get_config().node_id)?;
-        let mut https_config = self
+        let mut stored_credentials = self
             .shared
-            .https_config
+            .credentials
             .write()
             .unwrap_or_else(PoisonError::into_inner);
-        *https_config = Some(credentials.https_server.clone());
+        *stored_credentials = Some(credentials.clone());
         if let Some(transport) = &mut self.get_driver().lock_state().transport {
             transport.credentials = credentials;
         }
@@ -247,11 +247,12 @@ impl NodeHandle {
 
     /// Returns the TLS settings for the next HTTPS connection, if the node has certificates.
     pub fn get_https_config(&self) -> Option<Arc<rustls::ServerConfig>> {
-        self.shared
-            .https_config
-            .read()
-            .unwrap_or_else(PoisonError::into_inner)
-            .clone()
+        Some(self.get_credentials()?.https_server)
+    }
+
+    pub(crate) fn get_credentials(&self) -> Option<Credentials> {
+        let credentials = self.shared.credentials.read();
+        credentials.unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Begins to checkpoint the node's regions and hand them over. The node then stops.

@@ -11,6 +11,7 @@
 
 mod certificates;
 mod config;
+mod config_monitor;
 mod creation;
 mod driver;
 mod environment;
@@ -38,8 +39,9 @@ pub use environment::{Clock, Environment, PacketFilter, SystemClock};
 pub use handle::NodeHandle;
 pub use http::HttpLimits;
 pub use layout::{
-    ClusterLayout, LayoutError, NodeLayout, add_node_config, generate_world_id,
-    get_node_config_path, load_node_configs,
+    CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeLayout, add_node_config,
+    add_node_with_certificate, build_cluster_file, generate_world_id, get_node_config_path,
+    load_node_configs,
 };
 pub use node::{Node, StartError};
 pub use quantizer::{QuantizeError, Quantizer};

@@ -16,6 +16,7 @@ use zinc_flux_cluster::{NodeCore, RecoveryError};
 use zinc_flux_storage::{FileSystem, OpenError, Recovered, StorageConfig, Wal, WalWriter};
 
 use crate::certificates::Credentials;
+use crate::config_monitor::{ConfigFiles, ConfigMonitor};
 use crate::driver::{Driver, IoRole};
 use crate::environment::generate_seed;
 use crate::http::HttpServer;
@@ -65,6 +66,7 @@ pub struct Node {
     handle: NodeHandle,
     io_threads: Vec<JoinHandle<()>>,
     http_server: Option<HttpServer>,
+    config_monitor: Option<ConfigMonitor>,
 }
 
 impl Node {
@@ -89,6 +91,7 @@ impl Node {
         let NodeConfig {
             world_id, node_id, ..
         } = config;
+        let config_files = ConfigFiles::read(&config);
         let credentials = config
             .tls
             .as_ref()
@@ -140,7 +143,9 @@ impl Node {
             handle: NodeHandle::new(config, driver, credentials),
             io_threads: Vec::new(),
             http_server: None,
+            config_monitor: None,
         };
+        node.config_monitor = ConfigMonitor::start(node.get_handle(), config_files)?;
         for (index, role) in [IoRole::Primary, IoRole::Standby].into_iter().enumerate() {
             let handle = node.get_handle();
             let builder = thread::Builder::new().name(format!("flux-io-{index}"));

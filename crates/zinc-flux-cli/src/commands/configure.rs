@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use zinc_flux::{
-    ClusterLayout, NodeConfig, NodeLayout, add_node_config, get_node_config_path,
-    hash_bootstrap_token, load_node_configs,
+    CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeCertificate, NodeConfig, NodeLayout,
+    add_node_config, add_node_with_certificate, get_node_config_path, hash_bootstrap_token,
+    load_node_configs,
 };
-use zinc_flux_api::{ClusterFile, ClusterNode};
+use zinc_flux_api::ClusterFile;
 
 use crate::arguments::{AddNodeArguments, ConfigureArguments, PortArguments};
+use crate::cluster_file::build_cluster_file;
 use crate::output::{print_line, print_table};
 
-pub const CLUSTER_FILE_NAME: &str = "cluster.json";
+/// The only path that `deploy/systemd/zinc-flux@.service` lets a node write.
+const SYSTEMD_STATE_DIRECTORY: &str = "/var/lib/zinc-flux";
 
 pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     let mut nodes: Vec<NodeLayout> = Vec::new();
@@ -40,19 +43,24 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     );
     let directory = std::path::absolute(&arguments.output_dir)?;
     let layout = ClusterLayout::new(nodes)?;
-    let configs = layout.write(&directory, |config| {
+    let configs = layout.write_configs(&directory, |config| {
         config.data_dir = arguments.data_dir.join(format!("node-{}", config.node_id));
         // The files of a removed or stolen machine must not hold a working token.
         if let Some(http) = &mut config.http {
             http.bootstrap_token = Some(hash_bootstrap_token(&layout.token));
         }
     })?;
-    let cluster_file = ClusterFile {
-        token: layout.token,
-        ..build_cluster_file(&directory, &configs)?
-    };
-    cluster_file.save(directory.join(CLUSTER_FILE_NAME))?;
-    print_next_steps(&directory, &configs)
+    build_cluster_file(&directory, &layout.token, &configs)?
+        .save(directory.join(CLUSTER_FILE_NAME))?;
+    print_next_steps(&directory, &configs)?;
+    if !arguments.data_dir.starts_with(SYSTEMD_STATE_DIRECTORY) {
+        print_line(format!(
+            "The systemd unit can write only to {SYSTEMD_STATE_DIRECTORY}. On each host, create {0:?} for the user zinc-flux, \
+             and add this with `systemctl edit zinc-flux@`:\n  [Service]\n  ReadWritePaths={0:?}",
+            arguments.data_dir
+        ))?;
+    }
+    Ok(())
 }
 
 pub fn add_node(arguments: &AddNodeArguments) -> Result<()> {
@@ -75,10 +83,27 @@ pub fn add_node(arguments: &AddNodeArguments) -> Result<()> {
             NodeLayout::find_loopback_layouts(1)?.remove(0)
         }
     };
-    let configs = [add_node_config(&directory, &node)?];
-    cluster_file
-        .nodes
-        .extend(build_cluster_file(&directory, &configs)?.nodes);
+    let read_pem = |path: &Path| {
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let result = match (&arguments.certificate, &arguments.private_key) {
+        (Some(certificate_path), Some(key_path)) => {
+            let certificate = NodeCertificate {
+                certificate_pem: read_pem(certificate_path)?,
+                private_key_pem: read_pem(key_path)?,
+            };
+            add_node_with_certificate(&directory, &node, certificate)
+        }
+        _ => add_node_config(&directory, &node),
+    };
+    let configs = [result.map_err(|error| match error {
+        LayoutError::CertificateRequired { .. } => {
+            anyhow!("{error}; pass it with --certificate and --private-key")
+        }
+        error => error.into(),
+    })?];
+    let addition = build_cluster_file(&directory, &cluster_file.token, &configs)?;
+    cluster_file.nodes.extend(addition.nodes);
     cluster_file.save(&arguments.cluster)?;
     print_next_steps(&directory, &configs)
 }
@@ -119,49 +144,6 @@ fn build_node_layout<'a>(
         rack: rack.map(str::to_owned),
         host,
     })
-}
-
-/// Describes `configs`, which were loaded from the absolute path `directory`.
-pub fn build_cluster_file(directory: &Path, configs: &[NodeConfig]) -> Result<ClusterFile> {
-    let convert_path = |path: &Path| {
-        path.to_str()
-            .map(str::to_owned)
-            .with_context(|| format!("the path {path:?} is not UTF-8"))
-    };
-    let program = convert_path(&std::env::current_exe()?)?;
-    let mut file = ClusterFile {
-        token: String::new(),
-        ca_certificate: None,
-        nodes: Vec::new(),
-    };
-    for config in configs {
-        let config_path = convert_path(&get_node_config_path(directory, config.node_id))?;
-        let http = config
-            .http
-            .as_ref()
-            .with_context(|| format!("{config_path} has no [http] table"))?;
-        file.token = http
-            .bootstrap_token
-            .clone()
-            .with_context(|| format!("{config_path} has no http.bootstrap_token"))?;
-        if let Some(tls) = config
-            .tls
-            .as_ref()
-            .filter(|_| http.url.starts_with("https:"))
-        {
-            file.ca_certificate = Some(std::fs::read_to_string(&tls.ca_file)?);
-        }
-        file.nodes.push(ClusterNode {
-            id: config.node_id.0,
-            pid: None,
-            data_dir: config.data_dir.clone(),
-            http_url: http.url.clone(),
-            command: [&program, "node", "run", "--config", &config_path]
-                .map(str::to_owned)
-                .into(),
-        });
-    }
-    Ok(file)
 }
 
 fn print_next_steps(directory: &Path, configs: &[NodeConfig]) -> Result<()> {

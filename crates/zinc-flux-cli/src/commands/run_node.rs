@@ -12,6 +12,7 @@ use zinc_flux::{Node, NodeConfig, NodeHandle, SchedulerOptions, run_scheduler};
 use zinc_flux_planet::PlanetKernel;
 
 use crate::arguments::{LogFormat, RunArguments};
+use crate::cluster_file::record_process_id;
 use crate::failure::Failure;
 
 pub fn run_node(arguments: &RunArguments) -> Result<()> {
@@ -21,6 +22,9 @@ pub fn run_node(arguments: &RunArguments) -> Result<()> {
     config.clock_rate = arguments.clock_rate.unwrap_or(config.clock_rate);
     let node = Node::start(config)?;
     log_start(node.get_config());
+    if let Err(error) = record_process_id(&arguments.config, node.get_config().node_id) {
+        tracing::warn!("cannot record the node's pid in cluster.json: {error:#}");
+    }
     let handle = node.get_handle();
     std::thread::Builder::new()
         .name("signals".to_owned())

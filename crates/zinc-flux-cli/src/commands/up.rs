@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::fs::{self, File, TryLockError};
 use std::io::{IsTerminal, stdout};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -14,23 +14,22 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
-use zinc_flux::{ClusterLayout, NodeConfig, NodeId, WorldId, load_node_configs};
+use zinc_flux::{CLUSTER_FILE_NAME, ClusterLayout, NodeConfig, NodeId, WorldId, load_node_configs};
 use zinc_flux_api::{ClusterFile, ClusterNode, ClusterStatus};
 use zinc_flux_client::Client;
 
-use super::configure::{CLUSTER_FILE_NAME, build_cluster_file};
 use super::init::create_world;
 use crate::arguments::UpArguments;
 use crate::atomic_file::write_json_file;
+use crate::cluster_file::{
+    MANIFEST_FILE_NAME, STARTING_FILE_NAME, build_cluster_file, lock_cluster_file,
+};
 use crate::connection::{POLL_INTERVAL, create_client};
 use crate::output::{format_list, print_line, start_progress_bar};
 use crate::supervisor::Supervisor;
 use crate::world_source::WorldSource;
 
 const DEFAULT_NODE_COUNT: u32 = 5;
-const MANIFEST_FILE_NAME: &str = "up.json";
-/// The name of the cluster file until every region ticks, so that a blocked world can be repaired.
-const STARTING_FILE_NAME: &str = "starting.json";
 /// Leaves most of the usual limit of 1,024 file descriptors to processes and connections.
 const MAX_RESERVED_PORT_COUNT: usize = 256;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -119,8 +118,15 @@ impl LocalCluster {
                 "the data directory of every node is empty; use --restore with a new --data-dir"
             );
         } else if configs.is_empty() {
-            configs = ClusterLayout::for_loopback(manifest.node_count as usize)?
-                .write(&directory, |_| {})?;
+            configs = build_layout(manifest.node_count, arguments.http_port)?
+                .write_configs(&directory, |_| {})?;
+        }
+        if let Some((port, http)) = arguments.http_port.zip(configs[0].http.as_ref()) {
+            let configured_port = http.listen_address.port();
+            ensure!(
+                port == configured_port,
+                "--http-port is {port}, but its cluster was created with {configured_port}"
+            );
         }
         let reserved_ports = reserve_ports(&configs)?;
         Ok(Self {
@@ -138,7 +144,11 @@ impl LocalCluster {
         source: WorldSource,
         clock_rate: Option<f64>,
     ) -> Result<Infallible> {
-        let mut cluster_file = build_cluster_file(&self.directory, &self.configs)?;
+        let token = (self.configs.iter())
+            .find_map(|config| config.http.as_ref()?.bootstrap_token.as_ref())
+            .context("no node configuration has an http.bootstrap_token")?;
+        let mut cluster_file = build_cluster_file(&self.directory, token, &self.configs)?;
+        let lock = lock_cluster_file(&self.directory)?;
         let [cluster_path, starting_path] =
             [CLUSTER_FILE_NAME, STARTING_FILE_NAME].map(|name| self.directory.join(name));
         if cluster_path.exists() {
@@ -151,11 +161,13 @@ impl LocalCluster {
                 supervisor.spawn_node(node.id, &node.command, &self.directory.join("logs"))?;
         }
         cluster_file.save(&starting_path)?;
+        drop(lock);
         let status = tokio::select! {
             status = self.start_world(&cluster_file, source) => status?,
             description = supervisor.wait_for_exit() => bail!(description),
         };
-        fs::rename(&starting_path, &cluster_path)?;
+        lock_cluster_file(&self.directory)
+            .map(|_lock| fs::rename(&starting_path, &cluster_path))??;
         print_summary(&status, &cluster_file, &cluster_path)?;
         loop {
             print_line(supervisor.wait_for_exit().await)?;
@@ -254,6 +266,29 @@ impl Manifest {
         );
         Ok(())
     }
+}
+
+/// Fails before any configuration is written, so that `up` can be repeated with another port.
+fn build_layout(node_count: u32, first_http_port: Option<u16>) -> Result<ClusterLayout> {
+    let mut http_ports = Vec::new();
+    if let Some(first_port) = first_http_port {
+        http_ports.extend((first_port..=u16::MAX).take(node_count as usize));
+        ensure!(
+            http_ports.len() == node_count as usize,
+            "--http-port {first_port} leaves fewer than {node_count} ports"
+        );
+    }
+    // While these are bound, none is selected as a peer port.
+    let sockets = http_ports.iter().map(|&port| {
+        bind_socket((Ipv4Addr::LOCALHOST, port).into())
+            .with_context(|| format!("--http-port needs port {port}"))
+    });
+    let _sockets = sockets.collect::<Result<Vec<_>>>()?;
+    let mut layout = ClusterLayout::for_loopback(node_count as usize)?;
+    for (node, port) in layout.nodes.iter_mut().zip(http_ports) {
+        node.http_port = port;
+    }
+    Ok(layout)
 }
 
 fn is_directory_empty(path: &Path) -> bool {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod connection_limits;
+mod deployment;
 mod format_fixtures;
 mod harness;
 mod input_errors;

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use super::LayoutError;
+use crate::ConfigError;
 
 /// Creates `parent/name` with the contents of `write_files`, which returns the paths to sync.
 pub(super) fn create_directory_atomically(
@@ -28,7 +29,7 @@ pub(super) fn create_directory_atomically(
 /// Creates `directory` and `files` in it, and returns the paths to sync.
 pub(super) fn write_private_files(
     directory: &Path,
-    files: &[(&str, &String)],
+    files: &[(&str, &str)],
 ) -> Result<Vec<PathBuf>, LayoutError> {
     annotate_error(directory, fs::create_dir_all(directory))?;
     let mut options = File::options();
@@ -47,6 +48,13 @@ pub(super) fn write_private_files(
         paths.push(path);
     }
     Ok(paths)
+}
+
+pub(super) fn read_text_file(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path).map_err(|cause| ConfigError::Read {
+        path: path.to_owned(),
+        cause,
+    })
 }
 
 pub(super) fn sync_path(path: &Path) -> Result<(), LayoutError> {

@@ -1,6 +1,7 @@
 //! Writes the configuration files and certificates of a whole cluster.
 //!
 //! ```text
+//! DIR/cluster.json                 The URLs and the token, for clients and the command line
 //! DIR/config/ca.pem, ca-key.pem    The certificate authority; no node needs its key
 //! DIR/config/last-node-id          The highest ID with a certificate; IDs are never reused
 //! DIR/config/node-N/               node.toml, ca.pem, certificate.pem, private-key.pem
@@ -10,6 +11,7 @@
 //! Invariant: `DIR/config` appears atomically and is never overwritten, because a world's data is
 //! unusable without its identity. Its files are readable only by their owner.
 
+mod expansion;
 mod files;
 mod ports;
 
@@ -18,17 +20,21 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use uuid::Uuid;
+use zinc_flux_api::{ClusterFile, ClusterFileError, ClusterNode};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
-use self::files::{annotate_error, create_directory_atomically, sync_path, write_private_files};
+pub use self::expansion::{add_node_config, add_node_with_certificate};
+use self::files::{create_directory_atomically, read_text_file, write_private_files};
 use self::ports::{LOOPBACK_PORTS, find_free_ports};
 use crate::environment::generate_seed;
 use crate::{
-    CertificateAuthority, CertificateError, ConfigError, HttpConfig, NodeConfig, PeerConfig,
-    SeedPeer, TlsConfig,
+    CertificateAuthority, CertificateError, ConfigError, HttpConfig, NodeCertificate, NodeConfig,
+    PeerConfig, SeedPeer, TlsConfig,
 };
 
+/// The name of the file in a cluster's directory that tells clients how to reach it.
+pub const CLUSTER_FILE_NAME: &str = "cluster.json";
 const CONFIG_DIRECTORY: &str = "config";
 const CONFIG_FILE: &str = "node.toml";
 const CA_FILE: &str = "ca.pem";
@@ -37,6 +43,7 @@ const LAST_NODE_ID_FILE: &str = "last-node-id";
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const PRIVATE_KEY_FILE: &str = "private-key.pem";
 const SEED_COUNT: usize = 3;
+
 /// Why a cluster's files cannot be written.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
@@ -52,6 +59,19 @@ pub enum LayoutError {
     },
     #[error("{0} already exists; it holds the identity of another cluster")]
     AlreadyExists(PathBuf),
+    #[error(
+        "the cluster has its own certificate authority, so node {node_id} needs a certificate from it for {} and {host}",
+        crate::get_certificate_name(*node_id)
+    )]
+    CertificateRequired { node_id: NodeId, host: String },
+    #[error("peers would refuse the certificate of node {node_id}: tls.{key}: {cause}")]
+    UnusableCertificate {
+        node_id: NodeId,
+        key: &'static str,
+        cause: String,
+    },
+    #[error(transparent)]
+    ClusterFile(#[from] ClusterFileError),
     #[error("cannot write {path}: {cause}")]
     Write { path: PathBuf, cause: io::Error },
     #[error("cannot encode a node configuration: {0}")]
@@ -118,9 +138,20 @@ impl ClusterLayout {
         Self::new(NodeLayout::find_loopback_layouts(node_count)?)
     }
 
+    /// Calls [`ClusterLayout::write_configs`], then writes `directory/cluster.json`.
+    pub fn write(
+        &self,
+        directory: &Path,
+        edit_config: impl FnMut(&mut NodeConfig),
+    ) -> Result<Vec<NodeConfig>, LayoutError> {
+        let configs = self.write_configs(directory, edit_config)?;
+        build_cluster_file(&self.token, &configs)?.save(directory.join(CLUSTER_FILE_NAME))?;
+        Ok(configs)
+    }
+
     /// Writes `directory/config`, after `edit_config` has adjusted each node's settings.
     /// Returns the configurations as [`load_node_configs`] does.
-    pub fn write(
+    pub fn write_configs(
         &self,
         directory: &Path,
         mut edit_config: impl FnMut(&mut NodeConfig),
@@ -158,8 +189,8 @@ impl ClusterLayout {
                 paths.extend(write_node_files(
                     &path.join(format_node_directory(node_id)),
                     &config,
-                    &node.host,
-                    authority,
+                    &authority.certificate_pem,
+                    &authority.issue_certificate(config.node_id, &node.host)?,
                 )?);
             }
             Ok(paths)
@@ -275,70 +306,39 @@ pub fn load_node_configs(directory: &Path) -> Result<Vec<NodeConfig>, ConfigErro
     Ok(configs)
 }
 
-/// Adds `node` to the cluster in `directory`, with an unused ID and the first node's settings.
-pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig, LayoutError> {
-    let configs = load_node_configs(directory)?;
-    let [first_config, .., last_config] = &configs[..] else {
-        return Err(LayoutError::NotExtensible {
-            directory: directory.to_owned(),
-            node_count: configs.len(),
-        });
-    };
-    let config_directory = directory.join(CONFIG_DIRECTORY);
-    let [certificate_pem, private_key_pem] = [CA_FILE, CA_KEY_FILE].map(|name| {
-        let path = config_directory.join(name);
-        annotate_error(&path, fs::read_to_string(&path))
+/// Describes those of `configs` that serve HTTP, without a `pid` or `command`.
+pub fn build_cluster_file(token: &str, configs: &[NodeConfig]) -> Result<ClusterFile, ConfigError> {
+    let nodes = configs.iter().filter_map(|config| {
+        Some(ClusterNode {
+            id: config.node_id.0,
+            data_dir: config.data_dir.clone(),
+            http_url: config.http.as_ref()?.url.clone(),
+            ..ClusterNode::default()
+        })
     });
-    let authority = CertificateAuthority {
-        certificate_pem: certificate_pem?,
-        private_key_pem: private_key_pem?,
-    };
-    let node_id = allocate_node_id(&config_directory, last_config.node_id)?;
-    let mut config = node.build_config(node_id, first_config);
-    let local_directory = annotate_error(directory, directory.canonicalize())?;
-    if first_config.data_dir.parent() != Some(&local_directory) {
-        config.data_dir = first_config
-            .data_dir
-            .with_file_name(format_node_directory(node_id));
-    }
-    create_directory_atomically(&config_directory, &format_node_directory(node_id), |path| {
-        write_node_files(path, &config, &node.host, &authority)
-    })?;
-    Ok(NodeConfig::load(get_node_config_path(directory, node_id))?)
-}
-
-/// Returns an ID above `last_configured_id` and above that of every node whose files were deleted,
-/// because peers refuse the ID of a removed node.
-fn allocate_node_id(
-    config_directory: &Path,
-    last_configured_id: NodeId,
-) -> Result<NodeId, LayoutError> {
-    let path = config_directory.join(LAST_NODE_ID_FILE);
-    let last_issued_id = fs::read_to_string(&path)
-        .ok()
-        .and_then(|text| text.trim().parse().ok());
-    let id = last_configured_id
-        .0
-        .max(last_issued_id.unwrap_or(0))
-        .saturating_add(1);
-    annotate_error(&path, fs::write(&path, id.to_string()))?;
-    sync_path(&path)?;
-    Ok(NodeId(id))
+    let https_files = configs.iter().rev().find_map(|config| {
+        let is_https = config.http.as_ref()?.url.starts_with("https:");
+        config.tls.as_ref().filter(|_| is_https)
+    });
+    Ok(ClusterFile {
+        token: token.to_owned(),
+        ca_certificate: (https_files.map(|tls| read_text_file(&tls.ca_file))).transpose()?,
+        nodes: nodes.collect(),
+    })
 }
 
 fn write_node_files(
     directory: &Path,
     config: &NodeConfig,
-    host: &str,
-    authority: &CertificateAuthority,
+    ca_pem: &str,
+    certificate: &NodeCertificate,
 ) -> Result<Vec<PathBuf>, LayoutError> {
     config.validate()?;
-    let certificate = authority.issue_certificate(config.node_id, host)?;
     write_private_files(
         directory,
         &[
             (CONFIG_FILE, &format_config(config)?),
-            (CA_FILE, &authority.certificate_pem),
+            (CA_FILE, ca_pem),
             (CERTIFICATE_FILE, &certificate.certificate_pem),
             (PRIVATE_KEY_FILE, &certificate.private_key_pem),
         ],

@@ -17,6 +17,7 @@ use super::status::encode_node_state;
 use super::{
     ApiError, ApiResult, JsonBody, JsonResult, NodeId, Session, encode_nodes, expect_response,
 };
+use crate::config_monitor::check_config_files;
 
 /// Drains, removes or reactivates a node. Repeat the request to follow its progress.
 #[utoipa::path(put, path = "/v1/nodes/{node}/state", request_body = NodeStateRequest,
@@ -49,13 +50,18 @@ pub async fn set_node_state(
     }))
 }
 
-/// Lists the reasons why restarting the node would stop a group; none if it is safe.
+/// Lists the reasons why restarting the node would fail or stop a group; none if it is safe.
 #[utoipa::path(get, path = "/v1/nodes/{node}/restart-check",
     responses((status = OK, body = CheckResult)))]
 pub async fn check_restart(
     Extension(session): Extension<Session>,
     Path(node): Path<u32>,
 ) -> JsonResult<CheckResult> {
+    let local_node = session.server.node.clone();
+    if local_node.get_config().node_id == NodeId(node) {
+        let task = tokio::task::spawn_blocking(move || check_config_files(&local_node));
+        task.await.map_err(ApiError::from_internal)?;
+    }
     let response = session
         .call_control(ControlRequest::CheckRestart(NodeId(node)))
         .await?;

@@ -23,7 +23,7 @@ use super::audits::fetch_audits;
 use super::health::check_readiness;
 use super::status::fetch_status;
 use super::{ApiError, ApiResult, Session};
-use crate::IoMetrics;
+use crate::{IoMetrics, NodeHandle};
 
 /// A scrape omits the directory's series after this time.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -85,6 +85,7 @@ pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<im
     );
     register_core_metrics(&mut registry, &node.inspect_core(|core| core.get_metrics()));
     register_io_metrics(&mut registry, &node.get_io_metrics());
+    register_config_metrics(&mut registry, node);
     session.server.metrics.register_metrics(&mut registry);
     if let Ok(Ok(audits)) = timeout(DIRECTORY_TIMEOUT, fetch_audits(&session, 1)).await
         && let Some(audit) = audits.last()
@@ -155,6 +156,21 @@ fn register_io_metrics(registry: &mut Registry, io: &IoMetrics) {
     let sync_seconds = ConstCounter::new(io.sync_duration.as_secs_f64());
     registry.register("sync_seconds", "Time spent in synced writes", sync_seconds);
     register_gauges(registry, &[("peer_connections", "Open connections", io.connection_count)]);
+}
+
+#[rustfmt::skip]
+fn register_config_metrics(registry: &mut Registry, node: &NodeHandle) {
+    let status = node.inspect_core(|core| core.get_config_status().clone());
+    let expiry = status.compute_certificate_expiry(node.get_time().unix);
+    register_gauges(registry, &[
+        ("config_valid", "Whether the node could start again with its files", status.start_error.is_none().into()),
+    ]);
+    if let Some((period, expiry)) = status.certificate_validity_unix_s.zip(expiry) {
+        register_gauges(registry, &[
+            ("certificate_expiry_timestamp_seconds", "When the certificate chain in use expires", period.end as u64),
+            ("certificate_expiring", "Whether under 14 days and a fifth of its validity remain", expiry.is_imminent.into()),
+        ]);
+    }
 }
 
 #[rustfmt::skip]

@@ -163,7 +163,7 @@ fn assert_problem((status, body): &(u16, Value), expected_status: u16, expected_
     );
 }
 
-async fn poll_until(mut condition: impl AsyncFnMut() -> bool) {
+pub async fn poll_until(mut condition: impl AsyncFnMut() -> bool) {
     let start_time = Instant::now();
     while !condition().await {
         assert!(

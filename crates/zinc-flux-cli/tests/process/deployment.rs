@@ -1,0 +1,129 @@
+//! Ports, process IDs, tokens and the files of a deployment.
+
+use std::fs;
+use std::net::TcpListener;
+
+use rustix::process::Signal;
+use zinc_flux::{CertificateAuthority, NodeId, NodeLayout};
+use zinc_flux_api::ClusterFile;
+
+use crate::harness::{Cluster, Workspace, wait_until};
+
+#[test]
+fn up_serves_on_the_requested_port() {
+    let workspace = Workspace::new();
+    let port = NodeLayout::find_loopback_layouts(1).unwrap()[0].http_port;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let occupied_port = listener.local_addr().unwrap().port();
+    let arguments = "world.toml --nodes 1 --http-port";
+    workspace.assert_failure(
+        &format!("up {arguments} {occupied_port}"),
+        2,
+        &format!("needs port {occupied_port}"),
+    );
+    workspace.assert_failure("up --data-dir other --port 65534", 2, "fewer than 5 ports");
+    let mut cluster = Cluster::start_in(workspace, &format!("{arguments} {port}"));
+    assert_eq!(
+        cluster.read_cluster_file()["nodes"][0]["http_url"],
+        format!("http://127.0.0.1:{port}")
+    );
+    cluster.connect_api().wait_until_ready(0);
+    cluster.stop_supervisor(Signal::TERM);
+    cluster.workspace.assert_failure(
+        &format!("up --port {occupied_port}"),
+        2,
+        &format!("was created with {port}"),
+    );
+}
+
+#[test]
+fn restarted_nodes_record_their_process_ids() {
+    let mut cluster = Cluster::start("--no-init --nodes 3");
+    cluster.stop_nodes(&[0, 1, 2], Signal::KILL);
+    cluster.restart_nodes(&[0, 1, 2]);
+    let is_recorded = |node: usize| {
+        cluster.read_cluster_file()["nodes"][node]["pid"]
+            == cluster.get_process_id(node).as_raw_pid()
+    };
+    wait_until("cluster.json has each new pid", || (0..3).all(is_recorded));
+    let arguments = "node run --config zinc-flux-data/config/node-0/node.toml";
+    cluster
+        .workspace
+        .assert_failure(arguments, 2, "cannot listen");
+    assert!(is_recorded(0));
+}
+
+#[test]
+fn token_changes_hold_on_every_node_when_the_command_returns() {
+    const NODE_COUNT: usize = 40;
+    let cluster = Cluster::start(&format!("world.toml --nodes {NODE_COUNT}"));
+    let mut api = cluster.connect_api();
+    for (command, expected_status) in [
+        ("create gateway --scope command", 200),
+        ("revoke gateway", 401),
+    ] {
+        let output = cluster.workspace.run_command(&format!("token {command}"));
+        if expected_status == 200 {
+            api.token = output.trim().to_owned();
+        }
+        // The directory updates the nodes in ascending order.
+        for node in (0..NODE_COUNT).rev() {
+            let (status, body) = api.try_request(node, "/v1/routes", None).unwrap();
+            assert_eq!(status, expected_status, "node {node}: {body}");
+        }
+    }
+}
+
+#[test]
+fn node_add_follows_the_authority_of_the_cluster_file() {
+    let workspace = Workspace::new();
+    workspace.run_command("configure a.invalid,b.invalid,c.invalid");
+    let authority = CertificateAuthority::generate().unwrap();
+    let cluster_path = workspace.get_path("zinc-flux-data/cluster.json");
+    let mut cluster_file = ClusterFile::load(&cluster_path).unwrap();
+    cluster_file.ca_certificate = Some(authority.certificate_pem.clone());
+    cluster_file.save(&cluster_path).unwrap();
+    workspace.assert_failure(
+        "node add d.invalid",
+        2,
+        "node-3.zinc-flux.internal and d.invalid; pass it with --certificate",
+    );
+
+    let certificate = authority.issue_certificate(NodeId(3), "d.invalid").unwrap();
+    fs::write(workspace.get_path("chain.pem"), certificate.certificate_pem).unwrap();
+    fs::write(workspace.get_path("key.pem"), certificate.private_key_pem).unwrap();
+    workspace.run_command("node add d.invalid --certificate chain.pem --private-key key.pem");
+    let trusted_pem = fs::read_to_string(workspace.get_path("zinc-flux-data/config/node-3/ca.pem"));
+    assert_eq!(trusted_pem.unwrap(), authority.certificate_pem);
+    assert_eq!(ClusterFile::load(&cluster_path).unwrap().nodes.len(), 4);
+}
+
+#[test]
+fn runbook_restores_into_a_directory_that_the_systemd_unit_can_write() {
+    let read_file =
+        |path| fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let (unit, runbook) = (
+        read_file("deploy/systemd/zinc-flux@.service"),
+        read_file("docs/runbook.md"),
+    );
+    let state_directory = unit
+        .lines()
+        .find_map(|line| line.strip_prefix("StateDirectory="));
+    let arguments = runbook
+        .lines()
+        .find_map(|line| line.strip_prefix("zinc-flux configure "));
+    let workspace = Workspace::new();
+    let output = workspace.run_command(&format!("configure {}", arguments.unwrap()));
+    assert!(!output.contains("ReadWritePaths"), "{output}");
+    let nodes = ClusterFile::load(workspace.get_path("restored/cluster.json"))
+        .unwrap()
+        .nodes;
+    assert!(
+        nodes[0]
+            .data_dir
+            .starts_with(format!("/var/lib/{}", state_directory.unwrap()))
+    );
+
+    let output = workspace.run_command("configure a.invalid --data-dir /srv/world");
+    assert!(output.contains("ReadWritePaths=\"/srv/world\""), "{output}");
+}
