@@ -97,6 +97,14 @@ pub struct Command {
 }
 
 impl Command {
+    /// Returns whether the command, with `outcome`, applied a source or a sink.
+    pub(crate) fn changes_totals(&self, outcome: &CommandOutcome) -> bool {
+        matches!(outcome, CommandOutcome::Applied { .. })
+            && (self.operations.iter()).any(|operation| {
+                matches!(operation, Operation::Source { .. } | Operation::Sink { .. })
+            })
+    }
+
     /// Checks the size limits, which do not depend on a region's state.
     pub fn validate(&self) -> Result<(), CommandError> {
         check_size("caller length", self.caller.len(), 0, MAX_NAME_BYTES)?;

@@ -40,8 +40,8 @@ pub use fields::{Flux, LoggedColumn};
 pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader};
 pub use state::{
-    AccountPointer, AccountPresence, AccountTrace, AppliedRecord, Arrival, Cut, CutError,
-    CutMarker, Direction, HaltCause, HistoryContext, KnownAccount, LinkCounters, ParcelId,
-    ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
+    AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival, Cut,
+    CutError, CutMarker, Direction, HaltCause, HistoryContext, KnownAccount, LinkCounters,
+    ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
 };
 pub use tick::{OpenTick, SealedTick, SendSummary};

@@ -27,13 +27,14 @@ const TAG_SOURCES: u8 = 5;
 const TAG_SINKS: u8 = 6;
 const TAG_CHECKPOINT: u8 = 7;
 const TAG_TICK: u8 = 8;
-const TAG_COMMAND: u8 = 9;
+const TAG_FORMAT_1_COMMAND: u8 = 9;
 const TAG_EVENT: u8 = 10;
+const TAG_COMMAND: u8 = 11;
 const TAG_DEFERRED_SOURCES: u8 = 20;
 const TAG_DEFERRED_SINKS: u8 = 21;
 
 /// Whether a write adds to a balance or subtracts from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Sign {
     Credit,
     Debit,
@@ -65,6 +66,45 @@ pub(crate) struct ReasonWrite<'a> {
     pub reason: &'a str,
     pub first_cell: usize,
     pub amounts: PackedVector<'a>,
+}
+
+/// A command with its result, and the effects that replicas apply instead of executing it.
+pub(crate) struct LoggedCommand<'a> {
+    pub fingerprint: u32,
+    /// Whether the outcome has outputs or a refusal.
+    pub has_outputs: bool,
+    pub has_source_or_sink: bool,
+    /// An encoded [`FeedEntry`].
+    pub feed_entry: &'a [u8],
+    pub effects: &'a [u8],
+}
+
+impl<'a> LoggedCommand<'a> {
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let flags = reader.read_byte()?;
+        Ok(Self {
+            fingerprint: u32::from_le_bytes(reader.read_value()?),
+            has_outputs: flags & 1 != 0,
+            has_source_or_sink: flags & 2 != 0,
+            feed_entry: reader.read_value()?,
+            effects: reader.read_value()?,
+        })
+    }
+
+    /// Appends an [`Entry::Command`].
+    pub fn write(&self, record: &mut Vec<u8>) {
+        let flags = u8::from(self.has_outputs) | u8::from(self.has_source_or_sink) << 1;
+        record.extend([TAG_COMMAND, flags]);
+        record.extend(self.fingerprint.to_le_bytes());
+        write_bytes(self.feed_entry, record);
+        write_bytes(self.effects, record);
+    }
+}
+
+fn write_bytes(bytes: &[u8], record: &mut Vec<u8>) {
+    write_value(&bytes.len(), record);
+    record.extend_from_slice(bytes);
 }
 
 /// One step of a record. Its link and quantity indexes have been checked, except in an `Event`.
@@ -104,8 +144,9 @@ pub(crate) enum Entry<'a> {
     },
     /// Increments the tick number.
     Tick,
-    /// A command, which replicas execute again. `bytes` is the encoding of `feed_entry`.
-    Command {
+    Command(LoggedCommand<'a>),
+    /// A command that replicas execute again. `bytes` is the encoding of `feed_entry`.
+    Format1Command {
         fingerprint: u64,
         feed_entry: Box<FeedEntry>,
         bytes: &'a [u8],
@@ -227,10 +268,11 @@ impl<'a> Entry<'a> {
                 differences: CellVector::read(reader, cell_count)?,
             },
             TAG_TICK => Self::Tick,
-            TAG_COMMAND => {
+            TAG_COMMAND => Self::Command(LoggedCommand::read(reader)?),
+            TAG_FORMAT_1_COMMAND => {
                 let fingerprint = u64::from_le_bytes(reader.read_value()?);
                 let (feed_entry, bytes) = reader.read_value_with_bytes()?;
-                Self::Command {
+                Self::Format1Command {
                     fingerprint,
                     feed_entry,
                     bytes,
@@ -317,13 +359,6 @@ pub(crate) fn write_checkpoint_header(quantity: usize, record: &mut Vec<u8>) {
 
 pub(crate) fn write_tick(record: &mut Vec<u8>) {
     record.push(TAG_TICK);
-}
-
-/// Appends an [`Entry::Command`]. `feed_entry` must serialize like a [`FeedEntry`].
-pub(crate) fn write_command(fingerprint: u64, feed_entry: &impl Serialize, record: &mut Vec<u8>) {
-    record.push(TAG_COMMAND);
-    record.extend(fingerprint.to_le_bytes());
-    write_value(feed_entry, record);
 }
 
 pub(crate) fn write_event(event: &Event, record: &mut Vec<u8>) {

@@ -4,12 +4,36 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::RegionLeader;
+use super::{IDLE_RECORD_BYTES, RegionLeader};
 use crate::codec::write_value;
 use crate::limits::MAX_RECORD_WRITE_BYTES;
-use crate::record::write_command;
-use crate::state::{Execution, Undo};
+use crate::record::LoggedCommand;
+use crate::state::{Execution, LeaderParts, Undo};
 use crate::{Command, CommandError, CommandOutcome, CommandReply};
+
+/// The encoded parts of the command that is being executed.
+#[derive(Default)]
+pub(super) struct CommandBuffers {
+    operations: Vec<u8>,
+    effects: Vec<u8>,
+    feed_entry: Vec<u8>,
+}
+
+impl CommandBuffers {
+    /// Starts `command`, and returns the hash of its operations.
+    fn begin_command(&mut self, command: &Command) -> u64 {
+        for buffer in [
+            &mut self.operations,
+            &mut self.effects,
+            &mut self.feed_entry,
+        ] {
+            buffer.clear();
+            buffer.shrink_to(IDLE_RECORD_BYTES);
+        }
+        write_value(&command.operations, &mut self.operations);
+        xxh3_64(&self.operations)
+    }
+}
 
 impl RegionLeader {
     /// Executes `command` unless its key is known, in which case it returns the first result.
@@ -48,7 +72,7 @@ impl RegionLeader {
         unix_time_ms: u64,
     ) -> Result<CommandReply, CommandError> {
         command.validate()?;
-        let (key, fingerprint) = (command.key, self.compute_fingerprint(command));
+        let (key, fingerprint) = (command.key, self.command_buffers.begin_command(command));
         if let Some(reply) = self.logged.keys.find_reply(key, fingerprint)? {
             return Ok(reply);
         }
@@ -76,17 +100,19 @@ impl RegionLeader {
         }
 
         let savepoint = self.create_savepoint();
-        let mut execution = Execution::for_leader(
-            &mut self.logged,
-            &mut self.fields,
-            &mut self.undo_log,
-            &self.account_claims.claims,
-        );
+        let parts = LeaderParts {
+            fields: &mut self.fields,
+            undo_log: &mut self.undo_log,
+            effects: &mut self.command_buffers.effects,
+            claims: &self.account_claims.claims,
+        };
+        let mut execution = Execution::new(&mut self.logged, Some(parts));
         let outcome = match execution.execute_operations(&command.operations) {
             Ok(outputs) => CommandOutcome::Applied { outputs },
             Err((operation_index, refusal)) => {
                 let refusal = self.resolve_refusal(command, refusal);
                 self.roll_back_to(savepoint);
+                self.command_buffers.effects.clear();
                 CommandOutcome::Refused {
                     operation_index,
                     refusal: refusal?,
@@ -97,28 +123,31 @@ impl RegionLeader {
         let undo = self.logged.keys.insert(key, fingerprint, tick, &outcome);
         self.logged.command_count += 1;
         self.undo_log.push(Undo::Command(undo));
-        let feed_entry = (
+        let buffers = &mut self.command_buffers;
+        // These are the fields of a `FeedEntry`.
+        let header = (
             self.logged.command_count,
             unix_time_ms,
             tick,
-            command,
-            &outcome,
+            key,
+            &command.caller,
         );
-        write_command(fingerprint, &feed_entry, &mut self.record);
+        write_value(&header, &mut buffers.feed_entry);
+        buffers.feed_entry.extend_from_slice(&buffers.operations);
+        write_value(&outcome, &mut buffers.feed_entry);
+        let logged_command = LoggedCommand {
+            fingerprint: fingerprint as u32,
+            has_outputs: !matches!(&outcome, CommandOutcome::Applied { outputs } if outputs.is_empty()),
+            has_source_or_sink: command.changes_totals(&outcome),
+            feed_entry: &buffers.feed_entry,
+            effects: &buffers.effects,
+        };
+        logged_command.write(&mut self.record);
         self.is_record_deferrable = false;
         Ok(CommandReply {
             outcome,
             tick,
             is_duplicate: false,
         })
-    }
-
-    /// Hashes the encoded operations, using the end of the open record as scratch space.
-    fn compute_fingerprint(&mut self, command: &Command) -> u64 {
-        let start = self.record.len();
-        write_value(&command.operations, &mut self.record);
-        let fingerprint = xxh3_64(&self.record[start..]);
-        self.record.truncate(start);
-        fingerprint
     }
 }

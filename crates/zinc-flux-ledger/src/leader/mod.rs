@@ -96,6 +96,7 @@ pub struct RegionLeader {
     sealed_records: RecordArena,
     pub(crate) undo_log: Vec<Undo>,
     account_claims: AccountClaims,
+    command_buffers: commands::CommandBuffers,
     /// `None` until the first [`set_time`](Self::set_time).
     clock: Option<key_clock::LeaderClock>,
 }
@@ -129,6 +130,7 @@ impl RegionLeader {
             sealed_records: RecordArena::default(),
             undo_log: Vec::new(),
             account_claims: AccountClaims::default(),
+            command_buffers: Default::default(),
             clock: None,
         }
     }

@@ -8,13 +8,12 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_prefetch::prefetch_slice;
 
 use super::link::adjust_total;
-use super::{Execution, Link, RegionState};
+use super::{Link, RegionState};
 use crate::codec::{DecodeError, PackedVector, Reader, check_field, for_each_section_vector};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Entry, Event, ReasonWrite, Sign};
 use crate::{
-    AccountId, CommandOutcome, CutMarker, Direction, FeedEntry, LinkId, QuantityId, ReconcileError,
-    Refusal, RegionId,
+    AccountId, CutMarker, Direction, LinkId, QuantityId, ReconcileError, Refusal, RegionId,
 };
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
@@ -55,6 +54,8 @@ pub enum RecordError {
         quantity: QuantityId,
         imbalance: i128,
     },
+    #[error("the effects of a logged command create or destroy units without a source or sink")]
+    UnbalancedEffects,
     #[error("the state refuses a logged write: {0}")]
     Refused(#[from] Refusal),
     #[error("the state refuses a logged reconciliation: {0}")]
@@ -113,12 +114,16 @@ fn apply_entries(
                 state.tick = state.tick.wrapping_add(1);
                 summary.tick = Some(state.tick);
             }
-            Entry::Command {
+            Entry::Command(command) => {
+                state.apply_command(&command)?;
+                summary.command_count += 1;
+            }
+            Entry::Format1Command {
                 fingerprint,
                 feed_entry,
                 bytes,
             } => {
-                state.apply_command(fingerprint, &feed_entry, bytes, reader.get_version())?;
+                state.apply_format_1_command(fingerprint, &feed_entry, bytes)?;
                 summary.command_count += 1;
             }
             Entry::Event(event) => state.apply_event(*event, summary)?,
@@ -220,26 +225,6 @@ impl RegionState {
             row.escrow = escrow.get(row.quantity).copied().unwrap_or(0);
         }
         link.acknowledge_sequence(link.outbound.counters.sequence.wrapping_sub(lag));
-    }
-
-    fn apply_command(
-        &mut self,
-        fingerprint: u64,
-        entry: &FeedEntry,
-        bytes: &[u8],
-        format_version: u8,
-    ) -> Result<(), RecordError> {
-        let key = entry.command.key;
-        (self.keys).apply_result(key, fingerprint, entry.tick, &entry.outcome);
-        if matches!(entry.outcome, CommandOutcome::Applied { .. }) {
-            let mut execution = Execution::for_replica(self, format_version);
-            execution
-                .execute_operations(&entry.command.operations)
-                .map_err(|(_, refusal)| refusal)?;
-        }
-        self.command_count = entry.sequence;
-        self.feed.push(entry, bytes);
-        Ok(())
     }
 
     fn apply_event(

@@ -1,127 +1,41 @@
-//! Execution of a command's operations, on the leader and again on every replica.
+//! Turns a command's operations into effects.
 //!
-//! Invariant: only the leader decides. It validates cell writes against live values, so a replica
-//! writes logged cells unchecked and relies on the next checkpoint's balance check.
+//! Invariant: only the leader executes a command. Records of format 1 have no effects, so a replica
+//! derives those from the logged operations.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
+use super::accounts::{check_limit, measure_entry, measure_state};
+use super::effect::{Effect, Imbalance};
 use super::{RegionState, Undo};
-use crate::codec::FORMAT_VERSION;
+use crate::codec::write_value;
 use crate::fields::FieldStore;
-use crate::limits::{
-    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_COMMAND_STATE_BYTES,
-    MAX_REASON_COUNT, MAX_REGION_STATE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
-};
+use crate::limits::{MAX_ACCOUNT_STATE_BYTES, MAX_COMMAND_STATE_BYTES, MAX_REGION_STATE_BYTES};
 use crate::record::Sign;
-use crate::{
-    Account, AccountId, ApplicationState, Location, Operation, OperationOutput, QuantityId,
-    Refusal, RegionId, StateEntry,
-};
-
-/// Returns the bytes that `state` counts against the application state limits.
-pub(super) fn measure_state(state: &ApplicationState) -> usize {
-    state
-        .iter()
-        .map(|(key, entry)| measure_entry(key, &entry.value))
-        .sum()
-}
-
-pub(super) fn measure_entry(key: &str, value: &[u8]) -> usize {
-    STATE_ENTRY_OVERHEAD_BYTES + key.len() + value.len()
-}
-
-pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
-    if size <= maximum {
-        return Ok(());
-    }
-    Err(Refusal::LimitExceeded {
-        parameter: parameter.to_owned(),
-        size,
-        maximum,
-    })
-}
-
-impl Sign {
-    /// Returns the new balance of `location`, or why the write is impossible.
-    pub(crate) fn apply_checked(
-        self,
-        location: Location,
-        quantity: QuantityId,
-        balance: u64,
-        amount: u64,
-    ) -> Result<u64, Refusal> {
-        match (self.apply(balance, amount), self) {
-            ((new_balance, false), _) => Ok(new_balance),
-            (_, Self::Credit) => Err(Refusal::BalanceOverflow {
-                location,
-                quantity,
-                amount,
-                balance,
-            }),
-            (_, Self::Debit) => Err(Refusal::InsufficientBalance {
-                location,
-                quantity,
-                amount,
-                balance,
-            }),
-        }
-    }
-}
-
-impl Account {
-    /// Returns the balance of `quantity`.
-    pub fn get_balance(&self, quantity: QuantityId) -> u64 {
-        self.balances.get(&quantity).copied().unwrap_or(0)
-    }
-
-    pub(super) fn set_balance(&mut self, quantity: QuantityId, balance: u64) {
-        if balance == 0 {
-            self.balances.remove(&quantity);
-        } else {
-            self.balances.insert(quantity, balance);
-        }
-    }
-}
+use crate::{AccountId, Location, Operation, OperationOutput, QuantityId, Refusal};
 
 /// The IDs that a leader may create, each with the tick until whose end it is reserved, if it is.
 pub(crate) type Claims = BTreeMap<AccountId, Option<u64>>;
 
+/// What only a leader's execution has.
+pub(crate) struct LeaderParts<'a> {
+    pub fields: &'a mut FieldStore,
+    pub undo_log: &'a mut Vec<Undo>,
+    /// Receives the encoding of each effect.
+    pub effects: &'a mut Vec<u8>,
+    pub claims: &'a Claims,
+}
+
 /// The context in which operations run.
 pub(crate) struct Execution<'a> {
     state: &'a mut RegionState,
-    fields: Option<&'a mut FieldStore>,
-    undo_log: Option<&'a mut Vec<Undo>>,
-    /// A replica creates whatever its leader did.
-    claims: Option<&'a Claims>,
-    format_version: u8,
+    /// `None` for a record of format 1.
+    leader: Option<LeaderParts<'a>>,
 }
 
 impl<'a> Execution<'a> {
-    pub fn for_leader(
-        state: &'a mut RegionState,
-        fields: &'a mut FieldStore,
-        undo_log: &'a mut Vec<Undo>,
-        claims: &'a Claims,
-    ) -> Self {
-        Self {
-            state,
-            fields: Some(fields),
-            undo_log: Some(undo_log),
-            claims: Some(claims),
-            format_version: FORMAT_VERSION,
-        }
-    }
-
-    pub fn for_replica(state: &'a mut RegionState, format_version: u8) -> Self {
-        Self {
-            state,
-            fields: None,
-            undo_log: None,
-            claims: None,
-            format_version,
-        }
+    pub fn new(state: &'a mut RegionState, leader: Option<LeaderParts<'a>>) -> Self {
+        Self { state, leader }
     }
 
     /// Returns the outputs, or the index of the refused operation. The caller reverts earlier ones.
@@ -184,7 +98,12 @@ impl<'a> Execution<'a> {
             } => {
                 self.write_with_reason(from, quantity, Sign::Debit, amount, reason)?;
             }
-            Operation::Carry { account, to_region } => self.carry_account(account, to_region)?,
+            Operation::Carry { account, to_region } if self.leader.is_none() => {
+                self.state.send_parcel(account, to_region, 1)?;
+            }
+            Operation::Carry { account, to_region } => {
+                self.emit_effect(Effect::SendParcel { account, to_region })?
+            }
             Operation::RequireAccount { account } => {
                 self.state.require_account(account)?;
             }
@@ -208,7 +127,15 @@ impl<'a> Execution<'a> {
                 ref value,
                 expected_version,
             } => {
-                let version = self.put_entry(account, key, value, expected_version)?;
+                self.prepare_put(account, key, value, expected_version)?;
+                let version = self.state.state_version.saturating_add(1);
+                self.emit_effect(Effect::PutEntry {
+                    account,
+                    key: key.clone(),
+                    version,
+                    operation_index,
+                    value: value.clone(),
+                })?;
                 return Ok(Some(OperationOutput::Written {
                     operation_index,
                     version,
@@ -220,16 +147,27 @@ impl<'a> Execution<'a> {
                 expected_version,
             } => {
                 self.state.read_entry(account, key, expected_version)?;
-                self.write_entry(account, key, None);
+                self.emit_effect(Effect::SetEntry {
+                    account,
+                    key: key.clone(),
+                    entry: None,
+                })?;
             }
         }
         Ok(None)
     }
 
-    fn record_undo(&mut self, build_undo: impl FnOnce() -> Undo) {
-        if let Some(undo_log) = &mut self.undo_log {
-            undo_log.push(build_undo());
-        }
+    /// Applies and logs `effect`. After a refusal, the caller discards all logged effects.
+    #[inline(always)]
+    fn emit_effect(&mut self, effect: Effect) -> Result<(), Refusal> {
+        let imbalance = &mut Imbalance::default();
+        let Some(leader) = &mut self.leader else {
+            return self.state.apply_effect(effect, None, imbalance).map(drop);
+        };
+        write_value(&effect, leader.effects);
+        let undo = (self.state).apply_effect(effect, Some(leader.fields), imbalance)?;
+        leader.undo_log.push(undo);
+        Ok(())
     }
 
     fn write_balance(
@@ -239,55 +177,16 @@ impl<'a> Execution<'a> {
         sign: Sign,
         amount: u64,
     ) -> Result<(), Refusal> {
-        let column = usize::from(quantity.0);
-        if column >= self.state.quantities.len() {
-            return Err(Refusal::UnknownQuantity { quantity });
+        if let (Location::Account(account), Sign::Credit) = (location, sign) {
+            self.state.check_quantity(quantity)?;
+            self.create_missing_account(account)?;
         }
-        match location {
-            Location::Cell(cell) => {
-                self.state.check_cell(cell)?;
-                match &mut self.fields {
-                    Some(fields) => {
-                        fields
-                            .get_field_mut(column)
-                            .check_write(cell, sign, amount)?;
-                        fields.write_cell(column, cell, sign, amount);
-                    }
-                    None => self.state.fields.write_cell(column, cell, sign, amount),
-                }
-                self.record_undo(|| Undo::Cell {
-                    quantity: column,
-                    cell,
-                    sign,
-                    amount,
-                });
-            }
-            Location::Account(account_id) => {
-                if sign == Sign::Credit {
-                    self.create_missing_account(account_id)?;
-                }
-                let Some(account) = self.state.accounts.get(&account_id) else {
-                    return Err(self.state.explain_missing_account(account_id));
-                };
-                let balance = account.get_balance(quantity);
-                let new_balance = sign.apply_checked(location, quantity, balance, amount)?;
-                if balance == 0 && new_balance > 0 {
-                    check_limit(
-                        "the region's balance count",
-                        self.state.balance_count + 1,
-                        MAX_BALANCE_COUNT,
-                    )?;
-                }
-                self.state
-                    .set_account_balance(account_id, quantity, new_balance);
-                self.record_undo(|| Undo::Balance {
-                    account_id,
-                    quantity,
-                    balance,
-                });
-            }
-        }
-        Ok(())
+        self.emit_effect(Effect::Balance {
+            location,
+            quantity,
+            sign,
+            amount,
+        })
     }
 
     fn write_with_reason(
@@ -300,48 +199,32 @@ impl<'a> Execution<'a> {
     ) -> Result<(), Refusal> {
         self.state.check_reason_count(reason)?;
         self.write_balance(location, quantity, sign, amount)?;
-        self.state
-            .add_reason_total(reason, quantity, sign, amount.into());
-        self.record_undo(|| Undo::ReasonTotal {
+        self.emit_effect(Effect::ReasonTotal {
             reason: reason.to_owned(),
             quantity,
             sign,
-            amount: amount.into(),
-        });
-        Ok(())
+            amount,
+        })
     }
 
-    fn create_missing_account(&mut self, account_id: AccountId) -> Result<(), Refusal> {
-        match self.state.require_account(account_id) {
-            Err(Refusal::AccountNotFound { .. })
-                if (self.claims).is_none_or(|claims| claims.contains_key(&account_id)) =>
-            {
-                check_limit(
-                    "the account count",
-                    self.state.accounts.len() + 1,
-                    MAX_ACCOUNT_COUNT,
-                )?;
-                self.state.accounts.insert(account_id, Account::default());
-                self.record_undo(|| Undo::AccountCreation(account_id));
-                Ok(())
+    fn create_missing_account(&mut self, account: AccountId) -> Result<(), Refusal> {
+        let is_claimed = |leader: &LeaderParts| leader.claims.contains_key(&account);
+        match self.state.require_account(account) {
+            Err(Refusal::AccountNotFound { .. }) if self.leader.as_ref().is_none_or(is_claimed) => {
+                self.emit_effect(Effect::CreateAccount(account))
             }
             result => result.map(drop),
         }
     }
 
-    fn carry_account(&mut self, account_id: AccountId, to_region: RegionId) -> Result<(), Refusal> {
-        let link = (self.state).send_parcel(account_id, to_region, self.format_version)?;
-        self.record_undo(|| Undo::Carry { link });
-        Ok(())
-    }
-
-    fn put_entry(
+    /// Creates `account` if necessary, and checks that the entry `key` may take `value`.
+    fn prepare_put(
         &mut self,
         account: Option<AccountId>,
         key: &str,
         value: &[u8],
         expected_version: Option<u64>,
-    ) -> Result<u64, Refusal> {
+    ) -> Result<(), Refusal> {
         if let Some(account_id) = account {
             self.create_missing_account(account_id)?;
         }
@@ -365,116 +248,6 @@ impl<'a> Execution<'a> {
                 )?;
             }
         }
-        let version = self.state.state_version.saturating_add(1);
-        // The copy keeps the entry from pinning the buffer of a whole request.
-        let value = Bytes::copy_from_slice(value);
-        self.write_entry(account, key, Some(StateEntry { version, value }));
-        Ok(version)
-    }
-
-    fn write_entry(&mut self, account: Option<AccountId>, key: &str, entry: Option<StateEntry>) {
-        let state_version = self.state.state_version;
-        self.state.state_version = entry.as_ref().map_or(state_version, |entry| entry.version);
-        let entry = self.state.replace_entry(account, key, entry);
-        self.record_undo(|| Undo::StateEntry {
-            account,
-            key: key.to_owned(),
-            entry,
-            state_version,
-        });
-    }
-}
-
-impl RegionState {
-    pub(super) fn set_account_balance(
-        &mut self,
-        account_id: AccountId,
-        quantity: QuantityId,
-        balance: u64,
-    ) {
-        let account = self.accounts.entry(account_id).or_default();
-        self.balance_count -= account.balances.len();
-        account.set_balance(quantity, balance);
-        self.balance_count += account.balances.len();
-    }
-
-    pub(crate) fn check_cell(&self, cell: u32) -> Result<usize, Refusal> {
-        let cell_count = self.cell_count;
-        if cell < cell_count {
-            Ok(cell as usize)
-        } else {
-            Err(Refusal::UnknownCell { cell, cell_count })
-        }
-    }
-
-    pub(crate) fn check_reason_count(&self, reason: &str) -> Result<(), Refusal> {
-        if self.reasons.contains_key(reason) {
-            return Ok(());
-        }
-        check_limit("the reason count", self.reasons.len() + 1, MAX_REASON_COUNT)
-    }
-
-    pub(super) fn require_account(&self, account: AccountId) -> Result<&Account, Refusal> {
-        self.accounts
-            .get(&account)
-            .ok_or_else(|| self.explain_missing_account(account))
-    }
-
-    fn explain_missing_account(&self, account: AccountId) -> Refusal {
-        match self.departures.get(&account) {
-            Some(pointer) => Refusal::AccountMoved {
-                account,
-                to_region: pointer.region,
-            },
-            None => Refusal::AccountNotFound { account },
-        }
-    }
-
-    fn read_entry(
-        &self,
-        account: Option<AccountId>,
-        key: &str,
-        expected_version: Option<u64>,
-    ) -> Result<Option<&StateEntry>, Refusal> {
-        let entry = match account {
-            Some(account_id) => self.require_account(account_id)?.state.get(key),
-            None => self.application_state.get(key),
-        };
-        let version = entry.map_or(0, |entry| entry.version);
-        match expected_version {
-            Some(expected_version) if expected_version != version => {
-                Err(Refusal::VersionMismatch {
-                    key: key.to_owned(),
-                    version,
-                    expected_version,
-                })
-            }
-            _ => Ok(entry),
-        }
-    }
-
-    /// Writes or removes an entry of the region or of an existing account. Returns the previous one.
-    pub(super) fn replace_entry(
-        &mut self,
-        account: Option<AccountId>,
-        key: &str,
-        entry: Option<StateEntry>,
-    ) -> Option<StateEntry> {
-        let measure = |entry: &Option<StateEntry>| {
-            entry
-                .as_ref()
-                .map_or(0, |entry| measure_entry(key, &entry.value))
-        };
-        self.state_bytes += measure(&entry);
-        let state = match account {
-            Some(account_id) => &mut self.accounts.entry(account_id).or_default().state,
-            None => &mut self.application_state,
-        };
-        let previous = match entry {
-            Some(entry) => state.insert(key.to_owned(), entry),
-            None => state.remove(key),
-        };
-        self.state_bytes -= measure(&previous);
-        previous
+        Ok(())
     }
 }

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::feed_queue::{EncodedEntry, EntryQueue};
+use crate::FeedPage;
 use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
-use crate::{CommandOutcome, FeedEntry, FeedPage, Operation};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Feed {
@@ -16,14 +16,10 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    /// Appends `entry`, whose encoding is `bytes`.
-    pub fn push(&mut self, entry: &FeedEntry, bytes: &[u8]) {
-        let has_source_or_sink = matches!(entry.outcome, CommandOutcome::Applied { .. })
-            && (entry.command.operations.iter()).any(|operation| {
-                matches!(operation, Operation::Source { .. } | Operation::Sink { .. })
-            });
+    /// Appends the [`FeedEntry`](crate::FeedEntry) that is encoded as `bytes`.
+    pub fn push(&mut self, sequence: u64, has_source_or_sink: bool, bytes: &[u8]) {
         self.recent.push_entry(EncodedEntry {
-            sequence: entry.sequence,
+            sequence,
             has_source_or_sink,
             bytes,
         });

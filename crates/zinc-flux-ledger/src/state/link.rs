@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 use zinc_flux_prefetch::prefetch_slice;
 
-use super::execution::measure_state;
+use super::accounts::measure_state;
 use super::lanes::LaneTable;
 use crate::codec::{PackedVector, mix_bits};
 use crate::limits::{MAX_LANE_COUNT, MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};

@@ -4,10 +4,13 @@
 //! Frames, acknowledgements, reads and cuts are built from it alone, so nothing leaves a region
 //! before the record that it reflects has committed.
 
+mod account_table;
+mod accounts;
 mod apply;
 mod cut;
 mod dense_link;
 mod departures;
+mod effect;
 mod execution;
 mod feed;
 mod feed_queue;
@@ -17,16 +20,18 @@ mod lanes;
 mod link;
 mod parcel;
 mod reconcile;
+mod replay;
 mod snapshot;
 mod undo;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use account_table::AccountTable;
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;
 pub use cut::{Cut, CutError, CutMarker};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
-pub(crate) use execution::{Claims, Execution};
+pub(crate) use execution::{Claims, Execution, LeaderParts};
 pub use history::HistoryContext;
 pub(crate) use history::NumberSkip;
 pub(crate) use keys::KeyClock;
@@ -39,8 +44,7 @@ pub(crate) use undo::Undo;
 
 use crate::fields::{LoggedColumn, LoggedFields};
 use crate::{
-    Account, AccountId, ApplicationState, FeedPage, LinkId, QuantityDefinition, QuantityId,
-    RegionId, TickRate,
+    ApplicationState, FeedPage, LinkId, QuantityDefinition, QuantityId, RegionId, TickRate,
 };
 
 /// The cumulative sources and sinks of one quantity with one reason.
@@ -66,7 +70,7 @@ pub struct RegionState {
     pub(crate) marker: CutMarker,
     pub(crate) fields: LoggedFields,
     pub(crate) links: Vec<Link>,
-    pub(crate) accounts: BTreeMap<AccountId, Account>,
+    pub(crate) accounts: AccountTable,
     pub(crate) departures: departures::Departures,
     reported_recovery_count: u64,
     pub(crate) application_state: ApplicationState,
@@ -177,7 +181,7 @@ impl RegionState {
     }
 
     /// Returns the accounts that the region holds.
-    pub fn get_accounts(&self) -> &BTreeMap<AccountId, Account> {
+    pub fn get_accounts(&self) -> &AccountTable {
         &self.accounts
     }
 

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
 
+use super::accounts::{check_limit, measure_state};
 use super::departures::FORMAT_1_VERSION;
-use super::execution::{check_limit, measure_state};
 use super::{Parcel, RegionState, Undo};
 use crate::limits::{
     ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
@@ -130,25 +130,6 @@ impl RegionState {
         }
         self.state_version = undo.state_version;
     }
-
-    fn replace_account(
-        &mut self,
-        account_id: AccountId,
-        account: Option<Account>,
-    ) -> Option<Account> {
-        let previous = match account {
-            Some(account) => {
-                self.state_bytes += measure_state(&account.state);
-                self.balance_count += account.balances.len();
-                self.accounts.insert(account_id, account)
-            }
-            None => self.accounts.remove(&account_id),
-        };
-        previous.inspect(|account| {
-            self.state_bytes -= measure_state(&account.state);
-            self.balance_count -= account.balances.len();
-        })
-    }
 }
 
 /// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
@@ -206,7 +187,7 @@ mod tests {
             amount: 1,
             reason: "test".into(),
         };
-        let result = Execution::for_replica(state, FORMAT_VERSION).execute_operations(&[source]);
+        let result = Execution::new(state, None).execute_operations(&[source]);
         result.map(drop).map_err(|(_, refusal)| refusal)
     }
 

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeSet;
 
+use super::accounts::measure_state;
 use super::dense_link::DenseLink;
 use super::departures::decode_departures;
-use super::execution::measure_state;
 use super::keys::KeyTable;
 use super::link::measure_parcel;
 use super::{Link, RegionState};
@@ -54,7 +54,7 @@ impl RegionState {
             fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
             state_version,
-            accounts,
+            accounts: Vec::from_iter(accounts).into(),
             departures: Default::default(),
             reported_recovery_count: 0,
             application_state,

@@ -85,16 +85,16 @@ impl RegionState {
                 quantity,
                 balance,
             } => {
-                self.set_account_balance(account_id, quantity, balance);
+                self.restore_balance(account_id, quantity, balance);
             }
-            Undo::AccountCreation(account_id) => drop(self.accounts.remove(&account_id)),
+            Undo::AccountCreation(account_id) => drop(self.replace_account(account_id, None)),
             Undo::StateEntry {
                 account,
                 key,
                 entry,
                 state_version,
             } => {
-                self.replace_entry(account, &key, entry);
+                (self.write_entry(account, key, entry)).expect("later writes are reverted");
                 self.state_version = state_version;
             }
             Undo::Carry { link } => self.revert_carry(link),
@@ -132,7 +132,8 @@ impl RegionState {
                 Entry::Tick => self.tick -= 1,
                 Entry::Reason(_)
                 | Entry::DeferredReason { .. }
-                | Entry::Command { .. }
+                | Entry::Command(_)
+                | Entry::Format1Command { .. }
                 | Entry::Event(_) => {}
                 Entry::Acknowledge { .. } | Entry::Checkpoint { .. } | Entry::Lanes { .. } => {
                     unreachable!("the leader writes no such entry after a savepoint")

@@ -3,8 +3,6 @@
 //! Invariant: reads include this tick's credits and writes. They reflect uncommitted state, which
 //! the host must not report as saved. No read panics: an unknown link or quantity is empty or zero.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
 use super::OpenTick;
@@ -12,8 +10,7 @@ use crate::fields::LiveField;
 use crate::halo::HaloColumn;
 use crate::state::Link;
 use crate::{
-    Account, AccountId, ApplicationState, LinkId, QuantityDefinition, QuantityId, RegionId,
-    TickRate,
+    AccountTable, ApplicationState, LinkId, QuantityDefinition, QuantityId, RegionId, TickRate,
 };
 
 impl OpenTick {
@@ -84,7 +81,7 @@ impl OpenTick {
     }
 
     /// Returns the accounts that the region holds.
-    pub fn get_accounts(&self) -> &BTreeMap<AccountId, Account> {
+    pub fn get_accounts(&self) -> &AccountTable {
         &self.leader.logged.accounts
     }
 
