@@ -1,4 +1,5 @@
-//! Times the tick of the C++ example against the same tick in Rust, alternately.
+//! Times the tick of the C++ and C# examples against the same tick in Rust, alternately.
+//! `CSHARP_TICK` is the path of the built C# program, which is otherwise skipped.
 //!
 //! A sample is one frame on the host's thread, from `begin_batch` to the end of the batch, divided
 //! by the number of regions. The wait for the frame's commits is not timed.
@@ -10,6 +11,7 @@ mod lake;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use compiler::Linkage;
 use lake::{LakePhysics, REGION_COUNT, WATER, create_lake};
 use zinc_flux::{HostEventKind, Node, NodeConfig, NodeId, RegionId, generate_world_id};
 
@@ -69,7 +71,7 @@ fn measure_rust() -> Measurement {
     }
 }
 
-fn measure_cpp(program: &Path) -> Measurement {
+fn measure_program(program: &Path) -> Measurement {
     let data_dir = tempfile::tempdir().unwrap();
     let mut command = std::process::Command::new(program);
     command
@@ -85,28 +87,37 @@ fn measure_cpp(program: &Path) -> Measurement {
 }
 
 fn main() {
-    let programs = [compiler::Linkage::Static, compiler::Linkage::Shared]
-        .map(|linkage| compiler::compile_program("benches/tick/tick.cpp", linkage));
-    let mut samples = [const { Vec::new() }; 3];
+    let mut programs = Vec::new();
+    for (name, linkage) in [
+        ("C++, static", Linkage::Static),
+        ("C++, shared", Linkage::Shared),
+    ] {
+        programs.push((
+            name,
+            compiler::compile_program("benches/tick/tick.cpp", linkage),
+        ));
+    }
+    programs.extend(std::env::var_os("CSHARP_TICK").map(|path| ("C#", path.into())));
+    let mut samples = vec![Vec::new(); 1 + programs.len()];
     for _ in 0..ROUND_COUNT {
-        let round = [
-            measure_rust(),
-            measure_cpp(&programs[0]),
-            measure_cpp(&programs[1]),
-        ];
+        let mut round = vec![measure_rust()];
+        round.extend(programs.iter().map(|(_, path)| measure_program(path)));
         for (samples, measurement) in samples.iter_mut().zip(&round) {
             let (units, expected_units) = (measurement.final_units, round[0].final_units);
             // The tick in which a halo arrives depends on timing.
             assert!(
                 units.abs_diff(expected_units) < expected_units / 100,
-                "region 0 has {units} units in C++ and {expected_units} in Rust"
+                "region 0 has {units} units, but {expected_units} in Rust"
             );
             samples.push(measurement.median_tick_ns);
         }
     }
     samples.iter_mut().for_each(|samples| samples.sort());
     let rust_median = samples[0][ROUND_COUNT / 2];
-    for (name, samples) in ["Rust", "C++, static", "C++, shared"].iter().zip(samples) {
+    let names = ["Rust"]
+        .into_iter()
+        .chain(programs.iter().map(|(name, _)| *name));
+    for (name, samples) in names.zip(samples) {
         let median = samples[ROUND_COUNT / 2];
         let ratio = median as f64 / rust_median as f64;
         println!(

@@ -1,4 +1,6 @@
 //! Runs the C++ example as three processes, and observes it through the HTTP API.
+//!
+//! `GAME_SERVER` selects another program with the same behavior, such as the C# example.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -124,7 +126,10 @@ async fn check_audit_and_progress(client: &Client) {
 
 #[tokio::test]
 async fn cluster_survives_kill_with_exact_audit() {
-    let program = compile_program("examples/cpp/game_server.cpp", Linkage::Shared);
+    let program = std::env::var_os("GAME_SERVER").map_or_else(
+        || compile_program("examples/cpp/game_server.cpp", Linkage::Shared),
+        PathBuf::from,
+    );
     let directory = tempfile::tempdir().unwrap();
     let layout = ClusterLayout::for_loopback(3).unwrap();
     let configs = layout.write(directory.path(), |_| ()).unwrap();

@@ -1,0 +1,153 @@
+using System.Runtime.CompilerServices;
+using TickBenchmark;
+using ZincFlux;
+using static GameServer.LakePhysics;
+
+namespace Tests;
+
+internal static class PackageTests
+{
+    private const uint TimeoutMs = 60_000;
+    private const ulong InitialTotal = 1024 * 21_000_000UL;
+    private static readonly Location s_account = Location.Account(7);
+
+    public static void TicksAndCommandsAllocateNothing(EmbeddedLake lake)
+    {
+        Operation[] operations = [Operation.Source(s_account, Water, 1, "rain"), Operation.Put(s_account, "bag", new byte[2000])];
+        long allocatedBytes = 0;
+        for (int frame = 0; frame < 50; frame++)
+        {
+            long initialBytes = GC.GetAllocatedBytesForCurrentThread();
+            lake.RunFrame();
+            lake.WaitForEvents(EventKind.TickCommitted);
+            ExecuteCommand(lake.Node, operations).Dispose();
+            allocatedBytes += frame < 5 ? 0 : GC.GetAllocatedBytesForCurrentThread() - initialBytes;
+        }
+        Assert.Equal(0, allocatedBytes);
+
+        var balances = new Balance[1];
+        Assert.Equal(Verdict.Balanced, lake.Node.RunAudit(balances).Verdict);
+        Assert.Equal(InitialTotal, balances[0].Cells.Value + balances[0].Escrow.Value);
+        Assert.Equal(50U, balances[0].Accounts.Value);
+    }
+
+    public static void TickReadsItsOwnWrites(EmbeddedLake lake)
+    {
+        using Tick tick = lake.BeginTick(1);
+        RegionView region = tick.GetRegion();
+        Assert.Equal((1U, 1024U, 1UL, 60.0, 3), (region.Region, region.CellCount, region.Tick, region.TickHz, (int)region.LinkCount));
+        Assert.Equal(Status.NotFound, tick.TryFindQuantity("ore", out _));
+        Flux[] fluxes = [new() { From = 100, To = 101, Amount = ulong.MaxValue }];
+        Assert.Equal(Status.Refused, Assert.Throws<ZincFluxException>(() => tick.ApplyFluxes(Water, fluxes)).Status);
+        tick.ApplyLimitedFluxes(Water, fluxes);
+        Assert.Equal(2_000_000UL, fluxes[0].Amount);
+        tick.ApplySources(Water, "rain", firstCell: 100, [5, 6]);
+        tick.ApplyDeferredSinks(Water, "evaporation", firstCell: 100, [1]);
+        Assert.Equal((4UL, 4_000_006UL), (tick.GetCells(Water)[100], tick.GetCells(Water)[101]));
+
+        tick.SetLinkBound(link: 0, Water, bound: 64);
+        ulong[] amounts = [.. Enumerable.Repeat(10UL, tick.GetLink(0).PeerCells.Length)];
+        SendSummary summary = tick.Send(link: 0, Water, amounts, new ulong[32]);
+        Assert.Equal((64UL, true), (summary.AcceptedTotal, summary.IsThrottled));
+        Assert.Equal(new Escrow { Units = 64, Capacity = 0, Bound = 64 }, tick.GetEscrow(link: 0, Water));
+    }
+
+    public static void CommandsCarryTextBytesAndKeys(EmbeddedLake lake)
+    {
+        const string stateKey = "épée 🗡";
+        byte[] value = [.. Enumerable.Range(0, 40_000).Select(index => (byte)index)];
+        var guid = Guid.CreateVersion7();
+        var key = CommandKey.FromGuid(guid);
+        Assert.Equal(guid, key.ToGuid());
+        Assert.Equal(7, lake.Node.GenerateCommandKey().ToGuid().Version);
+        Operation[] operations =
+        [
+            Operation.Move(Location.Cell(3), s_account, Water, 9),
+            Operation.Sink(s_account, Water, 2, "thirst"),
+            Operation.Put(s_account, stateKey, value, expectedVersion: 0),
+        ];
+        foreach (bool isDuplicate in (bool[])[false, true])
+        {
+            using Reply reply = ExecuteCommand(lake.Node, operations, key);
+            CommandResult result = reply.GetCommandResult(0);
+            Assert.Equal((Outcome.Applied, isDuplicate), (result.Outcome, result.IsDuplicate));
+        }
+        using Reply read = ExecuteCommand(lake.Node, [Operation.Get(s_account, stateKey)]);
+        Assert.Equal(true, read.GetOutput(0, 0).Value.SequenceEqual(value));
+        using Reply refusal = ExecuteCommand(lake.Node, [Operation.RequireAccount(7), Operation.Delete(s_account, stateKey, 0)]);
+        Assert.Equal((Outcome.VersionMismatch, 1), (refusal.GetCommandResult(0).Outcome, (int)refusal.GetCommandResult(0).OperationIndex));
+
+        using Tick tick = lake.BeginTick(0);
+        var balances = new ulong[1];
+        tick.GetBalances(7, balances);
+        Assert.Equal(7UL, balances[0]);
+        Assert.Equal(value.Length, tick.GetState(7, stateKey).Value.Length);
+        Assert.Equal(0UL, tick.GetState(null, stateKey).Version);
+    }
+
+    public static void UnsafeArgumentsAreRefused(EmbeddedLake lake)
+    {
+        using Tick tick = lake.BeginTick(0);
+        Assert.Throws<ArgumentOutOfRangeException>(() => tick.Send(0, Water, new ulong[32], new ulong[31]));
+        Assert.Throws<ArgumentException>(() => tick.FindQuantity("water\0ed"));
+        Assert.Throws<ArgumentException>(() => tick.FindQuantity("\ud800"));
+        Assert.Equal(Status.InvalidArgument, tick.TryFindQuantity(null!, out _));
+        Assert.Equal(true, Library.GetErrorMessage().Contains("name", StringComparison.Ordinal));
+        Quantity[] quantities = [new() { Name = "ore", InitialCells = new ulong[3] }];
+        var world = new World { ColumnCount = 1, RowCount = 1, RegionWidth = 2, RegionHeight = 2, Quantities = quantities };
+        Assert.Throws<ArgumentException>(() => lake.Node.CreateWorld(world, TimeoutMs));
+    }
+
+    public static void EndedHandlesThrowEvenAfterTheirSlotIsReused(EmbeddedLake lake)
+    {
+        using Batch batch = lake.Node.BeginBatch();
+        Tick endedTick = batch.BeginTick(0);
+        endedTick.Commit();
+        using Tick tick = batch.BeginTick(1);
+        Assert.Throws<ObjectDisposedException>(() => endedTick.PublishHalo(Water));
+        Assert.Throws<ObjectDisposedException>(() => endedTick.Commit());
+        Assert.Throws<ObjectDisposedException>(() => default(Tick).PublishHalo(Water));
+        endedTick.Dispose();
+        Assert.Equal(1U, tick.GetRegion().Region);
+        tick.RollBack();
+        lake.Node.ShutDown();
+        Assert.Throws<ObjectDisposedException>(lake.Node.CheckRunning);
+        Assert.Equal(Status.NotLeader, batch.TryBeginTick(0, out _));
+    }
+
+    public static void CollectedTickIsRolledBack(EmbeddedLake lake)
+    {
+        LeakTick(lake);
+        GC.Collect();
+        GC.WaitForPendingFinalizers();
+        using Tick tick = lake.BeginTick(0);
+        Assert.Equal(1_000_000UL, tick.GetCells(Water)[0]);
+
+        [MethodImpl(MethodImplOptions.NoInlining)]
+        static void LeakTick(EmbeddedLake lake) => lake.BeginTick(0).ApplySources(Water, "rain", 0, [1]);
+    }
+
+    public static void ConcurrentUseThrowsAndDisposalWaitsForTheCall(EmbeddedLake lake)
+    {
+        // The region answers no command while its tick is open.
+        Tick tick = lake.BeginTick(0);
+        Operation[] operations = [Operation.Source(Location.Cell(0), Water, 1, "rain")];
+        Reply reply = lake.Node.SubmitCommands(0, [new() { Key = lake.Node.GenerateCommandKey(), Caller = "test", Operations = operations }]);
+        Task<Status>[] waits = [Task.Run(() => reply.TryWait(TimeoutMs)), Task.Run(() => reply.TryWait(TimeoutMs))];
+        int refusedIndex = Task.WaitAny(waits);
+        Assert.Equal(typeof(InvalidOperationException), waits[refusedIndex].Exception?.InnerException?.GetType());
+        Task disposal = Task.Run(reply.Dispose);
+        Assert.Equal(false, disposal.Wait(millisecondsTimeout: 50));
+        tick.Commit();
+        Assert.Equal(Status.Ok, waits[1 - refusedIndex].Result);
+        disposal.Wait();
+    }
+
+    private static Reply ExecuteCommand(Node node, Operation[] operations, CommandKey? key = null, uint region = 0)
+    {
+        var command = new Command { Key = key ?? node.GenerateCommandKey(), Caller = "test", Operations = operations };
+        Reply reply = node.SubmitCommands(region, [command]);
+        reply.Wait(TimeoutMs);
+        return reply;
+    }
+}
