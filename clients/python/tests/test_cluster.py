@@ -1,6 +1,8 @@
 """Tests against real nodes. The variable ZINC_FLUX is the path of the binary."""
 
+import asyncio
 import json
+import multiprocessing
 import os
 import re
 import signal
@@ -50,6 +52,11 @@ def client(cluster_path: Path) -> Iterator[zf.Client]:
         yield client
 
 
+def find_leader_pid(client: zf.Client, cluster_path: Path) -> int:
+    leader = client.list_regions()[0].leader
+    return int(json.loads(cluster_path.read_bytes())["nodes"][leader]["pid"])
+
+
 def test_every_operation_round_trips_exactly(client: zf.Client) -> None:
     amount = 2**63 + 1
     operations: list[zf.Operation] = [
@@ -70,7 +77,7 @@ def test_every_operation_round_trips_exactly(client: zf.Client) -> None:
     wait_until(lambda: client.locate_account(42).region == 1)
     assert client.get_account(1, 42).balances == {"ore": amount + 2}
 
-    with pytest.raises(zf.RefusedError, match="carried to region 1") as refusal:
+    with pytest.raises(zf.RefusedError, match="in region 1") as refusal:
         client.execute_command(0, [zf.RequireAccount(42)])
     assert refusal.value.problem.to_region == 1
     audit = client.run_audit()
@@ -81,8 +88,7 @@ def test_every_operation_round_trips_exactly(client: zf.Client) -> None:
 def test_duplicates_take_effect_once_across_a_leader_kill(
     client: zf.Client, cluster_path: Path
 ) -> None:
-    leader = client.list_regions()[0].leader
-    leader_pid = json.loads(cluster_path.read_bytes())["nodes"][leader]["pid"]
+    leader_pid = find_leader_pid(client, cluster_path)
     keys = [zf.generate_command_key() for _ in range(100)]
 
     def mine_ore(index: int) -> zf.CommandResult:
@@ -106,6 +112,38 @@ def test_a_batch_reports_each_command_and_takes_effect_once(client: zf.Client) -
     assert list(map(type, results)) == [zf.RefusedError, zf.ApiError] + [zf.CommandResult] * 1000
     assert client.execute_commands(commands)[2:] == results[2:]
     assert client.get_account(3, 42).balances == {"ore": 250}
+
+
+def test_pipelined_commands_take_effect_once_while_the_leader_is_paused(
+    client: zf.Client, cluster_path: Path
+) -> None:
+    mine = [zf.Move(zf.Cell(1), zf.Account(42), "ore", 1)]
+    client.execute_command(0, mine)
+    leader_pid = find_leader_pid(client, cluster_path)
+
+    async def mine_concurrently() -> None:
+        await asyncio.gather(*(client.execute_command_async(0, mine) for _ in range(400)))
+
+    futures = [client.submit_command(0, mine) for _ in range(400)]
+    os.kill(leader_pid, signal.SIGSTOP)
+    try:
+        asyncio.run(mine_concurrently())
+        assert not any(future.exception() for future in futures)
+    finally:
+        os.kill(leader_pid, signal.SIGCONT)
+    assert client.get_account(0, 42).balances == {"ore": 801}
+
+
+def test_a_forked_process_can_use_the_client(client: zf.Client) -> None:
+    mine = [zf.Move(zf.Cell(1), zf.Account(42), "ore", 1)]
+    client.execute_command(0, mine)
+    child = multiprocessing.get_context("fork").Process(
+        target=client.execute_command, args=(0, mine), daemon=True
+    )
+    child.start()
+    child.join(TIMEOUT_S)
+    client.execute_command(0, mine)
+    assert client.get_account(0, 42).balances == {"ore": 3}
 
 
 def test_the_manual_example_runs(cluster_path: Path) -> None:

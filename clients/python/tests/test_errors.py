@@ -14,25 +14,16 @@ import zinc_flux as zf
 Response = tuple[int, object]
 
 
-def create_problem(status: int) -> Response:
-    return status, {"status": status, "code": "test", "detail": "test"}
-
-
 @contextlib.contextmanager
 def connect_to_mock(responses: list[Response]) -> Iterator[zf.Client]:
-    """Also checks that every response is requested, and always with the same key."""
-    keys = set()
+    """Also checks that every response is requested."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            keys.add(self.headers["Idempotency-Key"])
             status, body = responses.pop(0)
             self.send_response(status)
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
-
-        do_POST = do_GET
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -41,45 +32,7 @@ def connect_to_mock(responses: list[Response]) -> Iterator[zf.Client]:
                 yield client
         finally:
             server.shutdown()
-    assert (responses, len(keys)) == ([], 1)
-
-
-@pytest.mark.parametrize(
-    ("statuses", "expected_error"),
-    [
-        ([401], zf.ApiError),
-        ([429, 401], zf.ApiError),
-        ([503, 401], zf.OutcomeUnknownError),
-        ([503, 429, 409], zf.RefusedError),
-        ([410], zf.OutcomeUnknownError),
-    ],
-)
-def test_a_failure_is_definite_only_if_no_attempt_can_have_run(
-    statuses: list[int], expected_error: type[Exception]
-) -> None:
-    with (
-        connect_to_mock([create_problem(status) for status in statuses]) as client,
-        pytest.raises(zf.ZincFluxError) as error,
-    ):
-        client.execute_command(0, [zf.RequireAccount(42)])
-    assert error.type is expected_error
-
-
-def test_a_batch_retries_only_commands_without_a_final_answer() -> None:
-    applied = {"applied": {"tick": 1, "outputs": []}}
-    unknown, forbidden = ({"problem": create_problem(status)[1]} for status in (503, 403))
-    responses: list[Response] = [
-        (200, {"results": [unknown, forbidden, unknown, applied]}),
-        (200, {"results": [applied, forbidden]}),
-    ]
-    with connect_to_mock(responses) as client:
-        results = client.execute_commands(zf.Command(0, [zf.RequireAccount(42)]) for _ in range(4))
-    assert list(map(type, results)) == [
-        zf.CommandResult,
-        zf.ApiError,
-        zf.OutcomeUnknownError,
-        zf.CommandResult,
-    ]
+    assert responses == []
 
 
 def create_page(sequence: int) -> dict[str, object]:

@@ -1,16 +1,22 @@
 """Commands, reads, the command feed and audits."""
 
+import asyncio
 import os
+import threading
 import time
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
-from uuid import UUID, uuid4
+from uuid import UUID
 
-from pydantic import BaseModel, TypeAdapter
+from pydantic import BaseModel
 
-from ._transport import Request, Transport
+from ._encoding import generate_key_text
+from ._transport import Request, Settings, Transport
+from ._worker import Worker
 from .errors import FeedGapError, ZincFluxError
 from .models import (
     AccountState,
@@ -27,10 +33,8 @@ from .models import (
 from .operations import Operation
 
 _DEFAULT_RETRY_TIMEOUT_S = 30
-_COMMAND_ATTEMPT_TIMEOUT_S = 2
 _AUDIT_ATTEMPT_TIMEOUT_S = 20
 _FEED_POLL_INTERVAL_S = 0.1
-_OPERATION_LIST = TypeAdapter(list[Operation])
 
 
 class _ClusterNode(BaseModel):
@@ -45,8 +49,7 @@ class _ClusterFile(BaseModel, hide_input_in_errors=True):
 
 def generate_command_key() -> UUID:
     """Returns a new idempotency key: a UUIDv7."""
-    # uuid.uuid7 needs Python 3.14. A UUIDv4 supplies the variant and the random bits.
-    return UUID(f"{time.time_ns() // 1_000_000:012x}7{uuid4().hex[13:]}")
+    return UUID(generate_key_text())
 
 
 @dataclass(frozen=True)
@@ -56,12 +59,6 @@ class Command:
     region: int
     operations: Sequence[Operation]
     key: UUID = field(default_factory=generate_command_key)
-
-
-def _encode_operations(operations: Iterable[Operation]) -> object:
-    return _OPERATION_LIST.dump_python(
-        list(operations), mode="json", by_alias=True, warnings="error"
-    )
 
 
 class Client:
@@ -81,7 +78,10 @@ class Client:
         routes_to_leaders: bool = True,
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls
-        self._transport = Transport(urls, token, ca_certificate, retry_timeout_s, routes_to_leaders)
+        self._settings = Settings(urls, token, ca_certificate, retry_timeout_s, routes_to_leaders)
+        self._transport = Transport(self._settings)
+        self._worker: Worker | None = None
+        self._worker_lock = threading.Lock()
 
     @classmethod
     def from_cluster_file(
@@ -95,8 +95,12 @@ class Client:
         )
 
     def close(self) -> None:
-        """Closes the connections."""
-        self._transport.http_client.close()
+        """Closes the connections. Unanswered commands fail with `OutcomeUnknownError`."""
+        with self._worker_lock:
+            self._transport.http_client.close()
+        if self._worker:
+            self._worker.stop()
+            self._worker.join()
 
     def __enter__(self) -> Self:
         return self
@@ -111,30 +115,56 @@ class Client:
 
         After any `ZincFluxError` except `OutcomeUnknownError`, this call had no effect.
         """
-        request = Request(
-            "POST",
-            "commands",
-            region,
-            body={"operations": _encode_operations(operations)},
-            key=key or generate_command_key(),
-            attempt_timeout_s=_COMMAND_ATTEMPT_TIMEOUT_S,
-        )
-        return self._transport.fetch_model(CommandResult, request)
+        self._check_may_wait()
+        return self.submit_command(region, operations, key=key).result()
+
+    def submit_command(
+        self, region: int, operations: Iterable[Operation], *, key: UUID | None = None
+    ) -> Future[CommandResult]:
+        """Starts `execute_command` and returns its future, which cannot be cancelled.
+
+        Unanswered commands have no defined order. The call blocks while there are 16,384 of them.
+        """
+        future: Future[CommandResult] = Future()
+        future.set_running_or_notify_cancel()
+        self._get_worker().submit_command(region, key, operations, future)
+        return future
+
+    async def execute_command_async(
+        self, region: int, operations: Iterable[Operation], *, key: UUID | None = None
+    ) -> CommandResult:
+        """Is `execute_command` for asyncio. A cancelled call may still take effect."""
+        future: asyncio.Future[CommandResult] = asyncio.get_running_loop().create_future()
+        self._get_worker().submit_command(region, key, operations, future)
+        return await future
 
     def execute_commands(self, commands: Iterable[Command]) -> list[CommandResult | ZincFluxError]:
-        """Executes up to 1,024 independent commands in one request, in no defined order.
+        """Executes independent commands concurrently, in no defined order.
 
         Each element is what `execute_command` would return or raise for that command.
         """
-        documents = [
-            {
-                "region": command.region,
-                "key": str(command.key),
-                "operations": _encode_operations(command.operations),
-            }
-            for command in commands
+        self._check_may_wait()
+        futures = [
+            self.submit_command(each.region, each.operations, key=each.key) for each in commands
         ]
-        return self._transport.execute_batch(documents) if documents else []
+        return [
+            error if isinstance(error := future.exception(), ZincFluxError) else future.result()
+            for future in futures
+        ]
+
+    def _get_worker(self) -> Worker:
+        """Starts the worker at the first command of this process, which may have been forked."""
+        with self._worker_lock:
+            if not self._worker or not self._worker.is_alive():
+                if self._transport.http_client.is_closed:
+                    raise RuntimeError("the client is closed")
+                self._worker = Worker(self._settings)
+                weakref.finalize(self, self._worker.stop).atexit = False
+            return self._worker
+
+    def _check_may_wait(self) -> None:
+        if self._get_worker().is_current():
+            raise RuntimeError("a future's callback cannot wait for a command; use submit_command")
 
     def get_account(self, region: int, account: int) -> AccountState:
         """Reads `account` linearizably. Status 404 means that `region` does not hold it."""

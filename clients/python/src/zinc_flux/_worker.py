@@ -1,0 +1,142 @@
+"""The thread that runs the dispatcher, and the queues between it and the callers.
+
+Invariant: a group of commands costs one wake-up of the thread, and a group of results one wake-up
+of each caller's event loop.
+"""
+
+import asyncio
+import contextlib
+import threading
+from collections import defaultdict
+from collections.abc import Iterable
+from concurrent.futures import Future
+from uuid import UUID
+
+import httpx
+
+from ._dispatcher import AnyFuture, Dispatcher, Submission
+from ._encoding import MAX_COMMAND_BYTES, encode_command, generate_key_text
+from ._transport import ATTEMPT_TIMEOUT_S, Settings
+from .errors import ApiError, ZincFluxError
+from .models import CommandResult, Problem
+from .operations import Operation
+
+# A thread that submits more waits, which bounds memory and keeps keys from growing old unsent.
+MAX_PENDING_COUNT = 16_384
+
+_Completion = tuple[AnyFuture, CommandResult | ZincFluxError]
+
+
+class Worker:
+    """Starts a thread, which ends after `stop`."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._http_client = httpx.AsyncClient(
+            headers=settings.headers,
+            verify=settings.tls_context,
+            trust_env=False,
+            timeout=ATTEMPT_TIMEOUT_S,
+            limits=httpx.Limits(max_connections=None),
+        )
+        self._dispatcher = Dispatcher(settings, self._http_client, self._complete_command)
+        self._loop = asyncio.new_event_loop()
+        self._stop_signal = asyncio.Event()
+        self._lock = threading.Lock()
+        self._has_capacity = threading.Condition(self._lock)
+        self._submissions: list[Submission] = []
+        self._pending_count = 0
+        self._is_stopped = False
+        self._completions: list[_Completion] = []
+        self._thread = threading.Thread(target=self._run_thread, name="zinc-flux", daemon=True)
+        self._thread.start()
+
+    def submit_command(
+        self, region: int, key: UUID | None, operations: Iterable[Operation], future: AnyFuture
+    ) -> None:
+        key_text = str(key) if key else generate_key_text()
+        line = encode_command(region, key_text, operations)
+        if len(line) > MAX_COMMAND_BYTES:
+            detail = f"the command has {len(line)} bytes; the limit is {MAX_COMMAND_BYTES}"
+            return future.set_exception(
+                ApiError(Problem(status=413, code="payload_too_large", detail=detail))
+            )
+        command, may_block = Submission(region, key_text, line, future), isinstance(future, Future)
+        with self._lock:
+            while may_block and self._pending_count >= MAX_PENDING_COUNT and not self.is_current():
+                self._has_capacity.wait()
+            if self._is_stopped:
+                raise RuntimeError("the client is closed")
+            self._pending_count += 1
+            self._submissions.append(command)
+            if len(self._submissions) == 1:
+                self._loop.call_soon_threadsafe(self._take_submissions)
+
+    def is_alive(self) -> bool:
+        """Returns false after the thread has ended, and in a forked process."""
+        return self._thread.is_alive()
+
+    def is_current(self) -> bool:
+        """Returns whether the caller runs on the worker's thread, as a future's callback does."""
+        return threading.current_thread() is self._thread
+
+    def stop(self) -> None:
+        """Fails the unanswered commands and closes the connections."""
+        if self.is_alive():
+            with contextlib.suppress(RuntimeError):  # The loop is already closed.
+                self._loop.call_soon_threadsafe(self._stop_signal.set)
+
+    def join(self) -> None:
+        if not self.is_current():
+            self._thread.join()
+
+    def _run_thread(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._serve_until_stopped())
+
+    async def _serve_until_stopped(self) -> None:
+        await self._stop_signal.wait()
+        with self._lock:
+            self._is_stopped = True
+        self._take_submissions()
+        self._dispatcher.fail_commands()
+        self._deliver_results()
+        tasks = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._http_client.aclose()
+
+    def _take_submissions(self) -> None:
+        with self._lock:
+            commands, self._submissions = self._submissions, []
+        self._dispatcher.submit_commands(commands)
+
+    def _complete_command(self, command: Submission, result: CommandResult | ZincFluxError) -> None:
+        if not self._completions:
+            self._loop.call_soon(self._deliver_results)
+        self._completions.append((command.future, result))
+
+    def _deliver_results(self) -> None:
+        completions, self._completions = self._completions, []
+        with self._lock:
+            self._pending_count -= len(completions)
+            self._has_capacity.notify_all()
+        by_loop: dict[asyncio.AbstractEventLoop | None, list[_Completion]] = defaultdict(list)
+        for completion in completions:
+            future = completion[0]
+            by_loop[None if isinstance(future, Future) else future.get_loop()].append(completion)
+        _resolve_futures(by_loop.pop(None, []))
+        for loop in filter(None, by_loop):
+            with contextlib.suppress(RuntimeError):  # The caller's loop is closed.
+                loop.call_soon_threadsafe(_resolve_futures, by_loop[loop])
+
+
+def _resolve_futures(completions: list[_Completion]) -> None:
+    for future, result in completions:
+        try:
+            if isinstance(result, ZincFluxError):
+                future.set_exception(result)
+            else:
+                future.set_result(result)
+        except asyncio.InvalidStateError:
+            pass  # The caller's task was cancelled.
