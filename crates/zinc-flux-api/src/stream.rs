@@ -25,7 +25,7 @@ pub struct StreamReply {
     /// The result of commands that were refused, or whose outcome is unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub problem: Option<Box<Problem>>,
-    /// The node to which this one forwards the commands of a region.
+    /// The leader that has just answered commands which this node forwarded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leader: Option<LeaderHint>,
 }

@@ -1,6 +1,6 @@
 //! The task that sends each command to the leader of its region, and to other nodes if that is silent.
 //!
-//! Invariant: only a region without any reply makes its commands repeat, so an overload causes no
+//! Invariant: commands repeat only if their region is silent or has moved, so a slow region gets no
 //! duplicates. An earlier attempt stays open, and the first result of any attempt counts.
 
 use std::collections::VecDeque;
@@ -21,7 +21,7 @@ use crate::routes::{NodeUrl, parse_node_url};
 use crate::transport::Transport;
 
 /// Further commands of a region wait in the client, so that they do not block a node's other regions.
-const MAX_SENT_COUNT: usize = 1 << 14;
+const MAX_SENT_COUNT: usize = 1 << 15;
 /// A region counts as silent after this multiple of its latest reply time.
 const SILENCE_MULTIPLE: u32 = 3;
 /// The permitted silence doubles after this many nodes have been tried in vain.
@@ -60,6 +60,8 @@ struct Region {
     reply_duration: Duration,
     /// The number of changes of `target` since the last result.
     failure_count: u32,
+    /// Whether some commands may have no attempt at `target`.
+    has_stragglers: bool,
 }
 
 pub(crate) struct Dispatcher {
@@ -147,6 +149,7 @@ impl Dispatcher {
             silence_start: None,
             reply_duration: Duration::ZERO,
             failure_count: 0,
+            has_stragglers: false,
         });
         if region.sent_count >= MAX_SENT_COUNT {
             return region.queue.push_back(submission);
@@ -195,15 +198,17 @@ impl Dispatcher {
         }
     }
 
-    /// Only the current target is believed, because a node that was abandoned may be cut off.
+    /// The node at `sender_url` has just reached the leader, so it serves if the client cannot.
     fn follow_hint(&mut self, sender_url: &NodeUrl, hint: &LeaderHint) {
         if self.transport.config.routes_to_leaders
             && let Some(region) = self.regions.get_mut(&hint.region)
-            && region.target == *sender_url
-            && let Ok(url) = parse_node_url(&hint.url)
-            && !self.pool.is_suspected(self.now, &url)
+            && let Ok(mut url) = parse_node_url(&hint.url)
         {
+            if self.pool.is_suspected(self.now, &url) {
+                url = sender_url.clone();
+            }
             self.transport.routes.lock().set_leader(hint.region, &url);
+            region.has_stragglers |= region.target != url;
             region.target = url;
         }
     }
@@ -232,13 +237,14 @@ impl Dispatcher {
         let next_submission = is_finished
             .then(|| region.take_queued_submission())
             .flatten();
+        let max_silence = self.transport.config.command_attempt_timeout;
         match failure {
             None => {
                 region.silence_start = (region.sent_count > 0).then_some(self.now);
                 (region.reply_duration, region.failure_count) = (self.now - start_time, 0);
             }
             // An overloaded leader is still the best node. If it is cut off, the silence shows that.
-            Some(ClientError::Problem(problem)) if problem.code == "overloaded" => {}
+            Some(ClientError::Problem(problem)) if problem.code == "overloaded" && !region.is_silent(self.now, max_silence) => {}
             Some(_) if region.target == *url => self.change_target(region_id),
             Some(_) => {}
         }
@@ -274,6 +280,7 @@ impl Dispatcher {
             }
         }
         region.silence_start = (region.sent_count > 0).then_some(self.now);
+        region.has_stragglers = true;
         drop(routes);
         self.refresh_routes();
     }
@@ -282,38 +289,36 @@ impl Dispatcher {
     fn check_regions(&mut self) {
         self.pool.check_streams(self.now);
         let max_silence = self.transport.config.command_attempt_timeout;
-        let mut silent_regions: Vec<u32> = (self.regions.iter())
-            .filter(|(_, region)| region.is_silent(self.now, max_silence))
+        let silent_regions: Vec<u32> = (self.regions.iter())
+            .filter(|(_, region)| region.sent_count > 0 && region.is_silent(self.now, max_silence))
             .map(|(&region_id, _)| region_id)
             .collect();
-        if silent_regions.is_empty() {
-            return;
+        for region_id in silent_regions {
+            self.change_target(region_id);
         }
-        silent_regions.sort_unstable();
-        silent_regions
-            .iter()
-            .for_each(|&region_id| self.change_target(region_id));
+        let has_stragglers = (self.regions.values_mut())
+            .fold(false, |found, region| found | std::mem::take(&mut region.has_stragglers));
+        if has_stragglers {
+            self.repeat_stragglers();
+        }
+    }
+
+    /// Sends each command to the target of its region, unless its earlier node may still answer.
+    fn repeat_stragglers(&mut self) {
         for (&id, command) in &mut self.commands {
-            let Submission {
-                command: encoded,
-                repeat_deadline,
-                ..
-            } = &command.submission;
-            if silent_regions.binary_search(&encoded.region).is_err()
-                || *repeat_deadline <= Some(self.now)
+            let encoded = &command.submission.command;
+            let region = (self.regions.get_mut(&encoded.region)).expect("every command has a region");
+            let stream_id = self.pool.open_stream(self.now, &region.target);
+            if command.submission.repeat_deadline <= Some(self.now)
+                || command.attempts.iter().any(|attempt| attempt.0 == stream_id)
             {
                 continue;
             }
-            let stream_id = self
-                .pool
-                .open_stream(self.now, &self.regions[&encoded.region].target);
-            if command
-                .attempts
-                .iter()
-                .all(|attempt| attempt.0 != stream_id)
-            {
-                self.pool
-                    .send_command(self.now, stream_id, id, encoded.clone());
+            let is_recent = |attempt: &(u64, Instant)| self.now - attempt.1 < MIN_SILENCE;
+            if region.failure_count == 0 && command.attempts.iter().any(is_recent) {
+                region.has_stragglers = true;
+            } else {
+                self.pool.send_command(self.now, stream_id, id, encoded.clone());
                 command.attempts.push((stream_id, self.now));
                 command.was_repeated = true;
             }

@@ -16,6 +16,7 @@ use crate::driver::ResponseCallback;
 use crate::handle::FlushMode;
 use crate::http::endpoints::commands::encode_reply;
 use crate::http::problem::{ApiResult, expect_response};
+use crate::http::session::Session;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
@@ -164,27 +165,15 @@ impl Reader {
         });
         let mut requests = Vec::with_capacity(batches.len());
         for (batch, leader) in batches.into_iter().zip(leaders) {
-            let other_leader = leader.filter(|&leader| leader != node.get_config().node_id);
-            if let Some(member) = other_leader.and_then(|id| batch.session.view.members.get(&id)) {
-                let reply = StreamReply {
-                    leader: Some(LeaderHint {
-                        region: batch.region,
-                        url: member.descriptor.http_url.clone(),
-                    }),
-                    ..StreamReply::default()
-                };
-                (self.replies)
-                    .send_replies(&batch.address.output, |output| output.push_reply(&reply));
-            }
             self.command_count += batch.commands.len();
-            requests.extend(self.create_request(batch));
+            requests.extend(self.create_request(batch, leader != Some(node.get_config().node_id)));
         }
         node.enqueue_requests(flush_mode, requests);
         is_batching
     }
 
     /// Returns `None` if the batch has been refused for lack of memory.
-    fn create_request(&self, batch: CommandBatch) -> Option<(Request, ResponseCallback)> {
+    fn create_request(&self, batch: CommandBatch, is_forwarded: bool) -> Option<(Request, ResponseCallback)> {
         let (replies, address, session) = (self.replies.clone(), batch.address, batch.session);
         let reservation = (replies.server.request_bytes).reserve_amount(address.window.byte_count);
         if let Err(error) = reservation {
@@ -194,6 +183,13 @@ impl Reader {
         let request = RegionRequest::ExecuteCommands(batch.commands);
         let callback = move |result: RequestResult| {
             drop(reservation);
+            if is_forwarded && result.is_ok() {
+                let reply = StreamReply {
+                    leader: find_leader(&session, batch.region),
+                    ..StreamReply::default()
+                };
+                replies.send_replies(&address.output, |output| output.push_reply(&reply));
+            }
             let encode_results = || -> ApiResult<_> {
                 expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
                 Ok((results.into_iter())
@@ -206,4 +202,11 @@ impl Reader {
             Box::new(callback),
         ))
     }
+}
+
+fn find_leader(session: &Session, region: u32) -> Option<LeaderHint> {
+    let node = &session.server.node;
+    let leader = node.inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
+    let url = session.view.members.get(&leader)?.descriptor.http_url.clone();
+    Some(LeaderHint { region, url })
 }
