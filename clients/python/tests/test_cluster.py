@@ -107,11 +107,14 @@ def test_duplicates_take_effect_once_across_a_leader_kill(
 def test_a_batch_reports_each_command_and_takes_effect_once(client: zf.Client) -> None:
     mine = zf.Move(zf.Cell(1), zf.Account(42), "ore", 1)
     commands = [zf.Command(0, [zf.RequireAccount(7)]), zf.Command(99, [mine])]
-    commands += [zf.Command(index % 4, [mine]) for index in range(1000)]
+    commands += [
+        zf.Command(region, [zf.Move(zf.Cell(1), zf.Account(region), "ore", 1)])
+        for region in [0, 1, 2, 3] * 250
+    ]
     results = client.execute_commands(commands)
     assert list(map(type, results)) == [zf.RefusedError, zf.ApiError] + [zf.CommandResult] * 1000
     assert client.execute_commands(commands)[2:] == results[2:]
-    assert client.get_account(3, 42).balances == {"ore": 250}
+    assert client.get_account(3, 3).balances == {"ore": 250}
 
 
 def test_pipelined_commands_take_effect_once_while_the_leader_is_paused(

@@ -244,7 +244,8 @@ impl Dispatcher {
                 (region.reply_duration, region.failure_count) = (self.now - start_time, 0);
             }
             // An overloaded leader is still the best node. If it is cut off, the silence shows that.
-            Some(ClientError::Problem(problem)) if problem.code == "overloaded" && !region.is_silent(self.now, max_silence) => {}
+            Some(ClientError::Problem(problem))
+                if problem.code == "overloaded" && !region.is_silent(self.now, max_silence) => {}
             Some(_) if region.target == *url => self.change_target(region_id),
             Some(_) => {}
         }
@@ -296,8 +297,9 @@ impl Dispatcher {
         for region_id in silent_regions {
             self.change_target(region_id);
         }
-        let has_stragglers = (self.regions.values_mut())
-            .fold(false, |found, region| found | std::mem::take(&mut region.has_stragglers));
+        let has_stragglers = (self.regions.values_mut()).fold(false, |found, region| {
+            found | std::mem::take(&mut region.has_stragglers)
+        });
         if has_stragglers {
             self.repeat_stragglers();
         }
@@ -307,10 +309,14 @@ impl Dispatcher {
     fn repeat_stragglers(&mut self) {
         for (&id, command) in &mut self.commands {
             let encoded = &command.submission.command;
-            let region = (self.regions.get_mut(&encoded.region)).expect("every command has a region");
+            let region =
+                (self.regions.get_mut(&encoded.region)).expect("every command has a region");
             let stream_id = self.pool.open_stream(self.now, &region.target);
             if command.submission.repeat_deadline <= Some(self.now)
-                || command.attempts.iter().any(|attempt| attempt.0 == stream_id)
+                || command
+                    .attempts
+                    .iter()
+                    .any(|attempt| attempt.0 == stream_id)
             {
                 continue;
             }
@@ -318,7 +324,8 @@ impl Dispatcher {
             if region.failure_count == 0 && command.attempts.iter().any(is_recent) {
                 region.has_stragglers = true;
             } else {
-                self.pool.send_command(self.now, stream_id, id, encoded.clone());
+                self.pool
+                    .send_command(self.now, stream_id, id, encoded.clone());
                 command.attempts.push((stream_id, self.now));
                 command.was_repeated = true;
             }

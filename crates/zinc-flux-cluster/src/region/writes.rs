@@ -1,7 +1,7 @@
 //! Commands and other writes between ticks.
 //!
-//! Invariant: a write waits for a tick only if that tick is imminent, so a 0.1 Hz region answers
-//! as fast as a 60 Hz one.
+//! Invariant: a write waits for a tick only if that tick is imminent and the node has enough
+//! commands to share a sync, so an idle region answers at once at any tick rate.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -119,6 +119,11 @@ impl Leadership {
             && let Some((reply_to, request)) =
                 gate.poll_request(context, leader, next_tick_time, || self.write_queue.pop())
         {
+            if let Public(RegionRequest::ExecuteCommands(commands)) = &request
+                && next_tick_time.is_some_and(|time| is_imminent(context, time))
+            {
+                context.record_commands(reply_to, commands.len());
+            }
             let response = execute_write(leader, state, request, unix_time_ms);
             (self.open_responses)
                 .push((reply_to, response.unwrap_or_else(DeferredResponse::Failed)));
@@ -152,13 +157,19 @@ impl Leadership {
     }
 
     fn find_fold_deadline(&self, context: &Context) -> Option<Duration> {
-        let now = context.now.monotonic;
         let tick_time = self
             .next_tick_time
-            .filter(|_| context.config.tuning.fold_commands)?;
-        let deadline = tick_time + MAX_TICK_LATENESS;
-        (tick_time <= now + MAX_FOLD_DELAY && now < deadline).then_some(deadline)
+            .filter(|&time| is_imminent(context, time))?;
+        (context.command_traffic.is_busy(context.now.monotonic))
+            .then_some(tick_time + MAX_TICK_LATENESS)
     }
+}
+
+fn is_imminent(context: &Context, tick_time: Duration) -> bool {
+    let now = context.now.monotonic;
+    context.config.tuning.fold_commands
+        && tick_time <= now + MAX_FOLD_DELAY
+        && now < tick_time + MAX_TICK_LATENESS
 }
 
 fn execute_write(

@@ -80,6 +80,19 @@ impl Context {
         }
     }
 
+    /// Counts commands that could wait for an imminent tick.
+    pub(crate) fn record_commands(&mut self, reply_to: ReplyTo, command_count: usize) {
+        let in_progress = &self.inbound_requests.in_progress;
+        let is_unanswered = |(node, id)| in_progress.contains(&ReplyTo { node, id });
+        let request = (reply_to.node, reply_to.id);
+        (self.command_traffic).record_request(
+            self.now.monotonic,
+            request,
+            command_count,
+            is_unanswered,
+        );
+    }
+
     /// Makes the origin of a request retry at the leader of `group`.
     pub(crate) fn redirect_origin(&mut self, reply_to: ReplyTo, group: GroupId) {
         self.respond(reply_to, Err(RequestError::NotLeader));

@@ -97,13 +97,21 @@ fn carry_does_not_wait_for_slow_ticks() {
 }
 
 #[test]
-fn commands_share_the_records_of_fast_ticks() {
+fn only_overlapping_commands_share_the_records_of_fast_ticks() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     let count_records_without_tick = |cluster: &mut TestCluster| {
         let state = cluster.get_core(0).get_region_state(REGION_0).unwrap();
         state.get_applied_index() - state.get_tick()
     };
-    let initial_count = count_records_without_tick(&mut cluster);
+    let initial_count = count_records_without_tick(&mut cluster) + 10;
+    for _ in 0..10 {
+        cluster.execute_operation(REGION_0, mine_ore(1));
+    }
+    assert_eq!(count_records_without_tick(&mut cluster), initial_count);
+
+    let commands = (1..5).map(|bits| cluster.build_command(bits, mine_ore(1)));
+    let request = RegionRequest::ExecuteCommands(commands.collect());
+    cluster.execute_region_request(REGION_0, request).unwrap();
     for _ in 0..10 {
         cluster.execute_operation(REGION_0, mine_ore(1));
     }

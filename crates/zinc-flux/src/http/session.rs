@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use zinc_flux_api::Scope;
 use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, ControlResponse};
-use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::RegionId;
 
 use super::endpoints::metrics::HttpMetrics;
@@ -190,6 +190,12 @@ impl Session {
             Response::Control(response) = self.server.node.send_request(request).await?
         );
         Ok(response)
+    }
+
+    pub fn find_leader_url(&self, region: u32) -> Option<&str> {
+        let leader =
+            (self.server.node).inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
+        Some(&self.view.members.get(&leader)?.descriptor.http_url)
     }
 
     pub fn get_registry(&self) -> Registry<'_> {

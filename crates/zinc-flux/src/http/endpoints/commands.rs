@@ -15,7 +15,7 @@ use zinc_flux_api::{
     self as api, BatchRequest, BatchResponse, BatchResult, COMMAND_STREAM_PROTOCOL, CommandRequest,
     CommandResult, LEADER_HEADER, RouteTable, Scope, StreamReply,
 };
-use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse};
+use zinc_flux_cluster::{RegionRequest, RegionResponse};
 use zinc_flux_ledger::{
     Command, CommandKey, CommandOutcome, CommandReply, OperationOutput, Refusal,
 };
@@ -170,11 +170,7 @@ fn create_leader_header(
     session: &Session,
     region: u32,
 ) -> Option<[(&'static str, HeaderValue); 1]> {
-    let leader = session
-        .server
-        .node
-        .inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
-    let url = &session.view.members.get(&leader)?.descriptor.http_url;
+    let url = session.find_leader_url(region)?;
     Some([(LEADER_HEADER, url.parse().ok()?)])
 }
 

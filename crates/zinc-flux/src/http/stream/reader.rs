@@ -16,7 +16,6 @@ use crate::driver::ResponseCallback;
 use crate::handle::FlushMode;
 use crate::http::endpoints::commands::encode_reply;
 use crate::http::problem::{ApiResult, expect_response};
-use crate::http::session::Session;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
@@ -173,7 +172,11 @@ impl Reader {
     }
 
     /// Returns `None` if the batch has been refused for lack of memory.
-    fn create_request(&self, batch: CommandBatch, is_forwarded: bool) -> Option<(Request, ResponseCallback)> {
+    fn create_request(
+        &self,
+        batch: CommandBatch,
+        is_forwarded: bool,
+    ) -> Option<(Request, ResponseCallback)> {
         let (replies, address, session) = (self.replies.clone(), batch.address, batch.session);
         let reservation = (replies.server.request_bytes).reserve_amount(address.window.byte_count);
         if let Err(error) = reservation {
@@ -185,7 +188,10 @@ impl Reader {
             drop(reservation);
             if is_forwarded && result.is_ok() {
                 let reply = StreamReply {
-                    leader: find_leader(&session, batch.region),
+                    leader: (session.find_leader_url(batch.region)).map(|url| LeaderHint {
+                        region: batch.region,
+                        url: url.into(),
+                    }),
                     ..StreamReply::default()
                 };
                 replies.send_replies(&address.output, |output| output.push_reply(&reply));
@@ -202,11 +208,4 @@ impl Reader {
             Box::new(callback),
         ))
     }
-}
-
-fn find_leader(session: &Session, region: u32) -> Option<LeaderHint> {
-    let node = &session.server.node;
-    let leader = node.inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
-    let url = session.view.members.get(&leader)?.descriptor.http_url.clone();
-    Some(LeaderHint { region, url })
 }

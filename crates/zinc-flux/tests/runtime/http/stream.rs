@@ -9,6 +9,7 @@ use zinc_flux_client::api::Scope;
 use zinc_flux_client::api::limits::MAX_BODY_BYTES;
 
 use super::*;
+use crate::support::{ExchangeKernel, check_conservation};
 
 struct Replies(Lines<BufReader<OwnedReadHalf>>);
 
@@ -170,4 +171,35 @@ async fn a_client_that_reads_late_loses_no_reply() {
     }
     let results = replies.read_results(GET_COUNT).await;
     assert!(results.iter().all(|result| result.0 == 200));
+}
+
+#[tokio::test]
+async fn overlapping_commands_join_ticks_and_lone_ones_do_not() {
+    let mut cluster = HttpCluster::start(1);
+    let scheduler = ExchangeKernel::new(|_| ()).spawn_scheduler(&cluster.nodes[0], 1);
+    let is_batching = || cluster.nodes[0].inspect_core(|core| core.is_batching_commands());
+    let mut command_count = 0;
+    for (player_count, expects_batching) in [(20, true), (1, false)] {
+        let mut round_count = 0;
+        poll_until(async || {
+            let mine_ore = |account| {
+                cluster
+                    .client
+                    .execute_operations(0, parse_operations([build_mine(account, 1)]))
+            };
+            futures_util::future::try_join_all((0..player_count).map(mine_ore))
+                .await
+                .unwrap();
+            command_count += player_count;
+            round_count += u32::from(is_batching() == expects_batching);
+            round_count == 10
+        })
+        .await;
+    }
+    assert_eq!(
+        check_conservation(&cluster.nodes[0]).account_total,
+        u128::from(command_count)
+    );
+    cluster.nodes.clear();
+    scheduler.join().unwrap();
 }
