@@ -139,7 +139,7 @@ impl ClusterStatus {
             let causes = [
                 summarize_state(group.state).map(|text| (get_severity(group.state), text, true)),
                 (region.is_overloaded).then_some((Severity::Warning, OVERLOAD_MESSAGE, false)),
-                is_degraded.then_some((Severity::Warning, DEGRADED_MESSAGE, false)),
+                is_degraded.then_some((Severity::Warning, describe_degradation(group), false)),
             ];
             for cause in causes.into_iter().flatten() {
                 regions_by_cause.entry(cause).or_default().push(region);
@@ -182,7 +182,7 @@ impl ClusterStatus {
 fn find_group_problem(name: &str, group: &GroupStatus) -> Option<ClusterProblem> {
     let (severity, cause) = match &group.blocked_cause {
         Some(cause) => (get_severity(group.state), cause.as_str()),
-        None if group.is_under_replicated() => (Severity::Warning, DEGRADED_MESSAGE),
+        None if group.is_under_replicated() => (Severity::Warning, describe_degradation(group)),
         None => return None,
     };
     Some(ClusterProblem::new(severity, format!("{name}: {cause}")))
@@ -223,7 +223,14 @@ fn list_shard_problems(shard: &ShardStatus) -> Vec<ClusterProblem> {
     problems
 }
 
-const DEGRADED_MESSAGE: &str = "a replica is down or catching up";
+fn describe_degradation(group: &GroupStatus) -> &'static str {
+    if group.demoted_replica.is_some() {
+        "a replica is demoted until it catches up or is replaced; the other two can restart, but both must run"
+    } else {
+        "a replica is down or catching up"
+    }
+}
+
 const OVERLOAD_MESSAGE: &str = "overloaded: ticks run below 90% of the nominal rate";
 
 fn get_severity(state: GroupState) -> Severity {

@@ -150,8 +150,10 @@ pub struct GroupStatus {
     pub state: GroupState,
     /// The leader's node ID, or null.
     pub leader: Option<u32>,
-    /// The nodes with a voting replica.
+    /// The nodes with a voting or demoted replica.
     pub replicas: Vec<u32>,
+    /// The node whose replica does not vote until it has caught up, or null. The group needs both others.
+    pub demoted_replica: Option<u32>,
     /// The intended replicas, preferred leader first.
     pub target_replicas: Vec<u32>,
     /// The number of voting replicas that are live and have caught up.
@@ -237,4 +239,7 @@ pub struct RouteTable {
 pub struct CheckResult {
     /// The reasons why the check fails; none if it passes.
     pub blockers: Vec<String>,
+    /// The groups that stop during the restart and then resume by themselves, with the cause.
+    #[serde(default)]
+    pub pauses: Vec<String>,
 }

@@ -300,8 +300,14 @@ pub enum NodeCommand {
     Activate(NodeArguments),
     /// Drain a node and remove it permanently
     Remove(NodeArguments),
-    /// Exit with 0 if restarting the node stops no region, else with 1
-    CheckRestart(NodeArguments),
+    /// Exit with 0 if the node may restart now, else with 1, and list what the restart pauses
+    CheckRestart {
+        #[command(flatten)]
+        arguments: NodeArguments,
+        /// Also exit with 1 if the restart pauses a region because another node is down
+        #[arg(long)]
+        no_pause: bool,
+    },
 }
 
 #[derive(Subcommand)]

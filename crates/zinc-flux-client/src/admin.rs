@@ -71,6 +71,13 @@ impl Client {
 
     /// Returns the reasons why restarting `node` would stop a group; none if it is safe.
     pub async fn check_restart(&self, node: u32) -> Result<Vec<String>, ClientError> {
+        let CheckResult { blockers, pauses } = self.get_restart_check(node).await?;
+        Ok([blockers, pauses].concat())
+    }
+
+    /// Like [`check_restart`](Self::check_restart), but lists apart the groups that only pause
+    /// because another node is down.
+    pub async fn get_restart_check(&self, node: u32) -> Result<CheckResult, ClientError> {
         // This selects a node that is not isolated.
         let status = self.get_status().await?;
         let build_request =
@@ -81,17 +88,12 @@ impl Client {
             .iter()
             .find(|member| member.id == node && member.is_live)
             && let Some(url) = self.parse_permitted_url(&member.http_url)
-            && let Some(CheckResult { blockers }) =
-                self.fetch_json_from(&url, build_request()).await
+            && let Some(result) = self.fetch_json_from(&url, build_request()).await
         {
-            return Ok(blockers);
+            return Ok(result);
         }
         let request = build_request();
-        Ok(self
-            .transport
-            .fetch_json::<CheckResult>(request)
-            .await?
-            .blockers)
+        self.transport.fetch_json(request).await
     }
 
     /// Pins `region` to `nodes`, leader first. Repeat the call until the move is complete.
@@ -162,25 +164,30 @@ impl Client {
         self.transport.fetch_bytes(request).await.map(drop)
     }
 
-    /// Before a recovery that may discard commits, checks `stopped_nodes` by contacting the nodes,
+    /// Before a recovery from one replica, checks `stopped_nodes` by contacting the nodes,
     /// and adds those that refuse connections.
     async fn request_recovery(
         &self,
         path: String,
         mut request: RecoveryRequest,
     ) -> Result<RecoveryReport, ClientError> {
-        if request.accept_data_loss {
-            let status = self.get_status().await?;
-            for (node, reachability) in self.probe_silent_nodes(&status).await {
-                match reachability {
-                    NodeReachability::Stopped => request.stopped_nodes.push(node),
-                    NodeReachability::Running if request.stopped_nodes.contains(&node) => {
-                        return Err(ClientError::Invalid(format!(
-                            "node {node} is declared stopped, but it answers requests; stop it or repair the network"
-                        )));
-                    }
-                    NodeReachability::Running | NodeReachability::Silent => {}
+        // Silent nodes do not matter to a group whose survivors are a quorum.
+        if !request.accept_data_loss
+            && request.stopped_nodes.is_empty()
+            && let Ok(report) = self.request_repair(path.clone(), &request).await
+        {
+            return Ok(report);
+        }
+        let status = self.get_status().await?;
+        for (node, reachability) in self.probe_silent_nodes(&status).await {
+            match reachability {
+                NodeReachability::Stopped => request.stopped_nodes.push(node),
+                NodeReachability::Running if request.stopped_nodes.contains(&node) => {
+                    return Err(ClientError::Invalid(format!(
+                        "node {node} is declared stopped, but it answers requests; stop it or repair the network"
+                    )));
                 }
+                NodeReachability::Running | NodeReachability::Silent => {}
             }
         }
         self.request_repair(path, &request).await

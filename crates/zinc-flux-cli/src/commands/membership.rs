@@ -1,7 +1,7 @@
 //! `node drain`, `activate`, `remove` and `check-restart`.
 
 use anyhow::{Result, ensure};
-use zinc_flux_api::NodeState;
+use zinc_flux_api::{CheckResult, NodeState};
 
 use crate::arguments::NodeArguments;
 use crate::connection::ProgressTimer;
@@ -42,10 +42,26 @@ pub async fn set_node_state(
     })
 }
 
-pub async fn check_restart(NodeArguments { node, connection }: &NodeArguments) -> Result<()> {
-    let blockers = connection.create_client()?.check_restart(*node).await?;
+pub async fn check_restart(
+    NodeArguments { node, connection }: &NodeArguments,
+    permits_pause: bool,
+) -> Result<()> {
+    let CheckResult {
+        mut blockers,
+        mut pauses,
+    } = connection.create_client()?.get_restart_check(*node).await?;
+    if !permits_pause {
+        blockers.append(&mut pauses);
+    }
     if blockers.is_empty() {
-        return print_line(format!("Node {node} is safe to restart."));
+        return print_line(if pauses.is_empty() {
+            format!("Node {node} is safe to restart.")
+        } else {
+            format!(
+                "Node {node} is safe to restart, with a pause:\n  {}",
+                pauses.join("\n  ")
+            )
+        });
     }
     Err(Failure::CheckFailed(format!(
         "node {node} is not safe to restart:\n  {}",

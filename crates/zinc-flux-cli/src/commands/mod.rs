@@ -70,6 +70,9 @@ async fn run_node_command(command: NodeCommand) -> Result<()> {
         NodeCommand::Remove(arguments) => {
             membership::set_node_state(&arguments, NodeState::Removed).await
         }
-        NodeCommand::CheckRestart(arguments) => membership::check_restart(&arguments).await,
+        NodeCommand::CheckRestart {
+            arguments,
+            no_pause,
+        } => membership::check_restart(&arguments, !no_pause).await,
     }
 }

@@ -119,6 +119,40 @@ fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_disk() {
 }
 
 #[test]
+fn rolling_restart_beside_a_lost_node_needs_no_recovery_even_with_an_old_disk() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let players = Players::start(&cluster.connect_api());
+    let old_disk = cluster.workspace.get_path("old-disk");
+    cluster.signal_node(1, Signal::STOP);
+    copy_directory(&cluster.get_data_directory(1), &old_disk);
+    cluster.signal_node(1, Signal::CONT);
+    wait_until("node 1 votes", || {
+        let output = cluster.workspace.try_command("node check-restart 2");
+        output.status.success()
+    });
+    cluster.stop_nodes(&[2], Signal::KILL);
+    for node in 0..2 {
+        let (workspace, command) = (&cluster.workspace, format!("node check-restart {node}"));
+        wait_until("the check passes and announces the pause", || {
+            let output = workspace.try_command(&command);
+            output.status.success()
+                && String::from_utf8_lossy(&output.stdout).contains("because node 2 is down")
+        });
+        workspace.assert_failure(&format!("{command} --no-pause"), 1, "not safe");
+        cluster.stop_nodes(&[node], Signal::TERM);
+        if node == 1 {
+            copy_directory(&old_disk, &cluster.get_data_directory(1));
+        }
+        cluster.restart_nodes(&[node]);
+        players.wait_for_progress();
+    }
+    wait_until("status explains the demotion", || {
+        (cluster.workspace.run_command("status")).contains("a replica is demoted")
+    });
+    players.stop_and_verify(&mut cluster);
+}
+
+#[test]
 fn paused_leader_is_replaced_and_resumes_harmlessly() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     let api = cluster.connect_api();

@@ -300,6 +300,10 @@ impl Agent {
         for group in groups {
             let replica = summarize_replica(context, group);
             report.replica_count += u32::from(replica.is_some() && is_region_group(group));
+            let demotion = replica.as_ref().and_then(|replica| replica.demotion);
+            report
+                .demotions
+                .extend(demotion.map(|demotion| (group, demotion)));
             let Some(replica) = replica.filter(|replica| replica.can_vote) else {
                 report.lagging_groups.push(group);
                 continue;

@@ -14,6 +14,7 @@ use super::observations::Observations;
 use super::operation::{Continuation, SurveyPurpose, SurveyResult};
 use super::overview::build_status;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
+use super::restart_check::check_restart;
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
 use crate::message::ControlResponse;
@@ -109,8 +110,9 @@ impl Control {
                 blockers.extend(find_config_blocker(peer, report, peer == node));
             }
         }
-        blockers.extend(collect_observations(survey).check_restart(self.agent.get_view(), node));
-        Ok(Some(ControlResponse::Blockers(blockers)))
+        let mut check = check_restart(&collect_observations(survey), self.agent.get_view(), node);
+        check.blockers.splice(..0, blockers);
+        Ok(Some(ControlResponse::RestartCheck(check)))
     }
 
     /// Returns this node and the members of its view, and also the seeds while it knows no world.

@@ -17,6 +17,7 @@ mod placement;
 mod protocol;
 mod recovery;
 mod replica;
+mod restart_check;
 mod tick_meter;
 mod view_cache;
 
@@ -35,7 +36,8 @@ pub use crate::message::{
     AuditRecord, CertificateExpiry, ClusterStatus, ClusterView, ConfigStatus, ControlError,
     ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState, Member,
     MemberState, NodeDescriptor, NodeOverview, RecoveryReport, RegionOverview, RegionPlacement,
-    ReplicaNodes, ShardOverview, ShardPlacement, TokenRecord, WorldPlan, WorldSummary,
+    ReplicaNodes, RestartCheck, ShardOverview, ShardPlacement, TokenRecord, WorldPlan,
+    WorldSummary,
 };
 use crate::registry::ShardHost;
 use crate::request::ReplyTo;
@@ -237,7 +239,8 @@ impl Control {
                 boot_id,
                 last_log_id,
                 nodes,
-            }) => self.restart_group(context, group, boot_id, last_log_id, &nodes),
+                lost_minority,
+            }) => self.restart_group(context, group, boot_id, last_log_id, &nodes, lost_minority),
             request => return self.directory.handle_request(context, reply_to, request),
         };
         send_outcome(context, reply_to, outcome);

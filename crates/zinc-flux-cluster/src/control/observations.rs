@@ -9,8 +9,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::placement::is_same_node_set;
-use super::protocol::{describe_group, format_nodes};
-use crate::message::peer::{GroupReport, NodeReport};
+use crate::message::peer::{Demotion, GroupReport, NodeReport};
 use crate::message::{ClusterView, RegionStatus, ReplicaNodes};
 
 /// A node is live for this long after a report.
@@ -153,35 +152,20 @@ impl Observations {
             .map_or(target_nodes, |report| &report.voter_nodes)
     }
 
-    /// Returns the reasons why restarting `node` would stop a group.
-    ///
-    /// A restarted replica rejoins through both of its peers, so both must be healthy.
-    pub fn check_restart(&self, view: &ClusterView, node: NodeId) -> Vec<String> {
-        let blockers = view.iter_groups().filter_map(|(group, target_nodes)| {
-            let voter_nodes = self.get_voter_nodes(group, target_nodes);
-            if !voter_nodes.contains(&node) && !target_nodes.contains(&node) {
-                return None;
-            }
-            let name = describe_group(group);
-            let unhealthy_nodes: Vec<_> = voter_nodes
-                .iter()
-                .filter(|&&peer| peer != node && !self.is_healthy(group, peer))
-                .collect();
-            if voter_nodes.len() == 1 {
-                Some(format!("{name} has only one replica"))
-            } else if !unhealthy_nodes.is_empty() {
-                Some(format!(
-                    "{name}: the replicas on nodes {} are unreachable or catching up",
-                    format_nodes(unhealthy_nodes)
-                ))
-            } else if !self.is_placed_on(group, target_nodes) {
-                Some(format!(
-                    "{name} is electing a leader or changing its replicas"
-                ))
-            } else {
-                None
-            }
-        });
-        blockers.collect()
+    /// Returns the demotion that the leader of `group` reports, or without one any of `nodes`, with
+    /// the longest reported silence.
+    pub fn find_demotion(&self, group: GroupId, nodes: &[NodeId]) -> Option<Demotion> {
+        let find_on_node = |node| {
+            let demotions = &self.get_live_report(node)?.demotions;
+            let index = demotions.binary_search_by_key(&group, |&(group, _)| group);
+            Some(demotions[index.ok()?].1)
+        };
+        let demotions = nodes.iter().filter_map(|&node| find_on_node(node));
+        let demoted_node = match self.get_leader(group) {
+            Some(leader) => find_on_node(leader)?.node,
+            None => demotions.clone().next()?.node,
+        };
+        (demotions.filter(|demotion| demotion.node == demoted_node))
+            .max_by_key(|demotion| demotion.silence)
     }
 }

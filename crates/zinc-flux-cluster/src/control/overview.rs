@@ -131,8 +131,10 @@ impl StatusBuilder<'_> {
     fn build_group(&self, group: GroupId, target_nodes: &ReplicaNodes) -> GroupOverview {
         let observations = self.observations;
         let voter_nodes = observations.get_voter_nodes(group, target_nodes);
+        let demoted_node =
+            (observations.find_demotion(group, voter_nodes)).map(|demotion| demotion.node);
         let (lagging_nodes, silent_nodes): (Vec<_>, Vec<_>) = (voter_nodes.iter().copied())
-            .filter(|&node| !observations.is_healthy(group, node))
+            .filter(|&node| !observations.is_healthy(group, node) || Some(node) == demoted_node)
             .partition(|&node| observations.get_live_report(node).is_some());
         let healthy_count = voter_nodes.len() - lagging_nodes.len() - silent_nodes.len();
         let is_majority = |count: usize| 2 * count > voter_nodes.len();
@@ -151,13 +153,18 @@ impl StatusBuilder<'_> {
             None if is_majority(healthy_count) => GroupState::Electing,
             None => GroupState::Blocked,
         };
+        let mut blocked_cause = self.describe_state(group, state, &silent_nodes, &lagging_nodes);
+        if let (None, Some(cause), Some(node)) = (leader, &mut blocked_cause, demoted_node) {
+            *cause += &format!("; node {node} is demoted, so the group needs both other nodes");
+        }
         GroupOverview {
             state,
             leader,
+            demoted_node,
             replica_nodes: voter_nodes.clone(),
             target_nodes: target_nodes.clone(),
             healthy_replica_count: healthy_count as u8,
-            blocked_cause: self.describe_state(group, state, &silent_nodes, &lagging_nodes),
+            blocked_cause,
         }
     }
 

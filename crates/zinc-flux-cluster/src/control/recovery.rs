@@ -3,6 +3,7 @@
 //! Invariant: a recovery keeps the longest reachable log, and is refused while a quorum can vote.
 //! If the reachable replicas are a quorum that only waits to rejoin, no entry is discarded. Otherwise
 //! every silent node must be declared stopped: behind a partition, any of them may run the group.
+//! The survivor of two voters holds every commit, so it restarts the group without a loss.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -107,6 +108,7 @@ impl Control {
         boot_id: u64,
         last_log_id: LogId,
         nodes: &[NodeId],
+        lost_minority: Option<Vec<NodeId>>,
     ) -> Outcome {
         self.require_boot_id(context, &[boot_id])?;
         if summarize_replica(context, group)
@@ -116,7 +118,10 @@ impl Control {
             return self.build_recovery_outcome(context, group, Ok(()));
         }
         tracing::warn!(%group, "an operator restarts the group from this replica alone");
-        let result = context.replication.force_group(group, nodes);
+        let result = match lost_minority {
+            Some(lost_nodes) => context.replication.resume_group(group, &lost_nodes, nodes),
+            None => context.replication.force_group(group, nodes),
+        };
         self.build_recovery_outcome(context, group, result)
     }
 
@@ -202,7 +207,12 @@ fn plan_recovery(
             recipients: voter_nodes,
         });
     }
-    if options.requires_quorum {
+    // A restarted survivor may have an old disk, unless another node of the group knows nothing newer.
+    let is_current = !active_nodes.is_empty()
+        || (newest.voter_nodes.iter())
+            .any(|node| !voter_nodes.contains(node) && survey.responses.contains_key(node));
+    let is_lossless = is_current && !is_quorum(newest, &lost_nodes);
+    if options.requires_quorum && !is_lossless {
         return Err(ControlError::Conflict(format!(
             "{name} needs nodes {} for a quorum; a recovery without them may discard commits, and needs --accept-data-loss",
             format_nodes(&lost_nodes)
@@ -212,9 +222,16 @@ fn plan_recovery(
     view.get_member(survivor)?;
     let (last_log_id, nodes) = (
         newest.last_log_id,
-        choose_new_nodes(view, group, survivor, survey),
+        choose_new_nodes(view, group, survivor, &voter_nodes, survey),
     );
-    report.risks = list_risks(view, group, last_log_id, &lost_nodes);
+    report.risks = if is_lossless {
+        vec![format!(
+            "Nodes {} took part in every commit, so no committed entry is lost, unless one of their disks is old or corrupt.",
+            format_nodes(&voter_nodes)
+        )]
+    } else {
+        list_risks(view, group, last_log_id, &lost_nodes)
+    };
     Ok(RecoveryPlan {
         report,
         request: PeerRequest::RestartGroup {
@@ -222,6 +239,7 @@ fn plan_recovery(
             boot_id,
             last_log_id,
             nodes,
+            lost_minority: is_lossless.then_some(lost_nodes),
         },
         recipients: vec![survivor],
     })
@@ -263,17 +281,17 @@ fn list_lost_nodes(replica: &ReplicaSummary, reachable_nodes: &[NodeId]) -> Vec<
     nodes
 }
 
-/// Returns `survivor` and reachable partners, preferably those of the intended placement.
+/// Returns `survivor` and reachable partners: first `voter_nodes`, whose old replicas are thereby
+/// deleted, then those of the intended placement.
 fn choose_new_nodes(
     view: &ClusterView,
     group: GroupId,
     survivor: NodeId,
+    voter_nodes: &[NodeId],
     survey: &SurveyResult,
 ) -> ReplicaNodes {
-    let candidates = view
-        .find_group_nodes(group)
-        .into_iter()
-        .flatten()
+    let candidates = (voter_nodes.iter())
+        .chain(view.find_group_nodes(group).into_iter().flatten())
         .chain(view.members.keys());
     let is_usable = |node: &&NodeId| {
         survey.responses.contains_key(node) && view.members[node].state == MemberState::Active

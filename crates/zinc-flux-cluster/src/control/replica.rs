@@ -4,7 +4,7 @@ use zinc_flux_replication::{GroupError, GroupId, NodeId, RejoinStatus, ReplicaId
 
 use crate::context::Context;
 use crate::message::ReplicaNodes;
-use crate::message::peer::ReplicaSummary;
+use crate::message::peer::{Demotion, ReplicaSummary};
 
 pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<ReplicaSummary> {
     let status = context.replication.get_group_status(group)?;
@@ -22,6 +22,10 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
                 status.replica,
             ),
         id: status.replica,
+        demotion: status.demoted_node.map(|node| Demotion {
+            node,
+            silence: (context.replication).get_peer_silence(context.now.monotonic, node),
+        }),
         voter_sets: status.voter_sets,
         voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,

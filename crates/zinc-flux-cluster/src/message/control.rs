@@ -45,7 +45,7 @@ pub enum ControlRequest {
     },
     /// Returns `Blockers`: why the receiving node is not ready.
     CheckReadiness,
-    /// Returns `Blockers`: why restarting the node would stop a group.
+    /// Returns `RestartCheck`.
     CheckRestart(NodeId),
     /// Drains, removes or reactivates a node. Returns `Member`.
     ///
@@ -69,7 +69,7 @@ pub enum ControlRequest {
         group: GroupId,
         /// Whether to return the report without changing anything.
         is_dry_run: bool,
-        /// Whether to refuse unless a quorum is reachable, so that no entry is discarded.
+        /// Whether to refuse unless the reachable replicas hold every committed entry.
         requires_quorum: bool,
         /// The nodes that the caller knows to be stopped. No entry is discarded while any other
         /// node is silent.
@@ -166,6 +166,8 @@ pub enum ControlResponse {
     Audits(Vec<AuditRecord>),
     /// The reasons why a check fails; none if it passes.
     Blockers(Vec<String>),
+    /// What a restart of one node would do.
+    RestartCheck(RestartCheck),
     /// The state of a drain or removal.
     Member {
         /// The node's current state.
@@ -201,6 +203,15 @@ pub struct CreationProgress {
     pub is_running: bool,
     /// The regions that are not yet known to have all their replicas.
     pub missing_regions: Vec<RegionId>,
+}
+
+/// What a restart of one node would do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartCheck {
+    /// The reasons to postpone the restart.
+    pub blockers: Vec<String>,
+    /// The groups that stop during the restart and then resume by themselves, with the cause.
+    pub pauses: Vec<String>,
 }
 
 /// What the recovery of a group keeps and risks.

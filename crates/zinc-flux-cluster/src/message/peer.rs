@@ -44,6 +44,8 @@ pub(crate) enum PeerRequest {
         boot_id: u64,
         last_log_id: LogId,
         nodes: ReplicaNodes,
+        /// If set, the request is refused unless these voters are too few to have committed anything.
+        lost_minority: Option<Vec<NodeId>>,
     },
 }
 
@@ -70,9 +72,19 @@ pub struct NodeReport {
     pub(crate) replica_count: u32,
     /// In ascending order, the groups whose replica on this node is missing or cannot vote yet.
     pub(crate) lagging_groups: Vec<GroupId>,
+    /// In ascending order, the groups whose replica on this node knows of a demotion.
+    pub(crate) demotions: Vec<(GroupId, Demotion)>,
     pub(crate) led_groups: Vec<GroupReport>,
     /// The tail of the time from a fast tick's due time to its commit, if the node runs such ticks.
     pub(crate) tick_latency: Option<Duration>,
+}
+
+/// A failed voter that is a learner until it catches up or is replaced.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Demotion {
+    pub node: NodeId,
+    /// For how long the reporting process has not heard from `node`.
+    pub silence: Duration,
 }
 
 /// A leader's summary of its group.
@@ -124,6 +136,7 @@ pub(crate) struct ReplicaSummary {
     /// Whether the replica is a voter that has finished its rejoin.
     pub can_vote: bool,
     pub id: ReplicaId,
+    pub demotion: Option<Demotion>,
     pub voter_sets: Vec<Vec<NodeId>>,
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,

@@ -119,8 +119,10 @@ pub struct GroupOverview {
     pub state: GroupState,
     /// The leader, if a live node claims to be it and has a quorum.
     pub leader: Option<NodeId>,
-    /// The nodes with a voting replica, as last reported.
+    /// The nodes with a voting or demoted replica, as last reported.
     pub replica_nodes: ReplicaNodes,
+    /// The node whose replica does not vote until it has caught up. The group needs both others.
+    pub demoted_node: Option<NodeId>,
     /// The intended replicas, preferred leader first.
     pub target_nodes: ReplicaNodes,
     /// The number of voting replicas that are live and have caught up.

@@ -88,22 +88,6 @@ fn removes_the_directory_leader_but_never_the_third_machine() {
 }
 
 #[test]
-fn a_restart_is_unsafe_while_a_partner_is_down() {
-    let mut cluster = start_world(6, 6);
-    let build_check = |node| ControlRequest::CheckRestart(NodeId(node));
-    assert!(cluster.list_blockers(0, build_check(4)).is_empty());
-    cluster.kill_node(5);
-    let blockers = cluster.list_blockers(0, build_check(4));
-    // Three regions and both registry shards.
-    assert!(
-        blockers.len() == 5 && blockers.iter().all(|text| text.contains("nodes [5]")),
-        "{blockers:?}"
-    );
-    assert!(cluster.list_blockers(0, build_check(1)).is_empty());
-    assert!(cluster.list_blockers(0, build_check(5)).is_empty());
-}
-
-#[test]
 fn adds_a_quantity_while_regions_are_unreachable() {
     let mut cluster = start_world(6, 6);
     let build_request = |name: &str, escrow_bound| ControlRequest::AddQuantity {

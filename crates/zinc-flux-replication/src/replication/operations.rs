@@ -162,6 +162,11 @@ impl Replication {
         self.context.peers.get_return_time(node)
     }
 
+    /// Returns for how long `node`, which shares a group with this node, has been silent at `now`.
+    pub fn get_peer_silence(&self, now: Duration, node: NodeId) -> Duration {
+        self.context.peers.get_silence(now, node)
+    }
+
     /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.
     pub fn step_down(&mut self, group: GroupId) {
         if let Ok((replica, context)) = self.modify_replica(group) {

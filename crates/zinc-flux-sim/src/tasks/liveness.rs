@@ -241,7 +241,7 @@ async fn recover_group(simulation: &Simulation, group: GroupId) {
             .submit_control_request(ControlRequest::RecoverGroup {
                 group,
                 is_dry_run: false,
-                requires_quorum: false,
+                requires_quorum: true,
                 stopped_nodes,
             })
             .await;

@@ -50,7 +50,7 @@ pub async fn set_node_state(
     }))
 }
 
-/// Lists the reasons why restarting the node would fail or stop a group; none if it is safe.
+/// Lists the reasons to postpone a restart of the node, and the groups that it would pause.
 #[utoipa::path(get, path = "/v1/nodes/{node}/restart-check",
     responses((status = OK, body = CheckResult)))]
 pub async fn check_restart(
@@ -65,8 +65,11 @@ pub async fn check_restart(
     let response = session
         .call_control(ControlRequest::CheckRestart(NodeId(node)))
         .await?;
-    expect_response!(ControlResponse::Blockers(blockers) = response);
-    Ok(Json(CheckResult { blockers }))
+    expect_response!(ControlResponse::RestartCheck(check) = response);
+    Ok(Json(CheckResult {
+        blockers: check.blockers,
+        pauses: check.pauses,
+    }))
 }
 
 /// Moves a region and pins it there. Repeat the request to follow its progress.

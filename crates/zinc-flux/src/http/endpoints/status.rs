@@ -69,6 +69,7 @@ fn encode_group(group: &GroupOverview) -> GroupStatus {
         },
         leader: group.leader.map(|node| node.0),
         replicas: encode_nodes(&group.replica_nodes),
+        demoted_replica: group.demoted_node.map(|node| node.0),
         target_replicas: encode_nodes(&group.target_nodes),
         healthy_replica_count: group.healthy_replica_count,
         blocked_cause: group.blocked_cause.clone(),

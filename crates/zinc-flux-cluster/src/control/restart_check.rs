@@ -1,0 +1,96 @@
+//! Decides whether a node may restart now, and what its restart pauses.
+//!
+//! A restarted replica rejoins through every other voter, so all of them must be healthy. A group
+//! with a demoted replica meets that condition, but has no quorum until the restarted node is back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::observations::Observations;
+use super::protocol::{describe_group, format_nodes};
+use crate::message::{ClusterView, ReplicaNodes, RestartCheck, is_region_group};
+
+/// Within this silence, the node of a demoted replica usually finishes a restart or is replaced.
+const MIN_DEMOTED_NODE_SILENCE: Duration = Duration::from_secs(15);
+
+enum RestartEffect {
+    None,
+    Pause { demoted_node: NodeId },
+    Blocker(String),
+}
+
+pub(super) fn check_restart(
+    observations: &Observations,
+    view: &ClusterView,
+    node: NodeId,
+) -> RestartCheck {
+    let (mut blockers, mut paused_groups) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (group, target_nodes) in view.iter_groups() {
+        match find_effect(observations, group, target_nodes, node) {
+            RestartEffect::None => {}
+            RestartEffect::Pause { demoted_node } => {
+                paused_groups.entry(demoted_node).or_default().push(group)
+            }
+            RestartEffect::Blocker(blocker) => blockers.push(blocker),
+        }
+    }
+    let pauses = paused_groups.into_iter().map(|(demoted_node, groups)| {
+        let names = describe_groups(groups);
+        format!("{names}: no quorum until node {node} is back, because node {demoted_node} is down")
+    });
+    RestartCheck {
+        blockers,
+        pauses: pauses.collect(),
+    }
+}
+
+fn find_effect(
+    observations: &Observations,
+    group: GroupId,
+    target_nodes: &ReplicaNodes,
+    node: NodeId,
+) -> RestartEffect {
+    let voter_nodes = observations.get_voter_nodes(group, target_nodes);
+    if !voter_nodes.contains(&node) && !target_nodes.contains(&node) {
+        return RestartEffect::None;
+    }
+    let demotion = observations.find_demotion(group, voter_nodes);
+    let demoted_node = demotion.map(|demotion| demotion.node);
+    let unhealthy_nodes: Vec<_> = (voter_nodes.iter())
+        .filter(|&&peer| peer != node && Some(peer) != demoted_node)
+        .filter(|&&peer| !observations.is_healthy(group, peer))
+        .collect();
+    let name = describe_group(group);
+    RestartEffect::Blocker(match demotion.filter(|demotion| demotion.node != node) {
+        _ if voter_nodes.len() == 1 => format!("{name} has only one replica"),
+        _ if !unhealthy_nodes.is_empty() => format!(
+            "{name}: the replicas on nodes {} are unreachable or catching up",
+            format_nodes(unhealthy_nodes)
+        ),
+        _ if !observations.is_placed_on(group, target_nodes) => {
+            format!("{name} is electing a leader or changing its replicas")
+        }
+        None => return RestartEffect::None,
+        Some(demotion) if demotion.silence < MIN_DEMOTED_NODE_SILENCE => format!(
+            "{name}: node {} is catching up, or has been down for less than {MIN_DEMOTED_NODE_SILENCE:?}",
+            demotion.node
+        ),
+        Some(demotion) => {
+            let demoted_node = demotion.node;
+            return RestartEffect::Pause { demoted_node };
+        }
+    })
+}
+
+fn describe_groups(groups: Vec<GroupId>) -> String {
+    let (regions, others): (Vec<_>, Vec<_>) =
+        (groups.into_iter()).partition(|&group| is_region_group(group));
+    let mut names: Vec<_> = others.into_iter().map(describe_group).collect();
+    if !regions.is_empty() {
+        let ids: Vec<_> = regions.iter().map(|group| group.0).collect();
+        names.push(format!("regions {ids:?}"));
+    }
+    names.join(", ")
+}

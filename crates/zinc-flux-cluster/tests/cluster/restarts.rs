@@ -1,0 +1,158 @@
+//! Restarts and disk losses while another node is down.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupState, RestartCheck};
+use zinc_flux_cluster::{GroupId, NodeId, ShardId};
+use zinc_flux_replication::LogId;
+use zinc_flux_storage::SimulatedFileSystem;
+
+use crate::harness::TestCluster;
+use crate::operator::start_world;
+
+fn check_restart(cluster: &mut TestCluster, node: u32) -> RestartCheck {
+    match cluster.execute_control(0, ControlRequest::CheckRestart(NodeId(node))) {
+        Ok(ControlResponse::RestartCheck(check)) => check,
+        other => panic!("expected a restart check: {other:?}"),
+    }
+}
+
+/// Lists the groups of a world with three nodes and two regions.
+fn list_groups() -> [GroupId; 4] {
+    [
+        GroupId::DIRECTORY,
+        ShardId(0).find_group().unwrap(),
+        GroupId(0),
+        GroupId(1),
+    ]
+}
+
+fn has_all_leaders(cluster: &mut TestCluster) -> bool {
+    let nodes = cluster.list_reachable_nodes();
+    list_groups().into_iter().all(|group| {
+        (nodes.iter()).any(|&node| cluster.get_core(node).get_replication().is_leader(group))
+    })
+}
+
+fn build_lossless_recovery(group: GroupId, stopped_nodes: &[u32]) -> ControlRequest {
+    ControlRequest::RecoverGroup {
+        group,
+        is_dry_run: false,
+        requires_quorum: true,
+        stopped_nodes: stopped_nodes.iter().copied().map(NodeId).collect(),
+    }
+}
+
+#[test]
+fn every_group_resumes_within_a_second_of_a_restart_beside_a_lost_node() {
+    for case in 0..24 {
+        let (lost_node, is_silent, has_old_disk) = (case % 3, case / 6 % 2 == 0, case >= 12);
+        let node = (lost_node + 1 + case / 3 % 2) % 3;
+        let mut cluster = start_world(3, 2);
+        let old_disk = cluster.nodes[node as usize].disk.capture_image();
+        if is_silent {
+            cluster.kill_node(lost_node);
+        } else {
+            cluster.kill_process(lost_node);
+        }
+        cluster.run_for(Duration::from_secs(1 + u64::from(is_silent)));
+        cluster.kill_process(node);
+        cluster.run_for(Duration::from_secs(1));
+        if has_old_disk {
+            cluster.nodes[node as usize].disk = SimulatedFileSystem::from_image(old_disk);
+        }
+        cluster.start_node(node);
+        let deadline = cluster.time + Duration::from_secs(1);
+        cluster.wait_for_ticks(1);
+        cluster.wait_until(1, has_all_leaders);
+        assert!(cluster.time <= deadline, "case {case}");
+        cluster.assert_balanced(node);
+    }
+}
+
+#[test]
+fn a_restart_is_unsafe_until_a_partner_that_is_down_has_been_replaced() {
+    let mut cluster = start_world(6, 6);
+    assert_eq!(check_restart(&mut cluster, 4), RestartCheck::default());
+    cluster.kill_node(5);
+    let blockers = check_restart(&mut cluster, 4).blockers;
+    // Three regions and both registry shards.
+    assert!(
+        blockers.len() == 5 && blockers.iter().all(|text| text.contains("nodes [5]")),
+        "{blockers:?}"
+    );
+    assert_eq!(check_restart(&mut cluster, 1), RestartCheck::default());
+    assert_eq!(check_restart(&mut cluster, 5), RestartCheck::default());
+    cluster.wait_until(20, |cluster| check_restart(cluster, 4).blockers.is_empty());
+    assert_eq!(check_restart(&mut cluster, 4), RestartCheck::default());
+}
+
+#[test]
+fn a_rolling_restart_of_the_last_two_nodes_announces_each_pause() {
+    let mut cluster = start_world(3, 2);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(5));
+    let blockers = check_restart(&mut cluster, 0).blockers;
+    assert!(
+        blockers[0].contains("down for less than 15s"),
+        "{blockers:?}"
+    );
+    let status = cluster.get_status(0);
+    assert_eq!(status.regions[0].group.demoted_node, Some(NodeId(2)));
+    cluster.run_for(Duration::from_secs(10));
+    for node in 0..2 {
+        let pauses = vec![format!(
+            "the directory, registry shard 0, regions [0, 1]: no quorum until node {node} is back, because node 2 is down"
+        )];
+        let blockers = Vec::new();
+        assert_eq!(
+            check_restart(&mut cluster, node),
+            RestartCheck { blockers, pauses }
+        );
+        cluster.kill_process(node);
+        cluster.start_node(node);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    cluster.start_node(2);
+    cluster.wait_for_full_replication(0, 5);
+    assert_eq!(cluster.get_status(0).regions[0].group.demoted_node, None);
+    assert_eq!(check_restart(&mut cluster, 0), RestartCheck::default());
+}
+
+#[test]
+fn the_survivor_of_two_voters_recovers_without_a_loss() {
+    let mut cluster = start_world(3, 2);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.wipe_node(1);
+    cluster.start_node(2);
+    cluster.run_for(Duration::from_secs(3));
+    let group = cluster.get_status(0).regions[0].group.clone();
+    assert_eq!(group.state, GroupState::Blocked);
+    assert!(group.blocked_cause.unwrap().contains("node 2 is demoted"));
+    for group in list_groups() {
+        let refusal = cluster.expect_refusal(0, build_lossless_recovery(group, &[]));
+        assert!(refusal.to_string().contains("nodes [1] are silent"));
+        (cluster.execute_control(0, build_lossless_recovery(group, &[1]))).unwrap();
+    }
+    cluster.assert_balanced(0);
+    let route = cluster.get_core(0).get_replication().get_route(GroupId(0));
+    assert_eq!(LogId::count_lossy_recoveries(route.unwrap().term), 0);
+    cluster.start_node(1);
+    cluster.wait_for_full_replication(0, 20);
+}
+
+#[test]
+fn a_lone_old_disk_from_a_demotion_is_no_lossless_survivor() {
+    let mut cluster = start_world(3, 2);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(2));
+    let old_disk = cluster.nodes[0].disk.capture_image();
+    cluster.start_node(2);
+    cluster.wait_for_full_replication(0, 5);
+    (0..3).for_each(|node| cluster.kill_node(node));
+    cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+    cluster.start_node(0);
+    let refusal = cluster.expect_refusal(0, build_lossless_recovery(GroupId(0), &[1, 2]));
+    assert!(refusal.to_string().contains("--accept-data-loss"));
+}
