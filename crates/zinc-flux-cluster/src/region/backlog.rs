@@ -13,35 +13,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::{AppliedRecord, RegionId, RegionState};
 use zinc_flux_prefetch::{load_remainder, prefetch_slice, prefetch_spare_capacity};
-use zinc_flux_replication::LogId;
 
-use super::RegionHost;
-use super::takeover::{MAX_VALUE_COUNT, count_values, is_large_region};
-use crate::FatalError;
 use crate::context::Context;
+use crate::error::FatalError;
 
 /// The age at which a backlog is due. It is random, so that a node's backlogs do not coincide.
 const BACKLOG_DELAY_MS: Range<u64> = 2000..6000;
 /// A backlog of this size is due at once, which bounds the work of a failover.
 const DUE_BACKLOG_BYTES: usize = 96 << 10;
-/// A backlog that is overdue by this much is applied even if the node is never idle.
-const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(250);
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
-
-/// The committed records that one replica has not applied.
-#[derive(Default)]
-pub(super) struct Backlog {
-    records: Vec<(LogId, Bytes)>,
-    byte_count: usize,
-    due_time: Duration,
-}
-
-impl Backlog {
-    pub fn prefetch_end(&self) {
-        prefetch_spare_capacity(&self.records, 1);
-    }
-}
 
 /// The regions that have a backlog, in order of due time.
 #[derive(Default)]
@@ -51,176 +32,105 @@ pub(super) struct BacklogQueue {
 }
 
 impl BacklogQueue {
-    fn push_record(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-        backlog: &mut Backlog,
-        (id, record): (LogId, Bytes),
-    ) {
-        let now = context.now.monotonic;
-        if backlog.records.is_empty() {
-            backlog.due_time = now + Duration::from_millis(context.random.u64(BACKLOG_DELAY_MS));
-            self.regions.insert((backlog.due_time, region));
-        }
-        self.byte_count += record.len();
-        backlog.byte_count += record.len();
-        backlog.records.push((id, record));
-        if backlog.byte_count >= DUE_BACKLOG_BYTES {
-            self.expedite_backlog(now, region, backlog);
-        }
+    pub fn is_full(&self) -> bool {
+        self.byte_count > MAX_BACKLOG_BYTES
     }
 
-    fn expedite_backlog(&mut self, now: Duration, region: RegionId, backlog: &mut Backlog) {
-        if backlog.due_time > now {
-            self.regions
-                .remove(&(std::mem::replace(&mut backlog.due_time, now), region));
-            self.regions.insert((now, region));
-        }
+    /// Returns the region whose backlog has been due the longest at `time`.
+    pub fn find_due_region(&self, time: Duration) -> Option<RegionId> {
+        let &(due_time, region) = self.regions.first()?;
+        (due_time <= time).then_some(region)
     }
 }
 
-impl RegionHost {
-    pub(super) fn handle_committed_record(
+/// The committed records that one replica has not applied, each with its log index.
+#[derive(Default)]
+pub(super) struct Backlog {
+    records: Vec<(u64, Bytes)>,
+    byte_count: usize,
+    /// The entry in the [`BacklogQueue`].
+    due_time: Option<Duration>,
+}
+
+impl Backlog {
+    pub fn push_record(&mut self, queue: &mut BacklogQueue, index: u64, record: Bytes) {
+        queue.byte_count += record.len();
+        self.byte_count += record.len();
+        self.records.push((index, record));
+    }
+
+    /// Enters `region` in `queue`, for the next idle period if the backlog `is_urgent` or large.
+    pub fn schedule_apply(
         &mut self,
         context: &mut Context,
+        queue: &mut BacklogQueue,
         region: RegionId,
-        id: LogId,
-        record: Bytes,
-    ) -> Result<(), FatalError> {
-        let Some(replica) = self.replicas.by_region.get_mut(&region) else {
-            return Ok(());
+        is_urgent: bool,
+    ) {
+        let now = context.now.monotonic;
+        let is_due = is_urgent || self.byte_count >= DUE_BACKLOG_BYTES;
+        let due_time = match self.due_time {
+            Some(time) if !is_due || time <= now => return,
+            _ if is_due => now,
+            _ => now + Duration::from_millis(context.random.u64(BACKLOG_DELAY_MS)),
         };
-        if !replica.unresolved_commits.is_empty() {
-            let latency = context.now.monotonic - replica.unresolved_since;
-            self.commit_latency.record_sample(latency);
-            if let Some(lateness) = replica.tick_lateness {
-                (self.tick_latency).record_sample(context.now.monotonic, lateness + latency);
-            }
+        if let Some(previous_time) = self.due_time.replace(due_time) {
+            queue.regions.remove(&(previous_time, region));
         }
-        replica.resolve_commits(context, id);
-        // A follower's snapshot only lets an export survive a failover.
-        let omits_snapshots = replica.elected_term.is_none() && is_large_region(&replica.state);
-        replica.state.set_omits_cut_snapshots(omits_snapshots);
-        let is_busy = self.frame_clock.is_busy(context.now.monotonic);
-        let is_deferred = self.backlogs.byte_count <= MAX_BACKLOG_BYTES
-            && match &mut replica.leadership {
-                Some(leadership) => {
-                    leadership.commit_deferred_record(context, &replica.state, id.index, is_busy)
-                }
-                None => replica.elected_term.is_none(),
-            };
-        if is_deferred {
-            self.backlogs
-                .push_record(context, region, &mut replica.backlog, (id, record));
-            if let Some(leadership) = &replica.leadership {
-                if !leadership.committed_responses.is_empty() {
-                    self.backlogs.expedite_backlog(
-                        context.now.monotonic,
-                        region,
-                        &mut replica.backlog,
-                    );
-                }
-                self.replicas.mark_dirty(region);
-            }
+        queue.regions.insert((due_time, region));
+    }
+
+    /// Applies every record to `state`, and calls `handle_applied` after each.
+    pub fn apply_records(
+        &mut self,
+        queue: &mut BacklogQueue,
+        state: &mut RegionState,
+        mut handle_applied: impl FnMut(&mut RegionState, AppliedRecord),
+    ) -> Result<(), FatalError> {
+        if self.records.is_empty() {
             return Ok(());
         }
-        if replica.backlog.records.is_empty() {
-            replica.state.prefetch_counters(record.len());
+        if let Some(due_time) = self.due_time.take() {
+            queue.regions.remove(&(due_time, state.get_id()));
         }
-        self.apply_backlog(context, region)?;
-        let applied = self.apply_record(context, region, id, &record)?;
-        if let Some(replica) = self.replicas.mark_dirty(region)
-            && let Some(leadership) = &mut replica.leadership
-        {
-            leadership.handle_commit(context, &replica.state, id.index, &applied);
+        state.prefetch_counters(self.byte_count);
+        queue.byte_count -= std::mem::take(&mut self.byte_count);
+        let mut records = self.records.drain(..).peekable();
+        while let Some((index, record)) = records.next() {
+            if let Some((_, next_record)) = records.peek() {
+                prefetch_slice(next_record);
+            }
+            // Each block header of a checkpoint locates the next, so their misses would be serial.
+            load_remainder(&record);
+            let applied = apply_record(state, index, &record)?;
+            handle_applied(state, applied);
         }
         Ok(())
     }
 
-    /// Returns the state of `region` with its backlog, or `None` if a record of that is invalid.
-    pub(crate) fn get_current_state(&self, region: RegionId) -> Option<Cow<'_, RegionState>> {
-        let replica = self.replicas.by_region.get(&region)?;
-        let mut state = Cow::Borrowed(&replica.state);
-        for (id, record) in &replica.backlog.records {
-            state.to_mut().apply_record(id.index, record).ok()?;
+    /// Returns `state` with the records applied, or `None` if one is invalid.
+    pub fn apply_to_copy<'a>(&self, state: &'a RegionState) -> Option<Cow<'a, RegionState>> {
+        let mut state = Cow::Borrowed(state);
+        for (index, record) in &self.records {
+            apply_record(state.to_mut(), *index, record).ok()?;
         }
         Some(state)
     }
 
-    pub(crate) fn apply_backlog(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-    ) -> Result<(), FatalError> {
-        let replica = self.replicas.by_region.get_mut(&region);
-        let Some(replica) = replica.filter(|replica| !replica.backlog.records.is_empty()) else {
-            return Ok(());
-        };
-        let backlog = std::mem::take(&mut replica.backlog);
-        self.backlogs.regions.remove(&(backlog.due_time, region));
-        self.backlogs.byte_count -= backlog.byte_count;
-        replica.state.prefetch_counters(backlog.byte_count);
-        let records = backlog.records;
-        for (index, (id, record)) in records.iter().enumerate() {
-            if let Some((_, next_record)) = records.get(index + 1) {
-                prefetch_slice(next_record);
-            }
-            // Each block header of a checkpoint locates the next, so their misses would be serial.
-            load_remainder(record);
-            self.apply_record(context, region, *id, record)?;
-        }
-        if let Some(replica) = self.replicas.by_region.get_mut(&region)
-            && let Some(leadership) = &mut replica.leadership
-        {
-            leadership.send_committed_responses(context, &replica.state);
-        }
-        Ok(())
+    pub fn prefetch_end(&self) {
+        prefetch_spare_capacity(&self.records, 1);
     }
+}
 
-    pub(super) fn apply_overdue_backlogs(
-        &mut self,
-        context: &mut Context,
-    ) -> Result<(), FatalError> {
-        let time = context.now.monotonic.saturating_sub(MAX_BACKLOG_LATENESS);
-        let mut value_count = 0;
-        while value_count < MAX_VALUE_COUNT
-            && let Some(region) = self.find_due_backlog(time)
-        {
-            value_count += self.get_state(region).map_or(0, count_values);
-            self.apply_backlog(context, region)?;
-        }
-        Ok(())
-    }
-
-    /// Returns the region whose backlog has been due the longest at `time`.
-    pub(crate) fn find_due_backlog(&self, time: Duration) -> Option<RegionId> {
-        let &(due_time, region) = self.backlogs.regions.first()?;
-        (due_time <= time).then_some(region)
-    }
-
-    fn apply_record(
-        &mut self,
-        context: &mut Context,
-        region: RegionId,
-        id: LogId,
-        record: &[u8],
-    ) -> Result<AppliedRecord, FatalError> {
-        let replica = self
-            .replicas
-            .by_region
-            .get_mut(&region)
-            .expect("the caller found the replica");
-        let applied = (replica.state.apply_record(id.index, record)).map_err(|source| {
-            FatalError::InvalidRecord {
-                region,
-                index: id.index,
-                source,
-            }
-        })?;
-        if let Some(marker) = applied.marker {
-            self.track_cut_snapshot(context, region, marker);
-        }
-        Ok(applied)
-    }
+fn apply_record(
+    state: &mut RegionState,
+    index: u64,
+    record: &[u8],
+) -> Result<AppliedRecord, FatalError> {
+    let region = state.get_id();
+    (state.apply_record(index, record)).map_err(|source| FatalError::InvalidRecord {
+        region,
+        index,
+        source,
+    })
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use zinc_flux_ledger::{AccountId, QuantityId, RegionState};
 
 use super::cell_reads::select_quantities;
-use super::leadership::Leadership;
 use crate::context::Context;
 use crate::message::{
     ChangeCursor, ChangeSet, MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse, RequestError, Response,
@@ -59,26 +58,8 @@ pub(super) struct ChangeTracker {
     next_timeout: Duration,
 }
 
-impl Leadership {
-    pub fn add_change_reader(
-        &mut self,
-        context: &mut Context,
-        state: &RegionState,
-        reply_to: ReplyTo,
-        cursor: Option<ChangeCursor>,
-        quantities: Option<Vec<QuantityId>>,
-    ) {
-        let tracker = self
-            .change_tracker
-            .get_or_insert_with(|| Box::new(ChangeTracker::new(context)));
-        if let Err(error) = tracker.add_reader(context, state, reply_to, cursor, quantities) {
-            context.respond(reply_to, Err(error));
-        }
-    }
-}
-
 impl ChangeTracker {
-    fn new(context: &mut Context) -> Self {
+    pub fn new(context: &mut Context) -> Self {
         Self {
             id: context.random.u64(..),
             readers: Vec::new(),
@@ -94,7 +75,7 @@ impl ChangeTracker {
         cursor.tracker_id == self.id
     }
 
-    fn add_reader(
+    pub fn add_reader(
         &mut self,
         context: &Context,
         state: &RegionState,

@@ -6,10 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{CutMarker, RegionId, RegionState};
-
-use super::RegionHost;
-use crate::context::Context;
+use zinc_flux_ledger::{RegionId, RegionState};
 
 /// While a node retains more than this, its followers release new snapshots at once.
 const MAX_RETAINED_BYTES: usize = 64 << 20;
@@ -26,7 +23,7 @@ pub(super) struct CutRetention {
 
 impl CutRetention {
     /// Records what `region` retains now. `state` is `None` if the replica has been removed.
-    fn recount_region(&mut self, region: RegionId, state: Option<&RegionState>) {
+    pub fn recount_region(&mut self, region: RegionId, state: Option<&RegionState>) {
         let byte_count = state.map_or(0, RegionState::get_cut_snapshot_bytes);
         self.total_bytes -= self.bytes_by_region.remove(&region).unwrap_or(0);
         self.total_bytes += byte_count;
@@ -34,44 +31,29 @@ impl CutRetention {
             self.bytes_by_region.insert(region, byte_count);
         }
     }
-}
 
-impl RegionHost {
-    /// Accounts for the snapshots of `region`, which has just applied `marker`.
-    pub(super) fn track_cut_snapshot(
+    /// Accounts for the snapshot that `state` has just taken for `epoch`.
+    pub fn track_snapshot(
         &mut self,
-        context: &Context,
-        region: RegionId,
-        marker: CutMarker,
+        now: Duration,
+        state: &mut RegionState,
+        epoch: u64,
+        is_leader: bool,
     ) {
-        let replica = self.replicas.by_region.get_mut(&region);
-        let Some(replica) = replica.filter(|_| marker.retains_state) else {
-            return;
-        };
-        let retention = &mut self.cut_retention;
-        retention.recount_region(region, Some(&replica.state));
-        if replica.leadership.is_none() && retention.total_bytes > MAX_RETAINED_BYTES {
-            replica.state.release_cut_snapshots(marker.epoch);
-            return retention.recount_region(region, Some(&replica.state));
+        self.recount_region(state.get_id(), Some(state));
+        if !is_leader && self.total_bytes > MAX_RETAINED_BYTES {
+            state.release_cut_snapshots(epoch);
+            return self.recount_region(state.get_id(), Some(state));
         }
-        let queue = &mut retention.release_queue;
-        if queue.back().is_none_or(|&(_, epoch)| epoch < marker.epoch) {
-            queue.push_back((context.now.monotonic + RETENTION_TIMEOUT, marker.epoch));
+        let queue = &mut self.release_queue;
+        if queue.back().is_none_or(|&(_, latest)| latest < epoch) {
+            queue.push_back((now + RETENTION_TIMEOUT, epoch));
         }
     }
 
-    pub(super) fn release_expired_cuts(&mut self, context: &Context) {
-        let retention = &mut self.cut_retention;
-        while let Some((_, epoch)) =
-            (retention.release_queue).pop_front_if(|(time, _)| *time <= context.now.monotonic)
-        {
-            for region in Vec::from_iter(retention.bytes_by_region.keys().copied()) {
-                let state = self.replicas.by_region.get_mut(&region).map(|replica| {
-                    replica.state.release_cut_snapshots(epoch);
-                    &replica.state
-                });
-                retention.recount_region(region, state);
-            }
-        }
+    /// Removes an epoch whose snapshots have expired, and returns it with the regions that have any.
+    pub fn pop_expired_epoch(&mut self, now: Duration) -> Option<(u64, Vec<RegionId>)> {
+        let (_, epoch) = self.release_queue.pop_front_if(|(time, _)| *time <= now)?;
+        Some((epoch, self.bytes_by_region.keys().copied().collect()))
     }
 }

@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::encode_value;
 
-use super::RegionHost;
-use super::leadership::Leadership;
 use crate::context::{Channel, Context};
 use crate::message::get_group_id;
 
@@ -55,19 +53,19 @@ impl FailureHistory {
             .collect()
     }
 
-    /// Counts the previous leader's open attempt as a crash, and pauses `leadership` if necessary.
+    /// Counts the previous leader's open attempt as a crash. Returns the end of a pause.
     pub fn inherit_failures(
         &mut self,
         context: &Context,
         state: &RegionState,
-        leadership: &mut Leadership,
-    ) {
+        term: u64,
+    ) -> Option<Duration> {
         self.discard_obsolete(state.get_tick());
         if std::mem::take(&mut self.has_open_attempt) {
             self.score = self.score.saturating_add(HOST_LOSS_SCORE);
         }
-        self.version = (leadership.term, 0);
-        self.update_pause(context, leadership);
+        self.version = (term, 0);
+        self.compute_pause_deadline(context, state.get_id())
     }
 
     /// Announces that the host is about to run `tick`, its first.
@@ -85,14 +83,15 @@ impl FailureHistory {
         }
     }
 
+    /// Returns the end of the pause that `failure` causes.
     pub fn record_failure(
         &mut self,
         context: &mut Context,
-        leadership: &mut Leadership,
+        region: RegionId,
         tick: u64,
         failure: TickFailure,
-    ) {
-        tracing::error!(region = leadership.region.0, tick, ?failure, "tick failed");
+    ) -> Option<Duration> {
+        tracing::error!(region = region.0, tick, ?failure, "tick failed");
         context.metrics.failed_tick_count += 1;
         self.discard_obsolete(tick - 1);
         let (score, hang_count) = match failure {
@@ -102,14 +101,21 @@ impl FailureHistory {
         self.score = self.score.saturating_add(score);
         self.hang_count = self.hang_count.saturating_add(hang_count);
         (self.tick, self.has_open_attempt) = (self.tick.max(tick), false);
-        self.publish_history(context, leadership.region);
-        self.update_pause(context, leadership);
+        self.publish_history(context, region);
+        self.compute_pause_deadline(context, region)
     }
 
-    pub fn clear_failures(&mut self, context: &mut Context, leadership: &mut Leadership) {
+    pub fn clear_failures(&mut self, context: &mut Context, region: RegionId) {
         self.discard_obsolete(self.tick);
-        self.publish_history(context, leadership.region);
-        leadership.pause_deadline = None;
+        self.publish_history(context, region);
+    }
+
+    /// Adopts the `history` that another replica has published, if it is newer.
+    pub fn merge_history(&mut self, context: &mut Context, region: RegionId, history: Self) {
+        if history.version > self.version {
+            *self = history;
+            self.store_history(context, region);
+        }
     }
 
     fn discard_obsolete(&mut self, completed_tick: u64) {
@@ -121,21 +127,19 @@ impl FailureHistory {
         }
     }
 
-    fn update_pause(&self, context: &Context, leadership: &mut Leadership) {
-        let Some(excess_score) = self.score.checked_sub(PAUSE_SCORE) else {
-            return;
-        };
+    fn compute_pause_deadline(&self, context: &Context, region: RegionId) -> Option<Duration> {
+        let excess_score = self.score.checked_sub(PAUSE_SCORE)?;
         let duration = if self.hang_count >= MAX_HANG_COUNT {
             MAX_PAUSE_DURATION
         } else {
             crate::request::compute_backoff(MIN_PAUSE_DURATION, MAX_PAUSE_DURATION, excess_score)
         };
         tracing::error!(
-            region = leadership.region.0,
+            region = region.0,
             ?duration,
             "region is paused after repeated physics failures"
         );
-        leadership.pause_deadline = Some(context.now.monotonic + duration);
+        Some(context.now.monotonic + duration)
     }
 
     fn publish_history(&mut self, context: &mut Context, region: RegionId) {
@@ -156,23 +160,5 @@ impl FailureHistory {
         context
             .replication
             .set_node_value(region.0, encode_value(self));
-    }
-}
-
-impl RegionHost {
-    /// Processes one message of [`Channel::PhysicsFailure`].
-    pub(crate) fn handle_failure_message(
-        &mut self,
-        context: &mut Context,
-        payload: &[u8],
-    ) -> Result<(), postcard::Error> {
-        let (region, history): (RegionId, FailureHistory) = postcard::from_bytes(payload)?;
-        if let Some(replica) = self.replicas.by_region.get_mut(&region)
-            && history.version > replica.failures.version
-        {
-            replica.failures = history;
-            history.store_history(context, region);
-        }
-        Ok(())
     }
 }

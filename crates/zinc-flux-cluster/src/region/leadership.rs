@@ -1,86 +1,60 @@
 //! What a replica holds while it leads its region.
 //!
-//! Invariant: a response that depends on speculative state is attached to a record, and is sent
-//! only when that record commits. If the leadership ends first, the origin retries elsewhere.
+//! Invariant: speculative state reaches other regions and clients only through the [`CommitQueue`].
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{
-    AppliedRecord, Arrival, DeferrableRecord, HistoryContext, LedgerConfig, LinkExchange, RegionId,
-    RegionLeader, RegionState, TickRate,
+    AppliedRecord, Arrival, DeferrableRecord, HistoryContext, LedgerConfig, LinkExchange,
+    QuantityId, RegionId, RegionLeader, RegionState, SealedTick,
 };
-use zinc_flux_replication::{GroupError, GroupId, LogId, Replication};
+use zinc_flux_prefetch::prefetch_struct;
+use zinc_flux_replication::{LogId, Replication};
 
-use super::account_gate::AccountGate;
-use super::cell_reads::CellReads;
+use super::cell_reads::CellSelection;
 use super::changes::ChangeTracker;
-use super::cut_pacing::MarkerGate;
+use super::commit_queue::{
+    CommitQueue, CommittedTick, DeferredResponse, DeferredResponses, ProposeFunction,
+};
+use super::cut_pacing::{MarkerGate, SnapshotPacer};
 use super::handover::Handover;
-use super::reads::PendingRead;
-use super::writes::WriteQueue;
+use super::reads::{ReadQueue, evaluate_read};
+use super::tick::{TickError, TickSchedule};
+use super::tick_outcomes::TickStart;
+use super::writes::{FULL_RECORD_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full};
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::event::HostEventKind;
-use crate::message::RequestError;
 use crate::message::{
-    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, TraceRequest,
-    get_group_id,
+    AnyRegionRequest, ChangeCursor, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus,
+    RequestError, Response, TraceRequest, get_group_id,
 };
 use crate::request::ReplyTo;
 
-/// [`Replication::propose`] or [`Replication::stage_entry`].
-type ProposeFunction = fn(&mut Replication, GroupId, Bytes) -> Result<LogId, GroupError>;
-
-/// What is sent once a record commits.
-pub(super) enum DeferredResponse {
-    Ready(RegionResponse),
-    /// An error, which may depend on uncommitted records like any other response.
-    Failed(RequestError),
-    /// The result of this read of the committed state.
-    Read(AnyRegionRequest),
-}
-
-/// A record that is proposed and not yet committed.
-pub(super) struct ProposedRecord {
-    index: u64,
-    byte_count: usize,
-    deferrable: Option<DeferrableRecord>,
-    pub responses: Vec<(ReplyTo, DeferredResponse)>,
-}
+/// `begin_tick` reports backpressure while this many records, or bytes, are uncommitted.
+const MAX_UNCOMMITTED_RECORD_COUNT: usize = 64;
+const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 
 pub(super) struct Leadership {
-    pub region: RegionId,
+    region: RegionId,
     pub term: u64,
-    /// The speculative state, or `None` while it is lent to a tick.
+    /// The speculative state, or `None` while it is checked out for a tick.
     pub leader: Option<Box<RegionLeader>>,
     /// Whether the replica has advanced during the open tick, and so may have postponed work.
-    pub has_advanced_in_tick: bool,
-    pub exchange: LinkExchange,
-    /// The rate at which the host was told to tick, or `None` while the region is released.
-    pub host_tick_rate: Option<TickRate>,
-    /// When the host is expected to begin the next tick.
-    pub next_tick_time: Option<Duration>,
-    pub tick_cost: Duration,
-    pub pause_deadline: Option<Duration>,
-    pub handover: Option<Handover>,
-    pub marker_gate: MarkerGate,
-    pub clock: GroupClock,
-    pub write_queue: WriteQueue,
-    pub account_gate: AccountGate,
-    /// The responses that wait for the open record.
-    pub open_responses: Vec<(ReplyTo, DeferredResponse)>,
+    has_advanced_in_tick: bool,
+    pub schedule: TickSchedule,
+    pub writes: WriteExecutor,
     /// When the open record is proposed if no tick has taken it.
-    pub fold_deadline: Option<Duration>,
-    pub proposed_records: VecDeque<ProposedRecord>,
-    pub proposed_bytes: usize,
+    batch_deadline: Option<Duration>,
+    pub commit_queue: CommitQueue,
+    pub exchange: LinkExchange,
     /// The responses whose record has committed and waits in the backlog.
-    pub committed_responses: Vec<(ReplyTo, DeferredResponse)>,
-    pub pending_reads: VecDeque<PendingRead>,
-    pub read_count: u64,
-    pub cell_reads: CellReads,
-    pub change_tracker: Option<Box<ChangeTracker>>,
+    released_responses: DeferredResponses,
+    reads: ReadQueue,
+    change_tracker: Option<Box<ChangeTracker>>,
+    marker_gate: MarkerGate,
+    pub handover: Handover,
 }
 
 impl Leadership {
@@ -110,24 +84,188 @@ impl Leadership {
             leader: Some(leader),
             has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
-            host_tick_rate: None,
-            next_tick_time: None,
-            tick_cost: Duration::ZERO,
-            pause_deadline: None,
-            handover: None,
+            schedule: TickSchedule::default(),
+            writes: WriteExecutor::new(clock),
+            batch_deadline: None,
+            commit_queue: CommitQueue::new(get_group_id(state.get_id()), term),
+            released_responses: Vec::new(),
+            reads: ReadQueue::default(),
             marker_gate: MarkerGate::new(state),
-            clock,
-            write_queue: WriteQueue::default(),
-            account_gate: AccountGate::default(),
-            open_responses: Vec::new(),
-            fold_deadline: None,
-            proposed_records: VecDeque::new(),
-            proposed_bytes: 0,
-            committed_responses: Vec::new(),
-            pending_reads: VecDeque::new(),
-            read_count: 0,
-            cell_reads: CellReads::default(),
+            handover: Handover::default(),
             change_tracker: None,
+        }
+    }
+
+    /// Removes the speculative state for a tick, with the link input that the tick will credit.
+    pub fn check_out_leader(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+    ) -> Result<(Box<RegionLeader>, TickStart), TickError> {
+        prefetch_struct(self);
+        self.leader.as_deref().map(prefetch_struct);
+        self.exchange.prefetch_tick_input();
+        let region = self.region;
+        if self.schedule.pause_deadline.is_some() {
+            return Err(TickError::Paused { region });
+        }
+        let is_leading =
+            !self.handover.is_active() && context.replication.is_leader(get_group_id(region));
+        let tick_rate = self.schedule.tick_rate.filter(|_| is_leading);
+        let tick_rate = tick_rate.ok_or(TickError::NotLeader { region })?;
+        let record_count = self.commit_queue.count_records();
+        if record_count >= MAX_UNCOMMITTED_RECORD_COUNT
+            || self.commit_queue.count_bytes() >= MAX_UNCOMMITTED_BYTES
+        {
+            context.metrics.backpressure_count += 1;
+            return Err(TickError::Backpressure {
+                region,
+                record_count,
+            });
+        }
+        let mut leader = (self.leader.take()).ok_or(TickError::AlreadyOpen { region })?;
+        if self.marker_gate.is_open() {
+            // A host that ticks back to back must not starve the queued commands.
+            let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
+            (self.writes).execute_writes(context, &mut leader, state, queue, tick_time);
+            leader.collect_input(&mut self.exchange);
+        }
+        Ok((leader, self.schedule.record_start(context, tick_rate)))
+    }
+
+    /// Takes the speculative state back, and stages the record of `tick`. Also returns whether the
+    /// replica must advance now; otherwise nothing is due before the commit, which advances it.
+    pub fn stage_tick(&mut self, context: &mut Context, tick: SealedTick) -> (Option<LogId>, bool) {
+        let deferrable = tick.get_deferrable_record();
+        let (leader, record) = tick.finish(&mut self.exchange);
+        self.leader = Some(leader);
+        let id = self.propose_record(context, Replication::stage_entry, record, deferrable);
+        let requires_advance = std::mem::take(&mut self.has_advanced_in_tick)
+            | self.schedule.pause_deadline.take().is_some()
+            | self.batch_deadline.is_some()
+            | deferrable.is_none()
+            | id.is_none();
+        (id, requires_advance)
+    }
+
+    /// Proposes the open record between ticks. The responses of an empty one may count as reads.
+    fn flush_open_record(&mut self, context: &mut Context) {
+        let Some(leader) = &mut self.leader else {
+            return;
+        };
+        let deferrable = leader.get_deferrable_record();
+        if let Some(record) = leader.take_record() {
+            self.propose_record(context, Replication::propose, record, deferrable);
+        } else {
+            for (reply_to, response) in self.commit_queue.skip_empty_record() {
+                (self.reads).push(context, get_group_id(self.region), reply_to, response);
+            }
+        }
+    }
+
+    fn propose_record(
+        &mut self,
+        context: &mut Context,
+        propose: ProposeFunction,
+        record: Bytes,
+        deferrable: Option<DeferrableRecord>,
+    ) -> Option<LogId> {
+        let replication = &mut context.replication;
+        let id = (self.commit_queue).propose_record(replication, propose, record, deferrable);
+        if id.is_none() {
+            self.leader = None;
+        }
+        id
+    }
+
+    /// Releases the frames of `tick`, and returns whether it has responses. These are sent once
+    /// `state` has applied it.
+    pub fn release_tick(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        tick: CommittedTick,
+    ) -> bool {
+        let previous_tick = self.exchange.get_released_tick();
+        let mut responses = tick.release(&mut self.exchange, state);
+        context.metrics.committed_tick_count += self.exchange.get_released_tick() - previous_tick;
+        let has_responses = !responses.is_empty();
+        self.released_responses.append(&mut responses);
+        has_responses
+    }
+
+    /// Reports the contents of the record at `index`, which the committed state has applied.
+    pub fn handle_applied(&mut self, context: &mut Context, index: u64, applied: &AppliedRecord) {
+        context.metrics.committed_command_count += applied.command_count as u64;
+        for &Arrival {
+            account,
+            from_region,
+        } in &applied.arrivals
+        {
+            let event = HostEventKind::AccountArrived {
+                account,
+                from_region,
+            };
+            context.emit_event(self.region, event);
+            self.writes.account_gate.handle_arrival(account);
+            if let Some(tracker) = &mut self.change_tracker {
+                tracker.record_arrival(index, account);
+            }
+        }
+    }
+
+    /// Sends the responses of the released ticks, which `state` now includes.
+    pub fn send_released_responses(&mut self, context: &mut Context, state: &RegionState) {
+        for (reply_to, response) in std::mem::take(&mut self.released_responses) {
+            self.send_response(context, state, reply_to, response);
+        }
+    }
+
+    /// Does what is due between ticks.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        state: &RegionState,
+        pacer: &mut SnapshotPacer,
+    ) {
+        let now = context.now.monotonic;
+        self.has_advanced_in_tick = self.leader.is_none();
+        if let (Handover::Requested { successor }, Some(leader)) = (self.handover, &mut self.leader)
+        {
+            leader.checkpoint_fields();
+            self.flush_open_record(context);
+            self.handover = Handover::begin_drain(context, get_group_id(self.region), successor);
+        }
+        (self.handover).advance(now, self.commit_queue.count_records() == 0);
+        (self.marker_gate).observe_marker(self.exchange.get_received_marker());
+        self.marker_gate.request_admission(now, state, pacer);
+        self.advance_writes(context, state);
+        (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
+    }
+
+    /// Executes queued writes and urgent link input, and proposes them unless a tick is imminent.
+    fn advance_writes(&mut self, context: &mut Context, state: &RegionState) {
+        self.batch_deadline = None;
+        while !self.handover.is_active()
+            && self.marker_gate.is_open()
+            && !is_pipeline_full(&self.commit_queue)
+            && let Some(leader) = &mut self.leader
+        {
+            if leader.has_urgent_input(&self.exchange) {
+                leader.apply_urgent_input(&mut self.exchange);
+            }
+            let tick_time = self.schedule.next_tick_time;
+            (self.writes).execute_writes(context, leader, state, &mut self.commit_queue, tick_time);
+            let record_bytes = leader.get_open_record_bytes();
+            if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
+                self.batch_deadline = find_batch_deadline(context, tick_time);
+            }
+            if self.batch_deadline.is_none() {
+                self.flush_open_record(context);
+            }
+            if record_bytes < FULL_RECORD_BYTES {
+                return;
+            }
         }
     }
 
@@ -142,7 +280,7 @@ impl Leadership {
         let result = match request {
             Peer(RegionPeerRequest::TakeCut(marker)) if marker.epoch > state.get_epoch() => {
                 self.marker_gate.observe_marker(marker);
-                self.write_queue.push(reply_to, request)
+                self.writes.queue.push(reply_to, request)
             }
             // A committed cut never changes, so even a deposed leader may report it.
             Peer(RegionPeerRequest::TakeCut(_))
@@ -200,130 +338,84 @@ impl Leadership {
                 | RegionPeerRequest::DropDepartures(_)
                 | RegionPeerRequest::ConfirmRecovery(_)
                 | RegionPeerRequest::ReconcileBorder(..),
-            ) => self.write_queue.push(reply_to, request),
+            ) => self.writes.queue.push(reply_to, request),
         };
         if let Err(error) = result {
             context.respond(reply_to, Err(error));
         }
     }
 
-    /// Proposes `record`, which takes over the open responses. If that fails, the speculative
-    /// state has diverged from the log, so the leadership ends.
-    pub fn propose_record(
+    fn begin_read(
         &mut self,
         context: &mut Context,
-        record: Bytes,
-        deferrable: Option<DeferrableRecord>,
-        propose: ProposeFunction,
-    ) -> Option<LogId> {
-        let (group, byte_count) = (get_group_id(self.region), record.len());
-        match propose(&mut context.replication, group, record) {
-            Ok(id) => {
-                assert_eq!(
-                    id.term, self.term,
-                    "region {} proposed in another term",
-                    self.region
-                );
-                let responses = std::mem::take(&mut self.open_responses);
-                self.proposed_records.push_back(ProposedRecord {
-                    index: id.index,
-                    byte_count,
-                    deferrable,
-                    responses,
-                });
-                self.proposed_bytes += byte_count;
-                Some(id)
-            }
-            Err(error) => {
-                if !matches!(error, GroupError::NotLeader { .. }) {
-                    tracing::error!(region = self.region.0, %error, "record was not proposed");
+        reply_to: ReplyTo,
+        request: AnyRegionRequest,
+    ) -> Result<(), RequestError> {
+        if self.reads.is_full() {
+            return Err(RequestError::Overloaded);
+        }
+        let response = DeferredResponse::Read(request);
+        (self.reads).push(context, get_group_id(self.region), reply_to, response);
+        Ok(())
+    }
+
+    /// Answers the reads up to `token`, for which a quorum has confirmed the leadership.
+    pub fn finish_reads(&mut self, context: &mut Context, state: &RegionState, token: u64) {
+        while let Some((reply_to, response)) = self.reads.pop_confirmed(token) {
+            match response {
+                DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadChanges {
+                    cursor,
+                    quantities,
+                })) => self.add_change_reader(context, state, reply_to, cursor, quantities),
+                DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadCells {
+                    quantities,
+                    first_cell,
+                    cell_count,
+                })) => {
+                    let result = CellSelection::new(state, quantities, first_cell, cell_count)
+                        .and_then(|cells| {
+                            self.writes.cell_reads.read_or_wait(state, reply_to, cells)
+                        });
+                    if let Some(result) = result.transpose() {
+                        let result = result.map(RegionResponse::Cells).map(Response::Region);
+                        context.respond(reply_to, result);
+                    }
                 }
-                context.replication.step_down(group);
-                self.leader = None;
-                None
+                response => self.send_response(context, state, reply_to, response),
             }
         }
     }
 
-    /// Releases the frames of the record at `index`, if `state` may apply it later. Returns whether
-    /// it did. Responses wait for that only if the node `is_busy`.
-    pub fn commit_deferred_record(
+    fn add_change_reader(
         &mut self,
         context: &mut Context,
         state: &RegionState,
-        index: u64,
-        is_busy: bool,
-    ) -> bool {
-        let Some(ProposedRecord {
-            deferrable: Some(deferrable),
-            byte_count,
-            mut responses,
-            ..
-        }) = self.proposed_records.pop_front_if(|record| {
-            record.index == index
-                && record.deferrable.is_some()
-                && (is_busy || record.responses.is_empty())
-                && self.change_tracker.is_none()
-        })
-        else {
-            return false;
-        };
-        self.proposed_bytes -= byte_count;
-        self.committed_responses.append(&mut responses);
-        let previous_tick = self.exchange.get_committed_tick(state);
-        self.exchange
-            .commit_deferred_record(state, index, deferrable);
-        context.metrics.committed_tick_count +=
-            self.exchange.get_committed_tick(state) - previous_tick;
-        true
-    }
-
-    /// Sends the responses of deferred records, which `state` now includes.
-    pub fn send_committed_responses(&mut self, context: &mut Context, state: &RegionState) {
-        for (reply_to, response) in std::mem::take(&mut self.committed_responses) {
-            self.send_response(context, state, reply_to, response);
-        }
-    }
-
-    /// Releases what waited for the record at `index`, which `state` now includes.
-    pub fn handle_commit(
-        &mut self,
-        context: &mut Context,
-        state: &RegionState,
-        index: u64,
-        applied: &AppliedRecord,
+        reply_to: ReplyTo,
+        cursor: Option<ChangeCursor>,
+        quantities: Option<Vec<QuantityId>>,
     ) {
-        context.metrics.committed_tick_count += u64::from(applied.tick.is_some());
-        context.metrics.committed_command_count += applied.command_count as u64;
-        for &Arrival {
-            account,
-            from_region,
-        } in &applied.arrivals
-        {
-            context.emit_event(
-                self.region,
-                HostEventKind::AccountArrived {
-                    account,
-                    from_region,
-                },
-            );
-            self.account_gate.handle_arrival(account);
-            if let Some(tracker) = &mut self.change_tracker {
-                tracker.record_arrival(index, account);
-            }
-        }
-        while let Some(record) = self
-            .proposed_records
-            .pop_front_if(|record| record.index <= index)
-        {
-            self.proposed_bytes -= record.byte_count;
-            for (reply_to, response) in record.responses {
-                self.send_response(context, state, reply_to, response);
-            }
+        let tracker = self
+            .change_tracker
+            .get_or_insert_with(|| Box::new(ChangeTracker::new(context)));
+        if let Err(error) = tracker.add_reader(context, state, reply_to, cursor, quantities) {
+            context.respond(reply_to, Err(error));
         }
     }
 
-    pub fn send_response(
+    pub fn has_change_readers(&self) -> bool {
+        self.change_tracker.is_some()
+    }
+
+    pub fn get_status(&self, state: &RegionState) -> RegionStatus {
+        RegionStatus::from_leader(
+            state,
+            self.leader.as_deref(),
+            &self.exchange,
+            &self.schedule,
+        )
+    }
+
+    fn send_response(
         &self,
         context: &mut Context,
         state: &RegionState,
@@ -333,31 +425,22 @@ impl Leadership {
         let result = match response {
             DeferredResponse::Ready(response) => Ok(response),
             DeferredResponse::Failed(error) => Err(error),
-            DeferredResponse::Read(request) => self.evaluate_read(state, request),
+            DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::GetStatus)) => {
+                Ok(RegionResponse::Status(self.get_status(state)))
+            }
+            DeferredResponse::Read(request) => evaluate_read(&self.exchange, state, request),
         };
         context.respond(reply_to, result.map(Response::Region));
     }
 
     /// Ends the leadership, and makes the origin of every unanswered request retry.
     pub fn redirect_requests(self, context: &mut Context) {
-        let proposed_responses = self
-            .proposed_records
-            .into_iter()
-            .flat_map(|record| record.responses);
-        let writers = proposed_responses
-            .chain(self.open_responses)
-            .chain(self.committed_responses)
-            .map(|(reply_to, _)| reply_to);
-        let origins = writers
-            .chain(self.write_queue.into_origins())
-            .chain(self.cell_reads.into_origins())
-            .chain(self.account_gate.into_origins())
-            .chain(self.pending_reads.into_iter().map(|read| read.reply_to))
-            .chain(
-                self.change_tracker
-                    .into_iter()
-                    .flat_map(|tracker| tracker.into_origins()),
-            );
+        let trackers = self.change_tracker.into_iter();
+        let origins = (self.commit_queue.into_origins())
+            .chain(self.released_responses.into_iter().map(|entry| entry.0))
+            .chain(self.writes.into_origins())
+            .chain(self.reads.into_origins())
+            .chain(trackers.flat_map(|tracker| tracker.into_origins()));
         for reply_to in origins {
             context.redirect_origin(reply_to, get_group_id(self.region));
         }
@@ -366,12 +449,12 @@ impl Leadership {
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let timeouts = [
             self.exchange.get_next_timeout(),
-            self.fold_deadline,
-            self.account_gate.get_next_timeout(now),
-            self.cell_reads.get_next_timeout(now),
-            self.pause_deadline,
+            self.batch_deadline,
+            self.writes.cell_reads.get_next_timeout(now),
+            self.writes.account_gate.get_next_timeout(now),
+            self.schedule.pause_deadline,
             self.marker_gate.retry_time,
-            self.handover.and_then(Handover::get_deadline),
+            self.handover.get_deadline(),
             self.change_tracker
                 .as_ref()
                 .map(|tracker| tracker.get_next_timeout()),

@@ -6,8 +6,9 @@ use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_prefetch::prefetch_struct;
 
-use super::RegionHost;
+use super::frames::FrameAddress;
 use super::replica::Replica;
+use super::replica_set::ReplicaSet;
 use crate::context::Context;
 use crate::message::get_group_id;
 
@@ -16,60 +17,51 @@ const MAX_REGION_COUNT: usize = 64;
 /// The corresponding limit for the receivers of frames, of which only one link is loaded.
 pub(super) const MAX_LINK_COUNT: usize = 128;
 
-impl RegionHost {
-    /// Prefetches the receiving end of each link `(from, to)`, and the route back.
-    pub(super) fn prefetch_links(
-        &self,
-        context: &Context,
-        links: impl Iterator<Item = (RegionId, RegionId)>,
-    ) {
-        let mut receivers = SmallVec::<[(RegionId, &Replica); MAX_LINK_COUNT]>::new();
-        for (from, to) in links.take(MAX_LINK_COUNT) {
-            context.routes.prefetch_route(get_group_id(from));
-            if let Some(replica) = self.replicas.by_region.get(&to) {
-                prefetch_struct::<Replica>(replica);
-                receivers.push((from, replica));
-            }
-        }
-        let exchanges = receivers
-            .iter()
-            .filter_map(|&(from, replica)| Some((from, &replica.leadership.as_ref()?.exchange)));
-        for (_, exchange) in exchanges.clone() {
-            prefetch_struct(exchange);
-        }
-        for (from, exchange) in exchanges.clone() {
-            exchange.prefetch_session(from);
-        }
-        for (from, exchange) in exchanges {
-            exchange.prefetch_received_lanes(from);
+/// Prefetches the receiving end of the first frames among `messages`, and the route back.
+pub(super) fn prefetch_links<'a>(
+    replicas: &ReplicaSet,
+    context: &Context,
+    messages: impl Iterator<Item = &'a [u8]>,
+) {
+    let addresses = messages.filter_map(|mut message| FrameAddress::read(&mut message));
+    let mut receivers = SmallVec::<[(RegionId, &Replica); MAX_LINK_COUNT]>::new();
+    for FrameAddress { from, to, .. } in addresses.take(MAX_LINK_COUNT) {
+        context.routes.prefetch_route(get_group_id(from));
+        if let Some(replica) = replicas.get(to) {
+            prefetch_struct::<Replica>(replica);
+            receivers.push((from, replica));
         }
     }
-
-    pub(crate) fn prefetch_regions(&self, regions: impl Iterator<Item = RegionId>) {
-        let replicas: SmallVec<[&Replica; MAX_REGION_COUNT]> = (regions.take(MAX_REGION_COUNT))
-            .filter_map(|region| self.replicas.by_region.get(&region).map(Box::as_ref))
-            .collect();
-        replicas.iter().copied().for_each(prefetch_struct);
-        replicas
-            .iter()
-            .copied()
-            .for_each(Replica::prefetch_contents);
-        let leaderships = replicas
-            .iter()
-            .filter_map(|replica| replica.leadership.as_deref());
-        for leadership in leaderships.clone() {
-            leadership.exchange.prefetch_sessions();
-            leadership.leader.as_deref().map(prefetch_struct);
-            leadership.proposed_records.front().map(prefetch_struct);
-        }
-        leaderships.for_each(|leadership| leadership.exchange.prefetch_buffers());
+    let exchanges = receivers
+        .iter()
+        .filter_map(|&(from, replica)| Some((from, &replica.leadership.as_ref()?.exchange)));
+    for (_, exchange) in exchanges.clone() {
+        prefetch_struct(exchange);
+    }
+    for (from, exchange) in exchanges.clone() {
+        exchange.prefetch_session(from);
+    }
+    for (from, exchange) in exchanges {
+        exchange.prefetch_received_lanes(from);
     }
 }
 
-impl Replica {
-    pub(super) fn prefetch_contents(&self) {
-        self.backlog.prefetch_end();
-        self.unresolved_commits.front().map(prefetch_struct);
-        self.leadership.as_deref().map(prefetch_struct);
+pub(super) fn prefetch_regions(replicas: &ReplicaSet, regions: impl Iterator<Item = RegionId>) {
+    let replicas: SmallVec<[&Replica; MAX_REGION_COUNT]> = (regions.take(MAX_REGION_COUNT))
+        .filter_map(|region| replicas.get(region))
+        .collect();
+    replicas.iter().copied().for_each(prefetch_struct);
+    replicas
+        .iter()
+        .copied()
+        .for_each(Replica::prefetch_contents);
+    let leaderships = replicas
+        .iter()
+        .filter_map(|replica| replica.leadership.as_deref());
+    for leadership in leaderships.clone() {
+        leadership.exchange.prefetch_sessions();
+        leadership.leader.as_deref().map(prefetch_struct);
+        leadership.commit_queue.prefetch_oldest_record();
     }
+    leaderships.for_each(|leadership| leadership.exchange.prefetch_buffers());
 }

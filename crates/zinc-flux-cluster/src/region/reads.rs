@@ -3,151 +3,120 @@
 //! Invariant: a response that no record backs is sent only after a quorum has confirmed the
 //! leadership (ReadIndex). There is no lease, so no clock affects it.
 
-use bytes::Bytes;
-use zinc_flux_ledger::{Account, AccountTrace, QuantityId, RegionState};
+use std::collections::VecDeque;
 
-use super::cell_reads::{CellSelection, select_quantities};
-use super::leadership::{DeferredResponse, Leadership};
+use bytes::Bytes;
+use zinc_flux_ledger::{Account, AccountTrace, LinkExchange, QuantityId, RegionState};
+use zinc_flux_replication::GroupId;
+
+use super::cell_reads::select_quantities;
+use super::commit_queue::DeferredResponse;
 use crate::context::Context;
 use crate::message::{
     AnyRegionRequest, CellSample, ControlError, MAX_BATCH_ACCOUNT_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus,
-    RequestError, Response, TraceRequest, get_group_id,
+    MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
+    TraceRequest,
 };
 use crate::request::ReplyTo;
 
 /// Further reads of one region are refused with `Overloaded`.
 const MAX_PENDING_READ_COUNT: usize = 4096;
 
-/// A response that waits for the confirmation of the leadership.
-pub(super) struct PendingRead {
-    token: u64,
-    pub reply_to: ReplyTo,
-    response: DeferredResponse,
+/// The responses that wait for the confirmation of the leadership, each with its token.
+#[derive(Default)]
+pub(super) struct ReadQueue {
+    reads: VecDeque<(u64, ReplyTo, DeferredResponse)>,
+    last_token: u64,
 }
 
-impl Leadership {
-    pub fn begin_read(
-        &mut self,
-        context: &mut Context,
-        reply_to: ReplyTo,
-        request: AnyRegionRequest,
-    ) -> Result<(), RequestError> {
-        if self.pending_reads.len() >= MAX_PENDING_READ_COUNT {
-            return Err(RequestError::Overloaded);
-        }
-        self.confirm_leadership(context, reply_to, DeferredResponse::Read(request));
-        Ok(())
+impl ReadQueue {
+    pub fn is_full(&self) -> bool {
+        self.reads.len() >= MAX_PENDING_READ_COUNT
     }
 
-    /// Sends `response` once a quorum has confirmed that this replica still leads.
-    pub fn confirm_leadership(
+    /// Holds `response` until a quorum has confirmed that this replica still leads `group`.
+    pub fn push(
         &mut self,
         context: &mut Context,
+        group: GroupId,
         reply_to: ReplyTo,
         response: DeferredResponse,
     ) {
-        self.read_count += 1;
-        let (group, token) = (get_group_id(self.region), self.read_count);
-        match context.replication.request_read_index(group, token) {
-            Ok(()) => self.pending_reads.push_back(PendingRead {
-                token,
-                reply_to,
-                response,
-            }),
+        self.last_token += 1;
+        match (context.replication).request_read_index(group, self.last_token) {
+            Ok(()) => self.reads.push_back((self.last_token, reply_to, response)),
             Err(_) => context.redirect_origin(reply_to, group),
         }
     }
 
-    pub fn finish_reads(&mut self, context: &mut Context, state: &RegionState, token: u64) {
-        while let Some(read) = self.pending_reads.pop_front_if(|read| read.token <= token) {
-            match read.response {
-                DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadChanges {
-                    cursor,
-                    quantities,
-                })) => self.add_change_reader(context, state, read.reply_to, cursor, quantities),
-                DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::ReadCells {
-                    quantities,
-                    first_cell,
-                    cell_count,
-                })) => {
-                    let result = CellSelection::new(state, quantities, first_cell, cell_count)
-                        .and_then(|cells| {
-                            self.cell_reads.read_or_wait(state, read.reply_to, cells)
-                        });
-                    if let Some(result) = result.transpose() {
-                        let result = result.map(RegionResponse::Cells).map(Response::Region);
-                        context.respond(read.reply_to, result);
-                    }
-                }
-                response => self.send_response(context, state, read.reply_to, response),
-            }
-        }
+    /// Removes the oldest response, if the confirmation of `token` covers it.
+    pub fn pop_confirmed(&mut self, token: u64) -> Option<(ReplyTo, DeferredResponse)> {
+        let (_, reply_to, response) = self.reads.pop_front_if(|read| read.0 <= token)?;
+        Some((reply_to, response))
     }
 
-    pub fn evaluate_read(
-        &self,
-        state: &RegionState,
-        request: AnyRegionRequest,
-    ) -> Result<RegionResponse, RequestError> {
-        let request = match request {
-            AnyRegionRequest::Public(request) => request,
-            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker)) => {
-                return read_cut(state, marker.epoch);
-            }
-            AnyRegionRequest::Peer(RegionPeerRequest::InspectBorder(peer, step)) => {
-                let reply = step.evaluate_read(&self.exchange, state, peer)?;
-                return Ok(RegionResponse::ReconcileReply(Box::new(reply)));
-            }
-            AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {
-                return Ok(RegionResponse::Trace(trace_account(state, request)));
-            }
-            AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(request)) => {
-                return Ok(RegionResponse::KnownAccounts(state.list_known_accounts(
-                    request.first_account,
-                    MAX_BATCH_ACCOUNT_COUNT,
-                    |account| request.includes_account(account),
-                )));
-            }
-            AnyRegionRequest::Peer(request) => {
-                return Err(RequestError::Invalid(format!("{request:?} is not a read")));
-            }
-        };
-        Ok(match request {
-            RegionRequest::ReadAccount(account) => {
-                RegionResponse::Account(state.find_account(account))
-            }
-            RegionRequest::SampleCells {
-                quantities,
-                row_length,
-                resolution,
-            } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
-            RegionRequest::ReadState(key) => {
-                RegionResponse::State(state.get_application_state().get(&key).cloned())
-            }
-            RegionRequest::ReadFeed {
-                after_sequence,
-                max_count,
-            } => {
-                let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
-                RegionResponse::Feed(state.read_feed(after_sequence, max_count))
-            }
-            RegionRequest::GetStatus => {
-                RegionResponse::Status(RegionStatus::new(state, Some(self)))
-            }
-            RegionRequest::ReadCut { epoch } => read_cut(state, epoch)?,
-            RegionRequest::ReadCutSnapshot { epoch } => {
-                RegionResponse::Snapshot(get_cut_snapshot(state, epoch)?.clone())
-            }
-            RegionRequest::ReadCutSnapshotPart { epoch, offset } => {
-                let snapshot = get_cut_snapshot(state, epoch)?;
-                let mut part = snapshot.slice(offset.min(snapshot.len())..);
-                part.truncate(MAX_SNAPSHOT_PART_BYTES);
-                RegionResponse::Snapshot(part)
-            }
-            request => unreachable!("{request:?} is not a read"),
-        })
+    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
+        self.reads.into_iter().map(|(_, reply_to, _)| reply_to)
     }
+}
+
+pub(super) fn evaluate_read(
+    exchange: &LinkExchange,
+    state: &RegionState,
+    request: AnyRegionRequest,
+) -> Result<RegionResponse, RequestError> {
+    let request = match request {
+        AnyRegionRequest::Public(request) => request,
+        AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker)) => {
+            return read_cut(state, marker.epoch);
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::InspectBorder(peer, step)) => {
+            let reply = step.evaluate_read(exchange, state, peer)?;
+            return Ok(RegionResponse::ReconcileReply(Box::new(reply)));
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {
+            return Ok(RegionResponse::Trace(trace_account(state, request)));
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(request)) => {
+            return Ok(RegionResponse::KnownAccounts(state.list_known_accounts(
+                request.first_account,
+                MAX_BATCH_ACCOUNT_COUNT,
+                |account| request.includes_account(account),
+            )));
+        }
+        AnyRegionRequest::Peer(request) => {
+            return Err(RequestError::Invalid(format!("{request:?} is not a read")));
+        }
+    };
+    Ok(match request {
+        RegionRequest::ReadAccount(account) => RegionResponse::Account(state.find_account(account)),
+        RegionRequest::SampleCells {
+            quantities,
+            row_length,
+            resolution,
+        } => RegionResponse::Sample(sample_cells(state, quantities, row_length, resolution)?),
+        RegionRequest::ReadState(key) => {
+            RegionResponse::State(state.get_application_state().get(&key).cloned())
+        }
+        RegionRequest::ReadFeed {
+            after_sequence,
+            max_count,
+        } => {
+            let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
+            RegionResponse::Feed(state.read_feed(after_sequence, max_count))
+        }
+        RegionRequest::ReadCut { epoch } => read_cut(state, epoch)?,
+        RegionRequest::ReadCutSnapshot { epoch } => {
+            RegionResponse::Snapshot(get_cut_snapshot(state, epoch)?.clone())
+        }
+        RegionRequest::ReadCutSnapshotPart { epoch, offset } => {
+            let snapshot = get_cut_snapshot(state, epoch)?;
+            let mut part = snapshot.slice(offset.min(snapshot.len())..);
+            part.truncate(MAX_SNAPSHOT_PART_BYTES);
+            RegionResponse::Snapshot(part)
+        }
+        request => unreachable!("{request:?} is not a read"),
+    })
 }
 
 fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestError> {

@@ -12,7 +12,7 @@ use zinc_flux_ledger::{
     LinkExchange, LinkId, QuantityId, Reconciliation, RegionId, RegionLeader, RegionState,
 };
 
-use super::leadership::DeferredResponse;
+use super::commit_queue::DeferredResponse;
 use crate::context::Context;
 use crate::message::{
     AnyRequest, ControlError, Destination, LinkDiscrepancy, ReconcileReply, ReconcileStep,

@@ -3,45 +3,62 @@
 //! Invariant: speculative state exists only inside a [`Leadership`], which is created from the
 //! committed state and dropped with its term.
 
-use std::collections::VecDeque;
+use std::borrow::Cow;
 use std::time::Duration;
 
+use bytes::Bytes;
 use zinc_flux_ledger::RegionState;
-use zinc_flux_replication::LogId;
+use zinc_flux_prefetch::prefetch_struct;
+use zinc_flux_replication::{LogId, NodeId};
 
-use super::NodeCondition;
-use super::backlog::Backlog;
+use super::backlog::{Backlog, BacklogQueue};
 use super::cut_pacing::SnapshotPacer;
-use super::failure::FailureHistory;
+use super::cuts::CutRetention;
+use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
-use super::takeover::TakeoverBudget;
+use super::takeover::{TakeoverBudget, is_large_region};
+use super::tick_outcomes::TickOutcomes;
 use crate::context::Context;
-use crate::event::{CommitId, CommitOutcome, HostEventKind};
-use crate::message::get_group_id;
+use crate::error::FatalError;
+use crate::event::{CommitOutcome, HostEventKind};
+use crate::message::{AnyRegionRequest, RegionRequest, get_group_id};
+use crate::request::ReplyTo;
 
 /// A tick is expected to commit within this time after it is due.
 const COMMIT_DELAY_MARGIN: Duration = Duration::from_millis(50);
 
+/// The state of the node that applies to all its replicas.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct NodeCondition {
+    pub is_world_running: bool,
+    pub is_shutting_down: bool,
+    /// Whether a tick has exceeded its timeout and has not returned.
+    pub has_hung_tick: bool,
+}
+
+/// The queues and budgets that the replicas of a node share.
+#[derive(Default)]
+pub(super) struct SharedResources {
+    pub backlogs: BacklogQueue,
+    pub frame_router: FrameRouter,
+    pub cut_retention: CutRetention,
+    snapshot_pacer: SnapshotPacer,
+    takeover_budget: TakeoverBudget,
+}
+
 pub(super) struct Replica {
+    /// The committed state, without the backlog.
     pub state: RegionState,
-    pub backlog: Backlog,
+    backlog: Backlog,
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
     pub elected_term: Option<u64>,
     pub leadership: Option<Box<Leadership>>,
-    /// The host's ticks that have no outcome yet, oldest first.
-    pub unresolved_commits: VecDeque<CommitId>,
-    /// Since when a tick has continuously been open or without an outcome.
-    pub unresolved_since: Duration,
-    /// How late the tick at `unresolved_since` began, if the region is fast.
-    pub tick_lateness: Option<Duration>,
+    pub tick_outcomes: TickOutcomes,
     pub failures: FailureHistory,
-    pub is_host_ready: bool,
+    is_host_ready: bool,
     /// The readiness that elections currently assume.
     is_electable: bool,
-    pub is_dirty: bool,
-    /// This replica's entry in the node's timers.
-    pub timer: Option<Duration>,
 }
 
 impl Replica {
@@ -52,48 +69,111 @@ impl Replica {
             backlog: Backlog::default(),
             elected_term: None,
             leadership: None,
-            unresolved_commits: VecDeque::new(),
-            unresolved_since: Duration::ZERO,
-            tick_lateness: None,
+            tick_outcomes: TickOutcomes::default(),
             failures,
             is_host_ready,
             is_electable: is_host_ready,
-            is_dirty: false,
-            timer: None,
         }
     }
 
-    /// Reports the outcome of the host's ticks up to the committed record `id`.
-    pub fn resolve_commits(&mut self, context: &mut Context, id: LogId) {
-        while let Some(commit_id) = (self.unresolved_commits)
-            .pop_front_if(|commit| (commit.term, commit.index) <= (id.term, id.index))
-        {
-            let is_committed = commit_id.term == id.term;
-            let outcome = if is_committed {
-                CommitOutcome::Committed
-            } else {
-                CommitOutcome::Discarded
-            };
-            context.emit_event(
-                commit_id.region,
-                HostEventKind::CommitResolved { commit_id, outcome },
-            );
+    /// Handles every committed record, of leaders and followers alike. Responses wait for an idle
+    /// period only if the node `is_busy`.
+    pub fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+        (id, record): (LogId, Bytes),
+        is_busy: bool,
+    ) -> Result<(), FatalError> {
+        self.tick_outcomes.resolve_up_to(context, id);
+        (self.backlog).push_record(&mut shared.backlogs, id.index, record);
+        let tick = (self.leadership.as_mut())
+            .and_then(|leadership| leadership.commit_queue.pop_committed(id.index));
+        if tick.as_ref().is_some_and(|tick| !tick.is_deferrable()) {
+            self.apply_backlog(context, shared)?;
+        }
+        let (mut may_defer, mut has_responses) = (self.elected_term.is_none(), false);
+        if let Some((tick, leadership)) = tick.zip(self.leadership.as_mut()) {
+            may_defer = tick.is_deferrable() && !leadership.has_change_readers();
+            has_responses = leadership.release_tick(context, &self.state, tick);
+        }
+        if !may_defer || (has_responses && !is_busy) || shared.backlogs.is_full() {
+            return self.apply_backlog(context, shared);
+        }
+        let region = self.state.get_id();
+        (self.backlog).schedule_apply(context, &mut shared.backlogs, region, has_responses);
+        Ok(())
+    }
+
+    /// Applies the committed records, and sends the responses that waited for them.
+    pub fn apply_backlog(
+        &mut self,
+        context: &mut Context,
+        shared: &mut SharedResources,
+    ) -> Result<(), FatalError> {
+        // A follower's snapshot only lets an export survive a failover.
+        let omits_snapshots = self.elected_term.is_none() && is_large_region(&self.state);
+        self.state.set_omits_cut_snapshots(omits_snapshots);
+        (self.backlog).apply_records(&mut shared.backlogs, &mut self.state, |state, applied| {
+            if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
+                let (now, is_leader) = (context.now.monotonic, self.leadership.is_some());
+                (shared.cut_retention).track_snapshot(now, state, marker.epoch, is_leader);
+            }
+            if let Some(leadership) = &mut self.leadership {
+                leadership.handle_applied(context, state.get_applied_index(), &applied);
+            }
+        })?;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.send_released_responses(context, &self.state);
+        }
+        Ok(())
+    }
+
+    /// Returns the state with its backlog, or `None` if a record of that is invalid.
+    pub fn get_current_state(&self) -> Option<Cow<'_, RegionState>> {
+        self.backlog.apply_to_copy(&self.state)
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        request: AnyRegionRequest,
+    ) {
+        let region = self.state.get_id();
+        let Some(leadership) = &mut self.leadership else {
+            return context.redirect_origin(reply_to, get_group_id(region));
+        };
+        if let AnyRegionRequest::Public(RegionRequest::ResumeTicks) = request {
+            self.failures.clear_failures(context, region);
+            leadership.schedule.pause_deadline = None;
+        }
+        leadership.handle_request(context, &self.state, reply_to, request);
+    }
+
+    pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {
+        let deadline = (self.failures).record_failure(context, self.state.get_id(), tick, failure);
+        if let Some((deadline, leadership)) = deadline.zip(self.leadership.as_mut()) {
+            leadership.schedule.pause_deadline = Some(deadline);
+        }
+    }
+
+    pub fn set_host_ready(&mut self, is_ready: bool) {
+        if std::mem::replace(&mut self.is_host_ready, is_ready) && !is_ready {
+            self.request_handover(None);
+        }
+    }
+
+    pub fn request_handover(&mut self, successor: Option<NodeId>) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handover.request(successor);
         }
     }
 
     /// Prepares for the loss of the log, after which the outcome of a tick cannot be learned.
     pub fn discard_history(&mut self, context: &mut Context) {
         self.end_leadership(context);
-        self.resolve_all_commits(context, CommitOutcome::Unknown);
-    }
-
-    fn resolve_all_commits(&mut self, context: &mut Context, outcome: CommitOutcome) {
-        for commit_id in self.unresolved_commits.drain(..) {
-            context.emit_event(
-                commit_id.region,
-                HostEventKind::CommitResolved { commit_id, outcome },
-            );
-        }
+        (self.tick_outcomes).resolve_all(context, CommitOutcome::Unknown);
     }
 
     pub fn end_leadership(&mut self, context: &mut Context) {
@@ -109,62 +189,57 @@ impl Replica {
         &mut self,
         context: &mut Context,
         condition: NodeCondition,
-        router: &mut FrameRouter,
-        takeover_budget: &mut TakeoverBudget,
-        snapshot_pacer: &mut SnapshotPacer,
-    ) -> Option<Duration> {
-        if self.leadership.is_none() && condition.is_world_running && self.elected_term.is_some() {
-            if let Err(retry_time) =
-                takeover_budget.charge_region(context.now.monotonic, &self.state)
-            {
-                return Some(retry_time);
+        shared: &mut SharedResources,
+    ) -> Result<Option<Duration>, FatalError> {
+        let now = context.now.monotonic;
+        if let (None, Some(term)) = (&self.leadership, self.elected_term)
+            && condition.is_world_running
+        {
+            if let Err(retry_time) = shared.takeover_budget.charge_region(now, &self.state) {
+                return Ok(Some(retry_time));
             }
-            self.begin_leadership(context, condition);
+            self.begin_leadership(context, condition, term);
         }
         self.update_host(context, condition);
         self.update_electability(context, condition);
-        let leadership = self.leadership.as_mut()?;
-        leadership.has_advanced_in_tick = leadership.leader.is_none();
-        leadership.advance_handover(context);
-        let marker_gate = &mut leadership.marker_gate;
-        marker_gate.observe_marker(leadership.exchange.get_received_marker());
-        marker_gate.request_admission(context.now.monotonic, &self.state, snapshot_pacer);
-        leadership.advance_writes(context, &self.state);
-        if let Some(tracker) = &mut leadership.change_tracker
-            && !tracker.serve_readers(context, &self.state)
-        {
-            leadership.change_tracker = None;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.advance(context, &self.state, &mut shared.snapshot_pacer);
         }
-        router.transmit_frames(context, leadership, &self.state);
+        while let Some(leadership) = &mut self.leadership {
+            let (term, exchange) = (leadership.term, &mut leadership.exchange);
+            (shared.frame_router).transmit_frames(context, term, exchange, &self.state);
+            if !exchange.needs_current_state(&self.state) {
+                break;
+            }
+            self.apply_backlog(context, shared)?;
+        }
         self.update_host(context, condition);
-        self.leadership
-            .as_ref()?
-            .get_next_timeout(context.now.monotonic)
+        Ok((self.leadership.as_ref()).and_then(|leadership| leadership.get_next_timeout(now)))
     }
 
-    /// Returns whether the current timer can stand in for a later one at `time`, because the next
-    /// tick's commit is expected to advance the replica before either. An early timer is harmless.
-    pub fn can_keep_timer(&self, time: Option<Duration>) -> bool {
-        let tick_time = (self.leadership.as_ref()).and_then(|leadership| leadership.next_tick_time);
-        (self.timer.zip(tick_time)).is_some_and(|(timer, tick_time)| {
-            tick_time + COMMIT_DELAY_MARGIN < timer && time.is_none_or(|time| timer <= time)
-        })
+    /// Returns whether the commit of the next tick is expected to advance the replica before `time`.
+    pub fn expects_commit_before(&self, time: Duration) -> bool {
+        (self.leadership.as_ref())
+            .and_then(|leadership| leadership.schedule.next_tick_time)
+            .is_some_and(|tick_time| tick_time + COMMIT_DELAY_MARGIN < time)
     }
 
-    fn begin_leadership(&mut self, context: &mut Context, condition: NodeCondition) {
-        let Some(term) = self.elected_term else {
-            return;
-        };
+    pub fn prefetch_contents(&self) {
+        self.backlog.prefetch_end();
+        self.leadership.as_deref().map(prefetch_struct);
+    }
+
+    fn begin_leadership(&mut self, context: &mut Context, condition: NodeCondition, term: u64) {
         if !context.is_replicated(get_group_id(self.state.get_id())) {
             return;
         }
         // The whole log is applied, so a tick that has not been seen is not in it.
-        self.resolve_all_commits(context, CommitOutcome::Discarded);
+        (self.tick_outcomes).resolve_all(context, CommitOutcome::Discarded);
         let mut leadership = Box::new(Leadership::new(context, &self.state, term));
-        self.failures
-            .inherit_failures(context, &self.state, &mut leadership);
+        leadership.schedule.pause_deadline =
+            self.failures.inherit_failures(context, &self.state, term);
         if condition.is_shutting_down {
-            leadership.request_handover(None);
+            leadership.handover.request(None);
         }
         self.leadership = Some(leadership);
     }
@@ -174,49 +249,43 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        leadership
-            .pause_deadline
-            .take_if(|deadline| *deadline <= context.now.monotonic);
+        let schedule = &mut leadership.schedule;
+        (schedule.pause_deadline).take_if(|deadline| *deadline <= context.now.monotonic);
         let Some(leader) = &leadership.leader else {
             return;
         };
         let may_tick = self.is_host_ready
             && !condition.is_shutting_down
-            && leadership.handover.is_none()
-            && leadership.pause_deadline.is_none();
+            && !leadership.handover.is_active()
+            && schedule.pause_deadline.is_none();
         if !may_tick {
             return self.release_from_host(context);
         }
-        let (region, term) = (leadership.region, leadership.term);
-        let (tick, tick_rate) = (leader.get_tick(), leader.get_tick_rate());
-        match leadership.host_tick_rate.replace(tick_rate) {
+        let (term, tick, tick_rate) = (leadership.term, leader.get_tick(), leader.get_tick_rate());
+        let event = match schedule.tick_rate.replace(tick_rate) {
             None => {
                 self.failures.record_attempt(context, &self.state, tick + 1);
-                context.emit_event(
-                    region,
-                    HostEventKind::RegionAcquired {
-                        term,
-                        tick,
-                        tick_rate,
-                    },
-                );
+                HostEventKind::RegionAcquired {
+                    term,
+                    tick,
+                    tick_rate,
+                }
             }
-            Some(previous_rate) if previous_rate != tick_rate => {
-                context.emit_event(region, HostEventKind::TickRateChanged { tick_rate });
-            }
-            Some(_) => {}
-        }
+            Some(rate) if rate != tick_rate => HostEventKind::TickRateChanged { tick_rate },
+            Some(_) => return,
+        };
+        context.emit_event(self.state.get_id(), event);
     }
 
     fn release_from_host(&mut self, context: &mut Context) {
         if let Some(leadership) = &mut self.leadership
-            && leadership.host_tick_rate.take().is_some()
+            && leadership.schedule.tick_rate.take().is_some()
         {
-            leadership.next_tick_time = None;
+            leadership.schedule.next_tick_time = None;
             if leadership.leader.is_some() {
                 self.failures.retract_attempt(context, &self.state);
             }
-            context.emit_event(leadership.region, HostEventKind::RegionReleased);
+            context.emit_event(self.state.get_id(), HostEventKind::RegionReleased);
         }
     }
 

@@ -1,38 +1,44 @@
-//! What the control plane sees of this node's regions.
+//! What the control plane sees of a region.
 
 use std::time::Duration;
 
-use zinc_flux_ledger::{LinkStatus, Location, Refusal, RegionId, RegionState};
+use zinc_flux_ledger::{LinkExchange, LinkStatus, Location, Refusal, RegionLeader, RegionState};
 
-use zinc_flux_replication::NodeId;
-
-use super::RegionHost;
-use super::leadership::Leadership;
-use crate::context::Context;
-use crate::local_regions::LocalRegions;
+use super::tick::TickSchedule;
 use crate::message::{DegradedLink, RegionStatus};
 
 impl RegionStatus {
-    pub(super) fn new(state: &RegionState, leadership: Option<&Leadership>) -> Self {
+    pub(super) fn from_follower(state: &RegionState) -> Self {
         Self {
-            is_leader: leadership.is_some(),
-            tick: leadership.map_or(state.get_tick(), |leadership| {
-                leadership.exchange.get_committed_tick(state)
-            }),
+            is_leader: false,
+            tick: state.get_tick(),
             tick_rate: state.get_tick_rate(),
-            tick_cost: leadership.map_or(Duration::ZERO, |leadership| leadership.tick_cost),
+            tick_cost: Duration::ZERO,
             quantity_count: state.get_quantities().len() as u16,
             cell_count: state.get_cell_count(),
             command_count: state.get_command_count(),
             account_count: state.get_accounts().len() as u32,
-            escrow_fraction: leadership.map_or(0.0, |leadership| {
-                (leadership.exchange).compute_escrow_fraction(state, leadership.leader.as_deref())
-            }),
-            is_paused: leadership.is_some_and(|leadership| leadership.pause_deadline.is_some()),
-            degraded_links: leadership.map_or_else(Vec::new, |leadership| {
-                let links = leadership.exchange.list_degraded_links(state);
-                links.map(DegradedLink::from_status).collect()
-            }),
+            escrow_fraction: 0.0,
+            is_paused: false,
+            degraded_links: Vec::new(),
+        }
+    }
+
+    pub(super) fn from_leader(
+        state: &RegionState,
+        leader: Option<&RegionLeader>,
+        exchange: &LinkExchange,
+        schedule: &TickSchedule,
+    ) -> Self {
+        let degraded_links = exchange.list_degraded_links(state);
+        Self {
+            is_leader: true,
+            tick: exchange.get_committed_tick(state),
+            tick_cost: schedule.tick_cost,
+            escrow_fraction: exchange.compute_escrow_fraction(state, leader),
+            is_paused: schedule.pause_deadline.is_some(),
+            degraded_links: degraded_links.map(DegradedLink::from_status).collect(),
+            ..Self::from_follower(state)
         }
     }
 }
@@ -54,35 +60,5 @@ impl DegradedLink {
             overflowing_cell,
             credit_refusal: link.credit_refusal,
         }
-    }
-}
-
-impl LocalRegions for RegionHost {
-    fn start_world(&mut self) {
-        self.set_world_running(true);
-    }
-
-    fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId) {
-        self.begin_handover(context, region, Some(successor));
-    }
-
-    fn count_replicas(&self) -> usize {
-        self.replicas.by_region.len()
-    }
-
-    fn get_status(&self, region: RegionId) -> Option<RegionStatus> {
-        let replica = self.replicas.by_region.get(&region)?;
-        Some(RegionStatus::new(
-            &replica.state,
-            replica.leadership.as_deref(),
-        ))
-    }
-
-    fn get_epoch(&self, region: RegionId) -> u64 {
-        self.get_state(region).map_or(0, RegionState::get_epoch)
-    }
-
-    fn get_tick_latency(&self, now: Duration) -> Option<Duration> {
-        self.tick_latency.get_tail(now)
     }
 }

@@ -7,9 +7,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zinc_flux_ledger::{RegionLeader, RegionState};
-use zinc_flux_replication::Replication;
 
-use super::leadership::{DeferredResponse, Leadership};
+use super::account_gate::AccountGate;
+use super::cell_reads::CellReads;
+use super::commit_queue::{CommitQueue, DeferredResponse};
+use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
@@ -24,9 +26,9 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
 /// No further write joins an open record of this size.
-const FULL_RECORD_BYTES: usize = 1 << 20;
+pub(super) const FULL_RECORD_BYTES: usize = 1 << 20;
 /// A write waits for the next tick only if that is expected within this time.
-const MAX_FOLD_DELAY: Duration = Duration::from_millis(20);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// How long a write keeps waiting for a tick that is late.
 const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
 
@@ -74,50 +76,47 @@ impl WriteQueue {
         Some((reply_to, request))
     }
 
-    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
+    fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
         self.requests.into_iter().map(|(reply_to, ..)| reply_to)
     }
 }
 
-impl Leadership {
-    /// Executes queued writes and urgent link input, and proposes them unless a tick is imminent.
-    pub fn advance_writes(&mut self, context: &mut Context, state: &RegionState) {
-        self.fold_deadline = None;
-        while self.handover.is_none()
-            && self.marker_gate.is_open()
-            && self.proposed_records.len() < MAX_PIPELINED_RECORD_COUNT
-            && self.proposed_bytes < MAX_PIPELINED_BYTES
-            && let Some(leader) = &mut self.leader
-        {
-            if leader.has_urgent_input(&self.exchange) {
-                leader.apply_urgent_input(&mut self.exchange);
-            }
-            let record_bytes = self.execute_queued_writes(context, state);
-            if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
-                self.fold_deadline = self.find_fold_deadline(context);
-            }
-            if self.fold_deadline.is_none() {
-                self.flush_open_record(context);
-            }
-            if record_bytes < FULL_RECORD_BYTES {
-                return;
-            }
+/// Takes a leader's writes from their arrival to the open record.
+pub(super) struct WriteExecutor {
+    pub queue: WriteQueue,
+    pub account_gate: AccountGate,
+    /// These reads add a field checkpoint to the record.
+    pub cell_reads: CellReads,
+    clock: GroupClock,
+}
+
+impl WriteExecutor {
+    pub fn new(clock: GroupClock) -> Self {
+        Self {
+            queue: WriteQueue::default(),
+            account_gate: AccountGate::default(),
+            cell_reads: CellReads::default(),
+            clock,
         }
     }
 
-    /// Adds queued writes to the open record until it is full, and returns its size.
-    pub fn execute_queued_writes(&mut self, context: &mut Context, state: &RegionState) -> usize {
-        let Some(leader) = &mut self.leader else {
-            return 0;
-        };
+    /// Adds queued writes to the open record of `leader` until it is full.
+    pub fn execute_writes(
+        &mut self,
+        context: &mut Context,
+        leader: &mut RegionLeader,
+        state: &RegionState,
+        commit_queue: &mut CommitQueue,
+        next_tick_time: Option<Duration>,
+    ) {
         let unix_time_ms =
             (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
         leader.set_time(context.now.monotonic, unix_time_ms);
-        let (gate, next_tick_time) = (&mut self.account_gate, self.next_tick_time);
+        let gate = &mut self.account_gate;
         gate.advance(context, leader);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
             && let Some((reply_to, request)) =
-                gate.poll_request(context, leader, next_tick_time, || self.write_queue.pop())
+                gate.poll_request(context, leader, next_tick_time, || self.queue.pop())
         {
             if let Public(RegionRequest::ExecuteCommands(commands)) = &request
                 && next_tick_time.is_some_and(|time| is_imminent(context, time))
@@ -125,50 +124,42 @@ impl Leadership {
                 context.record_commands(reply_to, commands.len());
             }
             let response = execute_write(leader, state, request, unix_time_ms);
-            (self.open_responses)
-                .push((reply_to, response.unwrap_or_else(DeferredResponse::Failed)));
+            let response = response.unwrap_or_else(DeferredResponse::Failed);
+            commit_queue.defer_response(reply_to, response);
         }
-        for (reply_to, range) in self
-            .cell_reads
-            .checkpoint_reads(leader, context.now.monotonic)
-        {
-            let response = DeferredResponse::Ready(RegionResponse::Cells(range));
-            self.open_responses.push((reply_to, response));
-        }
-        leader.get_open_record_bytes()
-    }
-
-    /// Proposes the open record. If it is empty, as after a duplicate command, its responses wait
-    /// for the previous record, which may hold the original, or else count as reads.
-    pub fn flush_open_record(&mut self, context: &mut Context) {
-        let Some(leader) = &mut self.leader else {
-            return;
-        };
-        let deferrable = leader.get_deferrable_record();
-        if let Some(record) = leader.take_record() {
-            self.propose_record(context, record, deferrable, Replication::propose);
-        } else if let Some(previous_record) = self.proposed_records.back_mut() {
-            previous_record.responses.append(&mut self.open_responses);
-        } else {
-            for (reply_to, response) in std::mem::take(&mut self.open_responses) {
-                self.confirm_leadership(context, reply_to, response);
-            }
+        for (reply_to, range) in (self.cell_reads).checkpoint_reads(leader, context.now.monotonic) {
+            let cells = DeferredResponse::Ready(RegionResponse::Cells(range));
+            commit_queue.defer_response(reply_to, cells);
         }
     }
 
-    fn find_fold_deadline(&self, context: &Context) -> Option<Duration> {
-        let tick_time = self
-            .next_tick_time
-            .filter(|&time| is_imminent(context, time))?;
-        (context.command_traffic.is_busy(context.now.monotonic))
-            .then_some(tick_time + MAX_TICK_LATENESS)
+    pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
+        (self.queue.into_origins())
+            .chain(self.account_gate.into_origins())
+            .chain(self.cell_reads.into_origins())
     }
+}
+
+/// Returns whether writes stay queued until more of `commit_queue` has committed.
+pub(super) fn is_pipeline_full(commit_queue: &CommitQueue) -> bool {
+    commit_queue.count_records() >= MAX_PIPELINED_RECORD_COUNT
+        || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES
+}
+
+/// Returns until when the open record waits for the tick at `tick_time`, if that is imminent.
+pub(super) fn find_batch_deadline(
+    context: &Context,
+    tick_time: Option<Duration>,
+) -> Option<Duration> {
+    let tick_time = tick_time.filter(|&time| is_imminent(context, time))?;
+    (context.command_traffic.is_busy(context.now.monotonic))
+        .then_some(tick_time + MAX_TICK_LATENESS)
 }
 
 fn is_imminent(context: &Context, tick_time: Duration) -> bool {
     let now = context.now.monotonic;
     context.config.tuning.fold_commands
-        && tick_time <= now + MAX_FOLD_DELAY
+        && tick_time <= now + MAX_BATCH_DELAY
         && now < tick_time + MAX_TICK_LATENESS
 }
 

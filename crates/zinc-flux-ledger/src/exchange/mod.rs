@@ -124,6 +124,11 @@ impl LinkExchange {
         self.committed_tick.max(state.tick)
     }
 
+    /// Returns the number of the latest tick whose frames are released.
+    pub fn get_released_tick(&self) -> u64 {
+        self.committed_tick
+    }
+
     /// Releases the frames of the oldest uncommitted `record`, which has committed at log index `index`.
     ///
     /// `state` need not apply it before [`needs_current_state`](Self::needs_current_state) says so.
@@ -214,9 +219,9 @@ impl LinkExchange {
         self.uncommitted_ticks.push_back(output);
     }
 
-    /// Takes over the records that `state` has applied since the last call.
+    /// Releases the frames of the records that `state` has applied since the last call.
     #[inline]
-    fn follow_committed_state(&mut self, state: &RegionState) {
+    pub fn follow_committed_state(&mut self, state: &RegionState) {
         if state.applied_index > self.committed_index {
             self.follow_applied_records(state);
         }

@@ -1,0 +1,515 @@
+//! Passes a node's events, requests, frames and ticks to its region replicas.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use zinc_flux_ledger::{LinkId, RegionId, RegionState};
+use zinc_flux_prefetch::prefetch_struct;
+use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
+
+use super::commit_latency::CommitLatency;
+use super::departures::DepartureReporter;
+use super::failure::{FailureHistory, TickFailure};
+use super::frame_clock::FrameClock;
+use super::frames::{FrameAddress, receive_frame};
+use super::leadership::Leadership;
+use super::prefetch::{MAX_LINK_COUNT, prefetch_links, prefetch_regions};
+use super::replica::{NodeCondition, Replica, SharedResources};
+use super::replica_set::ReplicaSet;
+use super::takeover::{LargeRegions, MAX_VALUE_COUNT, count_values};
+use super::tick::{Checkout, Checkouts, RegionCheckout, RegionTick, SealedRegionTick, TickError};
+use super::tick_latency::TickLatency;
+use crate::context::Context;
+use crate::error::{FatalError, PacketError};
+use crate::event::{CommitId, HostEventKind};
+use crate::local_regions::LocalRegions;
+use crate::message::{
+    AnyRegionRequest, RegionPeerRequest, RegionStatus, RequestId, RequestResult, get_group_id,
+};
+use crate::request::ReplyTo;
+
+/// A backlog that is overdue by this much is applied even if the node is never idle.
+const MAX_BACKLOG_LATENESS: Duration = Duration::from_millis(250);
+
+/// Every region replica of a node.
+#[derive(Default)]
+pub(crate) struct RegionHost {
+    replicas: ReplicaSet,
+    condition: NodeCondition,
+    shared: SharedResources,
+    checkouts: Checkouts,
+    pub(crate) commit_latency: CommitLatency,
+    tick_latency: TickLatency,
+    pub(crate) frame_clock: FrameClock,
+    pub(crate) departure_reporter: DepartureReporter,
+    large_regions: LargeRegions,
+    /// Stored histories whose replica has not been loaded yet.
+    recovered_failures: BTreeMap<RegionId, FailureHistory>,
+}
+
+impl RegionHost {
+    pub fn new(node_values: &BTreeMap<u32, Bytes>) -> Self {
+        Self {
+            recovered_failures: FailureHistory::recover_all(node_values),
+            ..Self::default()
+        }
+    }
+
+    pub fn check_out_region(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+    ) -> Result<RegionCheckout, TickError> {
+        let error = TickError::NotLeader { region };
+        let replica = self.replicas.get_mut(region).ok_or(error)?;
+        prefetch_struct(replica);
+        let leadership = replica.leadership.as_mut().ok_or(error)?;
+        let (leader, start) = leadership.check_out_leader(context, &replica.state)?;
+        if let Some(time) = leadership.schedule.next_tick_time {
+            let busy_tick_count = context.config.tuning.busy_tick_count;
+            (self.frame_clock).record_tick(start.time, time - start.time, busy_tick_count);
+        }
+        Ok((self.checkouts).begin_checkout(leader, leadership.term, start))
+    }
+
+    pub fn stage_tick(
+        &mut self,
+        context: &mut Context,
+        sealed: SealedRegionTick,
+    ) -> Result<CommitId, TickError> {
+        let Checkout { region, term, .. } = sealed.checkout;
+        let error = TickError::NotLeader { region };
+        self.checkouts.end_checkout(sealed.checkout);
+        let replica = self.find_leader(sealed.checkout).ok_or(error)?;
+        let leadership = replica.leadership.as_mut().ok_or(error)?;
+        leadership.schedule.record_cost(sealed.cost);
+        let (id, requires_advance) = leadership.stage_tick(context, sealed.tick);
+        let commit_id = id.map(|LogId { index, .. }| CommitId {
+            region,
+            term,
+            index,
+        });
+        if let Some(commit_id) = commit_id {
+            (replica.tick_outcomes).push_commit(commit_id, sealed.checkout.start);
+        }
+        if requires_advance {
+            self.replicas.mark_dirty(region);
+        }
+        commit_id.ok_or(error)
+    }
+
+    pub fn abort_tick(&mut self, context: &mut Context, open_tick: RegionTick, has_panicked: bool) {
+        let RegionTick { checkout, tick } = open_tick;
+        self.checkouts.end_checkout(checkout);
+        if let Some(replica) = self.find_leader(checkout)
+            && let Some(leadership) = &mut replica.leadership
+        {
+            leadership.leader = Some(tick.roll_back());
+            if has_panicked {
+                replica.record_tick_failure(context, checkout.tick, TickFailure::Panic);
+            }
+            self.replicas.mark_dirty(checkout.region);
+        }
+    }
+
+    /// Returns the replica that issued `checkout`, if it still leads in that term.
+    fn find_leader(&mut self, checkout: Checkout) -> Option<&mut Replica> {
+        let replica = self.replicas.get_mut(checkout.region)?;
+        (replica.leadership.as_ref()?.term == checkout.term).then_some(replica)
+    }
+
+    /// Whether a tick is open, or the node's latest tick is uncommitted.
+    pub fn is_tick_in_progress(&self) -> bool {
+        let replica = self.replicas.get(self.checkouts.get_last_region());
+        self.checkouts.has_open_tick()
+            || replica.is_some_and(|replica| replica.tick_outcomes.get_unresolved_start().is_some())
+    }
+
+    fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        record: (LogId, Bytes),
+    ) -> Result<(), FatalError> {
+        let now = context.now.monotonic;
+        let Some(replica) = self.replicas.get_mut(region) else {
+            return Ok(());
+        };
+        if let Some(start) = replica.tick_outcomes.get_unresolved_start() {
+            self.commit_latency.record_sample(now - start.time);
+            if let Some(lateness) = start.lateness {
+                (self.tick_latency).record_sample(now, now - start.time + lateness);
+            }
+        }
+        let is_busy = self.frame_clock.is_busy(now);
+        replica.handle_commit(context, &mut self.shared, record, is_busy)?;
+        if replica.elected_term.is_some() {
+            self.replicas.mark_dirty(region);
+        }
+        Ok(())
+    }
+
+    /// Lets each replica that has work propose and transmit. Returns whether there was any.
+    pub fn advance_dirty_replicas(&mut self, context: &mut Context) -> Result<bool, FatalError> {
+        let has_work = (self.replicas)
+            .advance_dirty(|replica| replica.advance(context, self.condition, &mut self.shared))?;
+        if has_work {
+            self.deliver_local_frames(context);
+        }
+        Ok(has_work)
+    }
+
+    fn deliver_local_frames(&mut self, context: &mut Context) {
+        let mut router = std::mem::take(&mut self.shared.frame_router);
+        for (index, message) in router.iter_local_messages().enumerate() {
+            if index.is_multiple_of(MAX_LINK_COUNT) {
+                self.prefetch_frame_receivers(context, router.iter_local_messages().skip(index));
+            }
+            if let Err(error) = self.handle_frame(context, context.config.node_id, message) {
+                tracing::warn!(%error, "frame between local regions was dropped");
+            }
+        }
+        router.clear();
+        self.shared.frame_router = router;
+    }
+
+    /// Processes one message of the frame channel from `node`.
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        mut message: &[u8],
+    ) -> Result<(), PacketError> {
+        let byte_count = message.len();
+        let address =
+            FrameAddress::read(&mut message).ok_or(PacketError::TruncatedFrame { byte_count })?;
+        let Some(Replica {
+            leadership: Some(leadership),
+            state,
+            ..
+        }) = self.replicas.get_mut(address.to)
+        else {
+            context.metrics.misrouted_frame_count += 1;
+            context.send_route(node, get_group_id(address.to));
+            return Ok(());
+        };
+        let exchange = &mut leadership.exchange;
+        let result = receive_frame(context, node, &address, message, exchange, state);
+        if exchange.has_pending_work() {
+            self.replicas.mark_dirty(address.to);
+        }
+        result
+    }
+
+    /// Restarts the links into `groups`, whose leaders have moved.
+    pub fn redirect_links(&mut self, groups: &BTreeSet<GroupId>) {
+        let mut links = Vec::new();
+        for replica in (self.replicas.iter()).filter(|replica| replica.leadership.is_some()) {
+            let peers = (0..).map(LinkId).zip(replica.state.list_neighbors());
+            let moved_peers = peers.filter(|&(_, peer)| groups.contains(&get_group_id(peer)));
+            links.extend(moved_peers.map(|(link, _)| (replica.state.get_id(), link)));
+        }
+        for (region, link) in links {
+            if let Some(leadership) = self.mark_leader_dirty(region) {
+                leadership.exchange.handle_peer_changed(link);
+            }
+        }
+    }
+
+    fn mark_leader_dirty(&mut self, region: RegionId) -> Option<&mut Leadership> {
+        self.replicas.mark_dirty(region)?.leadership.as_deref_mut()
+    }
+
+    pub fn handle_event(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        event: GroupEvent,
+    ) -> Result<(), FatalError> {
+        if let GroupEvent::Committed { id, data, .. } = event {
+            return self.handle_commit(context, region, (id, data));
+        }
+        self.apply_backlog(context, region)?;
+        match (event, self.replicas.mark_dirty(region)) {
+            (GroupEvent::StateLoaded { index, data, .. }, _) => {
+                let state = RegionState::decode_snapshot(&data).map_err(|source| {
+                    FatalError::InvalidSnapshot {
+                        region,
+                        index,
+                        source,
+                    }
+                })?;
+                self.load_state(context, region, state);
+            }
+            (GroupEvent::LeadershipAcquired { term, .. }, Some(replica)) => {
+                replica.elected_term = Some(term);
+                (self.departure_reporter).observe_leadership(&replica.state, term);
+            }
+            (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
+            (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
+                if let Some(leadership) = &mut replica.leadership {
+                    leadership.finish_reads(context, &replica.state, token);
+                }
+            }
+            (GroupEvent::SnapshotRequested { request }, Some(replica)) => {
+                // Every replica of a growing region takes snapshots to compact its log.
+                let allowance = (self.large_regions).update_region(region, Some(&replica.state));
+                context.replication.set_stall_allowance(allowance);
+                let snapshot = replica.state.encode_snapshot();
+                (context.replication).provide_snapshot(request, snapshot.into());
+            }
+            (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
+                replica.discard_history(context);
+                self.replicas.remove(region);
+                let allowance = self.large_regions.update_region(region, None);
+                context.replication.set_stall_allowance(allowance);
+                context.emit_event(region, HostEventKind::ReplicaRemoved);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn load_state(&mut self, context: &mut Context, region: RegionId, state: RegionState) {
+        let allowance = self.large_regions.update_region(region, Some(&state));
+        context.replication.set_stall_allowance(allowance);
+        if let Some(replica) = self.replicas.mark_dirty(region) {
+            replica.discard_history(context);
+            replica.state = state;
+            return;
+        }
+        let failures = self.recovered_failures.remove(&region).unwrap_or_default();
+        (self.replicas).insert(region, Replica::new(context, state, failures));
+        context.emit_event(region, HostEventKind::ReplicaAssigned);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        region: RegionId,
+        request: AnyRegionRequest,
+    ) -> Result<(), FatalError> {
+        // An audit reaches all regions at once. Its cut is read only after the marker is applied.
+        if !matches!(
+            request,
+            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(_))
+        ) {
+            self.apply_backlog(context, region)?;
+        }
+        match self.replicas.mark_dirty(region) {
+            Some(replica) => replica.handle_request(context, reply_to, request),
+            None => context.redirect_origin(reply_to, get_group_id(region)),
+        }
+        Ok(())
+    }
+
+    /// Passes the result of a search for accounts to the leader of `region`.
+    pub fn handle_account_response(
+        &mut self,
+        region: RegionId,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        if let Some(leadership) = self.mark_leader_dirty(region) {
+            leadership.writes.account_gate.handle_response(id, result);
+        }
+    }
+
+    /// Processes one message of the physics failure channel.
+    pub fn handle_failure_message(
+        &mut self,
+        context: &mut Context,
+        payload: &[u8],
+    ) -> Result<(), postcard::Error> {
+        let (region, history) = postcard::from_bytes(payload)?;
+        if let Some(replica) = self.replicas.get_mut(region) {
+            replica.failures.merge_history(context, region, history);
+        }
+        Ok(())
+    }
+
+    pub fn run_timers(&mut self, context: &mut Context) -> Result<(), FatalError> {
+        let now = context.now.monotonic;
+        self.replicas.expire_timers(now);
+        self.frame_clock.expire_timer(now);
+        self.detect_hung_ticks(context);
+        self.release_expired_cuts(now);
+        let mut value_count = 0;
+        while value_count < MAX_VALUE_COUNT
+            && let Some(region) = self.find_due_backlog(now.saturating_sub(MAX_BACKLOG_LATENESS))
+        {
+            value_count += self.get_state(region).map_or(0, count_values);
+            self.apply_backlog(context, region)?;
+        }
+        Ok(())
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.replicas.get_next_timeout()
+    }
+
+    /// A hung tick usually blocks the loop that ticks the node's other regions too, so the node
+    /// becomes unelectable for all of them, and replication moves their leadership.
+    fn detect_hung_ticks(&mut self, context: &mut Context) {
+        while let Some(checkout) = self.checkouts.poll_hung_tick(context) {
+            if let Some(replica) = self.find_leader(checkout) {
+                replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
+                self.replicas.mark_dirty(checkout.region);
+            }
+        }
+        self.set_condition(NodeCondition {
+            has_hung_tick: self.checkouts.has_hung_tick(),
+            ..self.condition
+        });
+    }
+
+    fn set_condition(&mut self, condition: NodeCondition) {
+        if std::mem::replace(&mut self.condition, condition) != condition {
+            self.replicas.mark_all_dirty();
+        }
+    }
+
+    fn release_expired_cuts(&mut self, now: Duration) {
+        while let Some((epoch, regions)) = self.shared.cut_retention.pop_expired_epoch(now) {
+            for region in regions {
+                let state = self.replicas.get_mut(region).map(|replica| {
+                    replica.state.release_cut_snapshots(epoch);
+                    &replica.state
+                });
+                self.shared.cut_retention.recount_region(region, state);
+            }
+        }
+    }
+
+    /// Returns the region whose backlog has been due the longest at `time`.
+    pub fn find_due_backlog(&self, time: Duration) -> Option<RegionId> {
+        self.shared.backlogs.find_due_region(time)
+    }
+
+    pub fn apply_backlog(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+    ) -> Result<(), FatalError> {
+        match self.replicas.get_mut(region) {
+            Some(replica) => replica.apply_backlog(context, &mut self.shared),
+            None => Ok(()),
+        }
+    }
+
+    /// Reports to the account registry, if that is due.
+    pub fn report_departures(&mut self, context: &mut Context) {
+        let leaders = (self.replicas.iter())
+            .filter_map(|replica| Some((&replica.state, replica.leadership.as_ref()?.term)));
+        self.departure_reporter.send_reports(context, leaders);
+    }
+
+    /// Hands `region` over to `successor`, or to any ready replica. It does nothing unless this
+    /// node leads the region and such a replica exists.
+    pub fn begin_handover(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        successor: Option<NodeId>,
+    ) {
+        let status = context.replication.get_group_status(get_group_id(region));
+        let has_successor = (status.iter().flat_map(|status| &status.ready_voters)).any(|&node| {
+            node != context.config.node_id && successor.is_none_or(|successor| successor == node)
+        });
+        if has_successor && let Some(replica) = self.replicas.mark_dirty(region) {
+            replica.request_handover(successor);
+        }
+    }
+
+    pub fn set_region_ready(&mut self, region: RegionId, is_ready: bool) {
+        if let Some(replica) = self.replicas.mark_dirty(region) {
+            replica.set_host_ready(is_ready);
+        }
+    }
+
+    pub fn begin_shutdown(&mut self) {
+        self.condition.is_shutting_down = true;
+        for region in self.get_region_ids() {
+            if let Some(replica) = self.replicas.mark_dirty(region) {
+                replica.request_handover(None);
+            }
+        }
+    }
+
+    /// Whether every handover has ended and every proposed record has committed.
+    pub fn is_drained(&self) -> bool {
+        self.iter_leaderships().all(|leadership| {
+            !leadership.handover.is_active() && leadership.commit_queue.count_records() == 0
+        })
+    }
+
+    pub fn count_leaders(&self) -> usize {
+        self.iter_leaderships().count()
+    }
+
+    fn iter_leaderships(&self) -> impl Iterator<Item = &Leadership> {
+        (self.replicas.iter()).filter_map(|replica| replica.leadership.as_deref())
+    }
+
+    pub fn get_region_ids(&self) -> Vec<RegionId> {
+        self.replicas.list_regions()
+    }
+
+    fn get_state(&self, region: RegionId) -> Option<&RegionState> {
+        Some(&self.replicas.get(region)?.state)
+    }
+
+    /// Returns the state of `region` with its backlog, or `None` if a record of that is invalid.
+    pub fn get_current_state(&self, region: RegionId) -> Option<Cow<'_, RegionState>> {
+        self.replicas.get(region)?.get_current_state()
+    }
+
+    /// Prefetches what [`handle_frame`](Self::handle_frame) needs for the first of `messages`.
+    pub fn prefetch_frame_receivers<'a>(
+        &self,
+        context: &Context,
+        messages: impl Iterator<Item = &'a [u8]>,
+    ) {
+        prefetch_links(&self.replicas, context, messages);
+    }
+
+    pub fn prefetch_regions(&self, regions: impl Iterator<Item = RegionId>) {
+        prefetch_regions(&self.replicas, regions);
+    }
+}
+
+impl LocalRegions for RegionHost {
+    fn start_world(&mut self) {
+        self.set_condition(NodeCondition {
+            is_world_running: true,
+            ..self.condition
+        });
+    }
+
+    fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId) {
+        self.begin_handover(context, region, Some(successor));
+    }
+
+    fn count_replicas(&self) -> usize {
+        self.replicas.iter().len()
+    }
+
+    fn get_status(&self, region: RegionId) -> Option<RegionStatus> {
+        let replica = self.replicas.get(region)?;
+        Some(match &replica.leadership {
+            Some(leadership) => leadership.get_status(&replica.state),
+            None => RegionStatus::from_follower(&replica.state),
+        })
+    }
+
+    fn get_epoch(&self, region: RegionId) -> u64 {
+        self.get_state(region).map_or(0, RegionState::get_epoch)
+    }
+
+    fn get_tick_latency(&self, now: Duration) -> Option<Duration> {
+        self.tick_latency.get_tail(now)
+    }
+}
