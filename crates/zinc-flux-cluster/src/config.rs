@@ -106,6 +106,9 @@ pub struct Tuning {
     /// Whether the node reports its tick latency, so that the directory moves its fast regions
     /// away when that is an outlier.
     pub avoid_slow_nodes: bool,
+    /// The most 60 Hz regions that the directory packs onto one node; 0 turns packing off. The
+    /// value of the directory's leader applies. `journal/packing.md` has the trade-off.
+    pub max_fast_region_count: u32,
     /// The longest time between a node's reports of moved accounts to the registry. A longer one
     /// saves commits, and makes lookups follow more forwarding records.
     pub location_report_interval_ms: u64,
@@ -140,6 +143,7 @@ impl Default for Tuning {
             busy_tick_count: 8,
             sync_merge_delay_us: 0,
             avoid_slow_nodes: true,
+            max_fast_region_count: 6,
             location_report_interval_ms: 20_000,
         }
     }

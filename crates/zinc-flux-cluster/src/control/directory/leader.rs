@@ -53,7 +53,7 @@ impl DirectoryLeader {
         Self {
             observations: Observations::default(),
             audits: AuditCoordinator::new(context),
-            scheduler: Scheduler::new(now),
+            scheduler: Scheduler::new(now, context.config.tuning.max_fast_region_count),
             start_time: now,
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,

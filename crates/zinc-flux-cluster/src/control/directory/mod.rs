@@ -6,6 +6,7 @@
 
 mod audit;
 mod leader;
+mod region_meter;
 mod scheduler;
 mod service;
 mod shards;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::region_meter::RegionMeter;
 use super::shards::plan_shard_moves;
 use super::slow_nodes::SlowNodes;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
@@ -20,8 +21,6 @@ use crate::request::compute_backoff;
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after a placement change during which balancing leaves the region alone.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
-/// The weight of the latest report in a region's smoothed tick load.
-const LOAD_SMOOTHING_FACTOR: f64 = 0.2;
 /// The time for which a region stays with the leader that a failover gave it.
 const FAILBACK_DELAY: Duration = Duration::from_secs(5);
 /// The time for which balancing moves no region after the cut of an export or a backup.
@@ -45,21 +44,23 @@ pub(super) struct Scheduler {
     balancing_resume_time: Duration,
     live_node_count: usize,
     catch_up_end_time: Duration,
-    tick_loads: Vec<f64>,
+    max_fast_region_count: u32,
+    meters: Vec<RegionMeter>,
     change_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
     slow_nodes: SlowNodes,
 }
 
 impl Scheduler {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(now: Duration, max_fast_region_count: u32) -> Self {
         Self {
             observation_start_time: now,
             previous_round_time: now,
             balancing_resume_time: now,
             live_node_count: usize::MAX,
             catch_up_end_time: now,
-            tick_loads: Vec::new(),
+            max_fast_region_count,
+            meters: Vec::new(),
             change_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
             slow_nodes: SlowNodes::new(),
@@ -112,7 +113,7 @@ impl Scheduler {
             self.catch_up_end_time = now + CATCH_UP_PAUSE;
         }
         let region_loads = self.update_region_loads(view, observations);
-        let mut planner = Planner::new(view, &region_loads, |node| {
+        let mut planner = Planner::new(view, &region_loads, self.max_fast_region_count, |node| {
             self.get_availability(view, observations, node)
         });
         planner.plan_repairs(find_repairing_leader(
@@ -130,6 +131,7 @@ impl Scheduler {
                 .saturating_sub(view.iter_groups().filter(is_moving).count());
             let move_count =
                 (self.slow_nodes).plan_moves(view, observations, &mut planner, max_move_count);
+            planner.plan_packing();
             planner.plan_moves(max_move_count - move_count);
         }
         let mut changes = planner.into_changes();
@@ -147,13 +149,13 @@ impl Scheduler {
         view: &ClusterView,
         observations: &Observations,
     ) -> Vec<RegionLoad> {
-        self.tick_loads.resize(view.regions.len(), 0.0);
-        let regions = (0..)
-            .map(GroupId)
-            .zip(&view.regions)
-            .zip(&mut self.tick_loads);
-        let loads = regions.map(|((group, region), tick_load)| {
-            *tick_load += (observations.get_tick_load(group) - *tick_load) * LOAD_SMOOTHING_FACTOR;
+        self.meters
+            .resize(view.regions.len(), RegionMeter::default());
+        let regions = (0..).map(GroupId).zip(&view.regions).zip(&mut self.meters);
+        let loads = regions.map(|((group, region), meter)| {
+            if let Some(status) = observations.get_region_status(group) {
+                meter.record_status(observations.now, status);
+            }
             let is_movable = !region.is_pinned
                 && !self.change_times.contains_key(&group)
                 && observations.is_settled_on(group, &region.nodes)
@@ -163,7 +165,9 @@ impl Scheduler {
                     .all(|&node| observations.is_healthy(group, node));
             RegionLoad {
                 leader: find_repairing_leader(view, observations, group),
-                tick_load: *tick_load,
+                tick_load: meter.tick_load,
+                demand: meter.demand,
+                is_measured: meter.is_measured(),
                 is_movable,
             }
         });

@@ -28,7 +28,7 @@ impl Metric {
     fn measure_node(self, load: &NodeLoad) -> f64 {
         match self {
             Self::TickLoad => load.tick_load,
-            Self::LeaderCount => load.leader_count as f64,
+            Self::LeaderCount => load.led_regions.len() as f64,
         }
     }
 
@@ -85,12 +85,16 @@ impl Planner<'_> {
             let nodes = self.get_region_nodes(region_index);
             let source = &self.nodes[&nodes[0]];
             let source_load = metric.measure_node(source);
-            if !is_improvement(source_load, min_load) {
+            // Packing raises leader counts on purpose, and itself moves the regions that fit a node.
+            let is_packed = matches!(metric, Metric::LeaderCount)
+                && self.capacity.is_some_and(|capacity| {
+                    !source.demand.overflows(capacity) || region.demand.fits(capacity)
+                });
+            if is_packed || !is_improvement(source_load, min_load) {
                 continue;
             }
-            let neighbors = self.view.regions[region_index].neighbors.iter();
-            let neighbor_leaders =
-                neighbors.map(|neighbor| self.get_region_nodes(neighbor.0 as usize)[0]);
+            let neighbor_leaders = (self.list_neighbors(region_index))
+                .map(|neighbor| self.get_region_nodes(neighbor)[0]);
             let count_neighbors = |node| {
                 neighbor_leaders
                     .clone()
@@ -106,7 +110,7 @@ impl Planner<'_> {
                 let half_gap = (source.tick_load - target.tick_load) / 2.0;
                 let is_useful = match metric {
                     Metric::TickLoad => {
-                        let mean_region_load = source.tick_load / source.leader_count as f64;
+                        let mean_region_load = source.tick_load / source.led_regions.len() as f64;
                         (mean_region_load / 2.0..=half_gap).contains(&region.tick_load)
                     }
                     // The move must not make its target a source for the other metric.

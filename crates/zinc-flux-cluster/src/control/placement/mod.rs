@@ -5,13 +5,17 @@
 //! heartbeats and syncs per partner and not per region.
 
 mod balance;
+mod demand;
 mod evacuation;
 mod initial;
+mod packing;
 mod planner;
 #[cfg(test)]
 mod tests;
+mod tiling;
 mod topology;
 
+pub(super) use demand::Demand;
 pub(super) use initial::{choose_directory_nodes, form_replica_sets};
 pub(super) use planner::{Availability, Planner, RegionLoad};
 pub(super) use topology::Topology;

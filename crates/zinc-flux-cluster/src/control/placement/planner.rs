@@ -1,9 +1,10 @@
 //! A working copy of the placement, and the replacement of dead or draining replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::demand::{Demand, MIN_LEADER_COUNT};
 use super::{REPLICA_COUNT, Topology, is_same_node_set, rotate_to_leader};
 use crate::message::{ClusterView, ReplicaNodes};
 
@@ -27,6 +28,9 @@ pub(in crate::control) struct RegionLoad {
     pub tick_load: f64,
     /// Whether balancing may move the region now.
     pub is_movable: bool,
+    pub demand: Demand,
+    /// Whether `demand` includes the measured cost of a tick.
+    pub is_measured: bool,
 }
 
 pub(super) struct NodeLoad {
@@ -34,7 +38,9 @@ pub(super) struct NodeLoad {
     /// Whether the node has recently delayed its ticks much more than the others.
     pub is_slow: bool,
     pub tick_load: f64,
-    pub leader_count: usize,
+    pub led_regions: BTreeSet<usize>,
+    /// The sum over `led_regions`.
+    pub demand: Demand,
     pub replica_count: usize,
 }
 
@@ -45,6 +51,8 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
     pub(super) region_loads: &'a [RegionLoad],
     pub(super) changes: BTreeMap<GroupId, ReplicaNodes>,
+    /// What packing may give one node, or `None` if it is off.
+    pub(super) capacity: Option<Demand>,
     /// The completion of each sorted partial set, so that its regions stay in one replica set.
     completed_sets: BTreeMap<ReplicaNodes, ReplicaNodes>,
 }
@@ -54,6 +62,7 @@ impl<'a> Planner<'a> {
     pub fn new(
         view: &'a ClusterView,
         region_loads: &'a [RegionLoad],
+        max_fast_region_count: u32,
         get_availability: impl Fn(NodeId) -> Availability,
     ) -> Self {
         let nodes = view.members.keys().map(|&node| {
@@ -64,12 +73,17 @@ impl<'a> Planner<'a> {
                     availability,
                     is_slow: false,
                     tick_load: 0.0,
-                    leader_count: 0,
+                    led_regions: BTreeSet::new(),
+                    demand: Demand::default(),
                     replica_count: 0,
                 },
             )
         });
+        let packs_regions =
+            max_fast_region_count > 0 && view.iter_members().count() > MIN_LEADER_COUNT;
         let mut planner = Self {
+            capacity: packs_regions
+                .then(|| Demand::for_node(max_fast_region_count, view.regions.len())),
             view,
             topology: Topology::new(&view.members),
             nodes: nodes.collect(),
@@ -77,8 +91,8 @@ impl<'a> Planner<'a> {
             changes: BTreeMap::new(),
             completed_sets: BTreeMap::new(),
         };
-        for (region, load) in view.regions.iter().zip(region_loads) {
-            planner.adjust_loads(&region.nodes, load.tick_load, 1);
+        for (region_index, region) in view.regions.iter().enumerate() {
+            planner.adjust_loads(&region.nodes, region_index, 1);
         }
         planner
     }
@@ -123,7 +137,7 @@ impl<'a> Planner<'a> {
                 !self.is_eligible(node),
                 node != nodes[0],
                 node != leader,
-                load.leader_count,
+                load.led_regions.len(),
             )
         })?;
         Some(rotate_to_leader(&new_nodes, *new_leader))
@@ -166,26 +180,43 @@ impl<'a> Planner<'a> {
             .unwrap_or(&self.view.regions[region_index].nodes)
     }
 
+    pub(super) fn list_neighbors(
+        &self,
+        region_index: usize,
+    ) -> impl Iterator<Item = usize> + Clone {
+        let neighbors = self.view.regions[region_index].neighbors.iter();
+        neighbors.map(|neighbor| neighbor.0 as usize)
+    }
+
     pub(super) fn set_nodes(&mut self, group: GroupId, nodes: ReplicaNodes) {
-        if let Some(load) = self.region_loads.get(group.0 as usize) {
-            let previous_nodes = self.get_region_nodes(group.0 as usize).clone();
-            self.adjust_loads(&previous_nodes, load.tick_load, -1);
-            self.adjust_loads(&nodes, load.tick_load, 1);
+        let region_index = group.0 as usize;
+        if region_index < self.region_loads.len() {
+            let previous_nodes = self.get_region_nodes(region_index).clone();
+            self.adjust_loads(&previous_nodes, region_index, -1);
+            self.adjust_loads(&nodes, region_index, 1);
         }
         self.changes.insert(group, nodes);
     }
 
     /// Adds (`sign` 1) or subtracts (`sign` -1) one region's load.
-    fn adjust_loads(&mut self, nodes: &[NodeId], tick_load: f64, sign: i8) {
+    fn adjust_loads(&mut self, nodes: &[NodeId], region_index: usize, sign: i8) {
+        let region = &self.region_loads[region_index];
         for (index, node) in nodes.iter().enumerate() {
             let load = self
                 .nodes
                 .get_mut(node)
                 .expect("placements name only members");
             load.replica_count = load.replica_count.saturating_add_signed(sign.into());
-            if index == 0 {
-                load.leader_count = load.leader_count.saturating_add_signed(sign.into());
-                load.tick_load += tick_load * f64::from(sign);
+            if index > 0 {
+                continue;
+            }
+            load.tick_load += region.tick_load * f64::from(sign);
+            if sign > 0 {
+                load.led_regions.insert(region_index);
+                load.demand = load.demand + region.demand;
+            } else {
+                load.led_regions.remove(&region_index);
+                load.demand = load.demand - region.demand;
             }
         }
     }

@@ -1,4 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::GroupId;
@@ -6,10 +7,18 @@ use zinc_flux_replication::GroupId;
 use super::*;
 use crate::message::{ClusterView, Member, MemberState, NodeDescriptor, RegionPlacement};
 
+mod packing;
+
+const FAST_PERIOD: Duration = Duration::from_nanos(16_666_667);
+
 /// A ring of regions, placed in consecutive blocks.
 struct Scenario {
     view: ClusterView,
     tick_loads: Vec<f64>,
+    /// The tick period of each region.
+    periods: Vec<Duration>,
+    max_fast_region_count: u32,
+    state_bytes: u64,
     dead_nodes: Vec<NodeId>,
 }
 
@@ -23,6 +32,9 @@ impl Scenario {
         let mut scenario = Self {
             view: ClusterView::default(),
             tick_loads: vec![0.001; region_count as usize],
+            periods: vec![FAST_PERIOD; region_count as usize],
+            max_fast_region_count: 0,
+            state_bytes: 200_000,
             dead_nodes: Vec::new(),
         };
         for node in 0..node_count {
@@ -63,22 +75,34 @@ impl Scenario {
 
     /// Plans and applies one round, and returns the number of changed groups.
     fn run_round(&mut self) -> usize {
-        let loads: Vec<_> = (self.view.regions.iter().zip(&self.tick_loads))
-            .map(|(region, &tick_load)| {
-                let live_nodes: Vec<_> = region
-                    .nodes
-                    .iter()
-                    .filter(|node| !self.dead_nodes.contains(node))
-                    .collect();
-                let leader = (live_nodes.len() >= 2).then(|| *live_nodes[0]);
-                RegionLoad {
-                    leader,
+        let loads: Vec<_> = (self
+            .view
+            .regions
+            .iter()
+            .zip(&self.tick_loads)
+            .zip(&self.periods))
+        .map(|((region, &tick_load), &period)| {
+            let live_nodes: Vec<_> = region
+                .nodes
+                .iter()
+                .filter(|node| !self.dead_nodes.contains(node))
+                .collect();
+            let leader = (live_nodes.len() >= 2).then(|| *live_nodes[0]);
+            RegionLoad {
+                leader,
+                tick_load,
+                is_movable: live_nodes.len() == REPLICA_COUNT && !region.is_pinned,
+                demand: Demand::for_region(
+                    period,
+                    period.mul_f64(tick_load),
                     tick_load,
-                    is_movable: live_nodes.len() == REPLICA_COUNT,
-                }
-            })
-            .collect();
-        let mut planner = Planner::new(&self.view, &loads, |node| {
+                    self.state_bytes,
+                ),
+                is_measured: true,
+            }
+        })
+        .collect();
+        let mut planner = Planner::new(&self.view, &loads, self.max_fast_region_count, |node| {
             if self.dead_nodes.contains(&node) {
                 Availability::Evacuating
             } else {
@@ -86,6 +110,7 @@ impl Scenario {
             }
         });
         planner.plan_repairs(Some(self.view.directory_nodes[1]));
+        planner.plan_packing();
         planner.plan_moves(4);
         let changes = planner.into_changes();
         for (group, nodes) in changes.iter().cloned() {

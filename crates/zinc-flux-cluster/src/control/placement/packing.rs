@@ -1,0 +1,238 @@
+//! Packs light regions onto few replica sets, because a node pays for each frame in which it wakes
+//! and syncs, and little more for each further region in that frame.
+//!
+//! Invariant: a plan either relieves a node that overflows, or empties replica sets and leaves
+//! spare capacity in the others. No plan can therefore undo another.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::REPLICA_COUNT;
+use super::demand::Demand;
+use super::planner::Planner;
+use super::tiling::Tiling;
+use crate::message::ReplicaNodes;
+
+/// Sets are emptied only if the others could take this multiple of the demand.
+const SPARE_CAPACITY_FACTOR: f64 = 1.1;
+/// Sets are emptied only once this share of their regions is measured and may move.
+const MIN_MOVABLE_FRACTION: f64 = 0.9;
+
+/// The regions of each replica set, by its sorted nodes.
+type RegionsBySet = BTreeMap<ReplicaNodes, Vec<usize>>;
+
+impl Planner<'_> {
+    /// Plans the moves that pack regions, fast ones first. Slow ones then join the sets of fast
+    /// ones, where their ticks need no wake-up of their own.
+    pub fn plan_packing(&mut self) {
+        let Some(capacity) = self.capacity else {
+            return;
+        };
+        self.relieve_nodes(capacity);
+        self.empty_sets(capacity, true);
+        self.empty_sets(capacity, false);
+    }
+
+    fn is_packable(&self, capacity: Demand, region: usize) -> bool {
+        let load = &self.region_loads[region];
+        self.is_movable(GroupId(region as u32)) && load.is_measured && load.demand.fits(capacity)
+    }
+
+    fn is_fast(&self, region: usize) -> bool {
+        self.region_loads[region].demand.is_fast()
+    }
+
+    fn group_by_set(&self, is_included: impl Fn(usize) -> bool) -> RegionsBySet {
+        let mut sets = RegionsBySet::new();
+        for region in (0..self.region_loads.len()).filter(|&region| is_included(region)) {
+            let mut nodes = self.get_region_nodes(region).clone();
+            nodes.sort_unstable();
+            sets.entry(nodes).or_default().push(region);
+        }
+        sets
+    }
+
+    /// Returns `set_count` disjoint, healthy sets. It prefers those with fast regions, then those
+    /// on machines that no chosen set uses, and then the fullest.
+    fn choose_sets(
+        &self,
+        sets: &RegionsBySet,
+        set_count: usize,
+        keeps_fast_sets: bool,
+    ) -> Vec<ReplicaNodes> {
+        let is_healthy = |set: &ReplicaNodes| {
+            set.len() == REPLICA_COUNT && set.iter().all(|&node| self.can_lead(node))
+        };
+        // Each candidate has the number of chosen nodes on its machines.
+        let mut candidates: Vec<_> = (sets.iter().filter(|(set, _)| is_healthy(set)))
+            .map(|(set, regions)| {
+                let is_kept = keeps_fast_sets && regions.iter().any(|&region| self.is_fast(region));
+                (Reverse(is_kept), 0, Reverse(regions.len()), set)
+            })
+            .collect();
+        let mut chosen_sets = Vec::new();
+        while let Some(&(Reverse(is_kept), .., chosen_set)) = candidates.iter().min()
+            && (chosen_sets.len() < set_count || is_kept)
+        {
+            candidates.retain_mut(|(_, shared_count, _, set)| {
+                let shares_machine =
+                    |node: &&NodeId| self.topology.shares_machine(**node, chosen_set);
+                *shared_count += set.iter().filter(shares_machine).count();
+                !set.iter().any(|node| chosen_set.contains(node))
+            });
+            chosen_sets.push(chosen_set.clone());
+        }
+        chosen_sets
+    }
+
+    /// Moves the fast regions, or else the slow ones, out of the sets that their demand does not need.
+    fn empty_sets(&mut self, capacity: Demand, moves_fast_regions: bool) {
+        let is_counted = |region| !moves_fast_regions || self.is_fast(region);
+        let sets = self.group_by_set(is_counted);
+        let regions = || sets.values().flatten().copied();
+        let demand = regions().fold(Demand::default(), |sum, region| {
+            sum + self.region_loads[region].demand
+        });
+        let required_count = demand.count_nodes(capacity) / REPLICA_COUNT as f64;
+        let spare_count = (required_count * SPARE_CAPACITY_FACTOR).ceil() as usize;
+        if sets.len() <= spare_count {
+            return;
+        }
+        let is_selected = |region: &usize| {
+            self.is_fast(*region) == moves_fast_regions && !self.view.regions[*region].is_pinned
+        };
+        let mut unassigned: BTreeSet<_> = regions().filter(is_selected).collect();
+        let selected_count = unassigned.len();
+        unassigned.retain(|&region| self.is_packable(capacity, region));
+        if (unassigned.len() as f64) < selected_count as f64 * MIN_MOVABLE_FRACTION {
+            return;
+        }
+        // If most regions move anyway, new tiles for all of them have fewer remote borders.
+        let retiles_all = sets.len() >= 2 * spare_count;
+        let kept_count = if retiles_all {
+            required_count.ceil() as usize
+        } else {
+            spare_count
+        };
+        let kept_sets = self.choose_sets(&sets, kept_count, !moves_fast_regions);
+        if !retiles_all {
+            for region in kept_sets.iter().flat_map(|set| &sets[set]) {
+                unassigned.remove(region);
+            }
+        }
+        let moving_regions = unassigned.clone();
+        let mut tiling = Tiling::new(self, capacity, unassigned);
+        kept_sets.iter().for_each(|set| tiling.add_set(set));
+        tiling.fill_tiles();
+        // Regions seldom fill a node exactly, so further sets may have to stay.
+        for set in self.choose_sets(&sets, sets.len(), !moves_fast_regions) {
+            if retiles_all
+                && !tiling.unassigned.is_empty()
+                && !set.iter().any(|&node| tiling.has_node(node))
+            {
+                tiling.add_set(&set);
+                tiling.fill_tiles();
+            }
+        }
+        let is_moved =
+            |region: &usize| moving_regions.contains(region) && !tiling.unassigned.contains(region);
+        let mut remaining_sets: BTreeSet<_> = (sets.iter())
+            .filter(|(_, regions)| !regions.iter().all(is_moved))
+            .map(|(set, _)| set.clone())
+            .collect();
+        remaining_sets.extend(tiling.assignments.iter().map(|(_, nodes)| {
+            let mut set = nodes.clone();
+            set.sort_unstable();
+            set
+        }));
+        if remaining_sets.len() < sets.len() {
+            self.apply_assignments(tiling.assignments);
+        }
+    }
+
+    /// Moves the outermost regions of each node that overflows, to idle nodes if no other has room.
+    fn relieve_nodes(&mut self, capacity: Demand) {
+        let mut unassigned = BTreeSet::new();
+        for load in self.nodes.values() {
+            let mut demand = load.demand;
+            while demand.overflows(capacity) {
+                let needs_fast_region =
+                    demand.fast_region_count > capacity.fast_region_count + 0.01;
+                let is_kept = |region: &usize| {
+                    load.led_regions.contains(region) && !unassigned.contains(region)
+                };
+                let candidates = (load.led_regions.iter().copied())
+                    .filter(|region| is_kept(region) && self.is_packable(capacity, *region));
+                let Some(region) = candidates.min_by_key(|&region| {
+                    let neighbor_count = self.list_neighbors(region).filter(is_kept).count();
+                    (self.is_fast(region) != needs_fast_region, neighbor_count)
+                }) else {
+                    break;
+                };
+                if needs_fast_region && !self.is_fast(region) {
+                    break;
+                }
+                demand = demand - self.region_loads[region].demand;
+                unassigned.insert(region);
+            }
+        }
+        if unassigned.is_empty() {
+            return;
+        }
+        let mut tiling = Tiling::new(self, capacity, unassigned);
+        // Sets with fast regions are offered first, because a region costs least there.
+        for sets in [
+            self.group_by_set(|region| self.is_fast(region)),
+            self.group_by_set(|_| true),
+        ] {
+            for set in self.choose_sets(&sets, sets.len(), true) {
+                if !set.iter().any(|&node| tiling.has_node(node)) {
+                    tiling.add_set(&set);
+                }
+            }
+            tiling.fill_tiles();
+        }
+        while !tiling.unassigned.is_empty() {
+            let idle_nodes = (self.nodes.iter()).filter(|&(&node, load)| {
+                load.replica_count == 0 && self.can_lead(node) && !tiling.has_node(node)
+            });
+            let set = self.form_idle_set(idle_nodes.map(|(&node, _)| node).collect());
+            if set.len() < REPLICA_COUNT {
+                break;
+            }
+            tiling.add_set(&set);
+            tiling.fill_tiles();
+        }
+        self.apply_assignments(tiling.assignments);
+    }
+
+    /// Returns up to three of `nodes` in distinct failure domains, on the least loaded machines.
+    fn form_idle_set(&self, mut nodes: Vec<NodeId>) -> ReplicaNodes {
+        let mut replica_counts = vec![0; self.topology.get_index_limit()];
+        for (&node, load) in &self.nodes {
+            replica_counts[self.topology.get_domain(node).machine_index] += load.replica_count;
+        }
+        nodes.sort_by_key(|&node| replica_counts[self.topology.get_domain(node).machine_index]);
+        let mut set = ReplicaNodes::new();
+        for &node in &nodes {
+            if set.len() < REPLICA_COUNT
+                && !self.topology.shares_rack(node, &set)
+                && !self.topology.shares_machine(node, &set)
+            {
+                set.push(node);
+            }
+        }
+        self.topology.extend_set(set, &nodes)
+    }
+
+    fn apply_assignments(&mut self, assignments: Vec<(usize, ReplicaNodes)>) {
+        for (region, nodes) in assignments {
+            let current_nodes = self.get_region_nodes(region);
+            if nodes[0] != current_nodes[0] || !super::is_same_node_set(&nodes, current_nodes) {
+                self.set_nodes(GroupId(region as u32), nodes);
+            }
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Packing on a hexagonal torus of 600 regions, with clusters of fast ones.
+
+use zinc_flux_ledger::world::{CellLayout, GridLayout, WorldDefinition};
+use zinc_flux_ledger::{QuantityDefinition, TickRate};
+
+use super::*;
+
+const GRID: GridLayout = GridLayout {
+    topology: zinc_flux_ledger::world::Topology::HexagonalTorus,
+    column_count: 30,
+    row_count: 20,
+    cells: CellLayout::Uniform {
+        cell_count: 64,
+        cells_per_border: 2,
+    },
+};
+const LIGHT_TICK_COST_S: f64 = 0.000_1;
+
+impl Scenario {
+    fn for_torus(node_count: u32, nodes_per_machine: u32) -> Self {
+        let mut scenario = Self::new(node_count, nodes_per_machine, nodes_per_machine, 600);
+        let (quantities, tick_rate) =
+            (vec![QuantityDefinition::new("ore")], TickRate::from_hz(1.0));
+        let world = WorldDefinition::generate("torus", quantities, &GRID, tick_rate.unwrap());
+        for (region, neighbors) in
+            (scenario.view.regions.iter_mut()).zip(world.unwrap().get_neighbor_lists())
+        {
+            region.neighbors = neighbors.into();
+        }
+        scenario.max_fast_region_count = 6;
+        scenario.set_fast_clusters(0, LIGHT_TICK_COST_S);
+        scenario
+    }
+
+    /// Makes 117 regions fast, in three clusters that are `column_offset` columns to the east.
+    fn set_fast_clusters(&mut self, column_offset: u32, fast_tick_cost_s: f64) {
+        for region in 0..600 {
+            let is_fast = [([7, 6], 4), ([21, 11], 3), ([13, 16], 2)].iter().any(
+                |&([column, row], radius)| {
+                    let center = GRID.get_region_id([column + column_offset, row]);
+                    GRID.get_distance(center, RegionId(region as u32)) <= radius
+                },
+            );
+            (self.periods[region], self.tick_loads[region]) = match is_fast {
+                true => (FAST_PERIOD, fast_tick_cost_s * 60.0),
+                false => (Duration::from_secs(1), LIGHT_TICK_COST_S),
+            };
+        }
+    }
+
+    /// Returns the number of regions that each leader leads, of the fast ones or of all.
+    fn count_led_regions(&self, is_fast_only: bool) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::new();
+        for (region, &period) in self.view.regions.iter().zip(&self.periods) {
+            if !is_fast_only || period == FAST_PERIOD {
+                *counts.entry(region.nodes[0]).or_default() += 1;
+            }
+        }
+        counts
+    }
+
+    #[track_caller]
+    fn assert_within_capacity(&self) {
+        let [fast_counts, counts] =
+            [true, false].map(|is_fast_only| self.count_led_regions(is_fast_only));
+        let max_fast_count = self.max_fast_region_count as usize;
+        assert!(
+            fast_counts.values().all(|&count| count <= max_fast_count),
+            "{fast_counts:?}"
+        );
+        assert!(counts.values().all(|&count| count <= 48), "{counts:?}");
+    }
+
+    /// Returns the share of the borders between fast regions that lie inside one node.
+    fn compute_local_border_fraction(&self) -> f64 {
+        let (regions, is_fast) = (&self.view.regions, |index: &usize| {
+            self.periods[*index] == FAST_PERIOD
+        });
+        let borders: Vec<bool> = (0..regions.len())
+            .filter(is_fast)
+            .flat_map(|index| {
+                let neighbors = regions[index]
+                    .neighbors
+                    .iter()
+                    .map(|id| id.0 as usize)
+                    .filter(is_fast);
+                neighbors.map(move |neighbor| regions[neighbor].nodes[0] == regions[index].nodes[0])
+            })
+            .collect();
+        borders.iter().filter(|&&is_local| is_local).count() as f64 / borders.len() as f64
+    }
+}
+
+#[test]
+fn packs_a_light_world_into_compact_tiles_in_one_round() {
+    let mut scenario = Scenario::for_torus(200, 1);
+    assert!(scenario.run_round() > 0);
+    assert_eq!(scenario.run_round(), 0);
+    scenario.assert_within_capacity();
+    assert_eq!(scenario.count_led_regions(true).len(), 20);
+    assert_eq!(scenario.count_replica_sets(), 7);
+    // Perfect tiles of six keep 9 of each 18 borders, and more at a cluster's edge.
+    let fraction = scenario.compute_local_border_fraction();
+    assert!(fraction > 0.5, "fraction is {fraction}");
+}
+
+#[test]
+fn gives_each_packed_node_its_own_machine() {
+    let mut scenario = Scenario::for_torus(200, 8);
+    scenario.run_until_stable();
+    let leaders = scenario.count_led_regions(false);
+    let machine_count =
+        Topology::new(&scenario.view.members).count_machines(leaders.keys().copied());
+    assert_eq!(machine_count, leaders.len());
+}
+
+#[test]
+fn leaves_small_clusters_large_regions_and_pins_alone() {
+    assert_eq!(Scenario::for_torus(15, 1).run_round(), 0);
+    let mut scenario = Scenario::for_torus(200, 1);
+    scenario.state_bytes = 10 << 20;
+    assert_eq!(scenario.run_round(), 0);
+
+    let mut scenario = Scenario::for_torus(200, 1);
+    scenario.view.regions[599].is_pinned = true;
+    let pinned_nodes = scenario.view.regions[599].nodes.clone();
+    scenario.run_until_stable();
+    assert_eq!(scenario.view.regions[599].nodes, pinned_nodes);
+    assert!(scenario.count_replica_sets() <= 8);
+}
+
+#[test]
+fn spreads_regions_when_physics_becomes_heavy_and_packs_them_again() {
+    let mut scenario = Scenario::for_torus(200, 1);
+    scenario.run_until_stable();
+    scenario.set_fast_clusters(0, 0.002);
+    scenario.run_until_stable();
+    assert!(
+        scenario.get_max_tick_load() < 0.26,
+        "{}",
+        scenario.get_max_tick_load()
+    );
+    scenario.set_fast_clusters(0, LIGHT_TICK_COST_S);
+    scenario.run_until_stable();
+    scenario.assert_within_capacity();
+    assert!(
+        scenario.count_replica_sets() <= 8,
+        "{}",
+        scenario.count_replica_sets()
+    );
+}
+
+#[test]
+fn follows_moving_clusters_with_few_moves() {
+    let mut scenario = Scenario::for_torus(200, 1);
+    scenario.run_until_stable();
+    for column_offset in 1..=30 {
+        scenario.set_fast_clusters(column_offset, LIGHT_TICK_COST_S);
+        let move_count: usize = (0..5).map(|_| scenario.run_round()).sum();
+        assert_eq!(scenario.run_round(), 0, "column_offset {column_offset}");
+        // Each step makes 21 regions fast.
+        assert!(
+            move_count <= 63,
+            "column_offset {column_offset}: {move_count} moves"
+        );
+        scenario.assert_within_capacity();
+        assert!(
+            scenario.count_replica_sets() <= 9,
+            "{}",
+            scenario.count_replica_sets()
+        );
+    }
+}
+
+#[test]
+fn returns_to_capacity_after_the_loss_of_a_packed_node() {
+    let mut scenario = Scenario::for_torus(200, 1);
+    scenario.run_until_stable();
+    for _ in 0..10 {
+        let node = *scenario.count_led_regions(true).keys().next().unwrap();
+        scenario.dead_nodes.push(node);
+        scenario.run_until_stable();
+        scenario.assert_within_capacity();
+        assert!(
+            scenario.count_replica_sets() <= 8,
+            "{}",
+            scenario.count_replica_sets()
+        );
+    }
+}
+
+#[test]
+fn settles_under_uneven_and_noisy_loads() {
+    for seed in 0..20 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut scenario = Scenario::for_torus(random.u32(20..200), 1);
+        let scale = random.f64() * 40.0;
+        let true_loads: Vec<f64> = (scenario.tick_loads.iter())
+            .map(|load| load * (1.0 + scale * random.f64().powi(4)))
+            .collect();
+        let move_counts: Vec<_> = (0..80)
+            .map(|_| {
+                scenario.tick_loads = true_loads
+                    .iter()
+                    .map(|load| load * (0.95 + random.f64() / 10.0))
+                    .collect();
+                scenario.run_round()
+            })
+            .collect();
+        let late_move_count: usize = move_counts[40..].iter().sum();
+        assert!(late_move_count <= 10, "seed {seed}: {move_counts:?}");
+    }
+}

@@ -1,0 +1,34 @@
+# Packing
+
+## Problem
+
+Three nodes carried Zirconia's border traffic on 0.7 cores, and 200 nodes needed 6 to 12. Balancing by region count gave
+every node three regions, so 120 fast regions woke over 60 nodes in every frame, and each of them synced for one to three records.
+
+## Design
+
+`control/placement/packing.rs` gives each node a capacity in five resources, and has two kinds of plan. One relieves a node that
+overflows. The other empties replica sets, but only if the rest could take 1.1 times the demand. Neither can undo the other.
+
+- The unit is the replica set, not the node. A follower of a fast region wakes and syncs in every frame too, so emptying single
+  nodes saves little.
+- Slow regions join the sets of fast ones, where their records share a sync.
+- If at least half of the sets go, all regions are tiled again. Over half of the fast borders then lie inside one node. Clusters that
+  move across the map erode that to 36-47%, for 6-26 moves per step of 21 regions.
+
+## Measurements
+
+`zirconia.toml`, 35 s of warm-up and 15 s of load, on one contended 32-vCPU host, one run each. The second build also has
+overdrawn cells and the quiet failure detector.
+
+| Build | Cores | Syncs/s | Messages/s | Border p99, ms | Largest node, MiB |
+|---|---|---|---|---|---|
+| `256d7e3` | 11.65 | 9,628 | 31,857 | 37.5 | 78 |
+| Six fast regions per node | 6.12 | 3,575 | 11,904 | 26.7 | 134 |
+
+## What failed
+
+- One limit of 32 for all regions of a node. Slow regions filled it, so a region that became fast found no room, opened a new
+  replica set, and caused another to be emptied: 111 moves for one step of a cluster.
+- Separate limits, but a node had to be within all of them to take a region. A region that slowed down blocked its node for fast
+  ones: 118 moves. A node now needs room only in the resources that the region takes.
