@@ -8,6 +8,8 @@ use zinc_flux::Tuning;
 use zinc_flux_workload::file::apply_override;
 use zinc_flux_workload::{Plan, Workload};
 
+const STEADY_STATE_OVERRIDES: [&str; 2] = ["run.warmup_s=120", "run.duration_s=60"];
+
 /// Runs Zinc Flux workloads with fault injection and checks every answer.
 #[derive(Parser)]
 #[command(
@@ -43,7 +45,10 @@ pub struct WorkloadArguments {
     pub report: Option<PathBuf>,
     /// Override a key of the workload, such as deployment.node_count=12.
     #[arg(long = "set", value_name = "KEY=VALUE")]
-    pub overrides: Vec<String>,
+    overrides: Vec<String>,
+    /// Measure 60 s after a warm-up of 120 s, in which logs fill and border cells drain.
+    #[arg(long)]
+    pub steady_state: bool,
     /// Override a key of the nodes' tuning table, such as delta_frames=false.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tuning: Vec<String>,
@@ -117,6 +122,17 @@ pub fn parse_tuning(overrides: &[String]) -> anyhow::Result<Tuning> {
     document
         .try_into()
         .with_context(|| format!("invalid --tuning {overrides:?}"))
+}
+
+impl WorkloadArguments {
+    /// Returns the overrides of `--steady-state`, followed by those of `--set`.
+    pub fn list_overrides(&self) -> Vec<String> {
+        let presets = STEADY_STATE_OVERRIDES.iter().filter(|_| self.steady_state);
+        (presets
+            .map(ToString::to_string)
+            .chain(self.overrides.iter().cloned()))
+        .collect()
+    }
 }
 
 impl RunArguments {

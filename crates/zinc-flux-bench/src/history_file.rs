@@ -4,50 +4,88 @@
 //! overwritten.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, JoinHandle};
 
 use anyhow::Context;
-use zinc_flux_workload::{History, Observation, Plan};
+use zinc_flux::RegionId;
+use zinc_flux_workload::{Observation, Plan, Report, ReportBuilder};
 
 use crate::arguments::load_plan;
 
 const WORKLOAD_FILE: &str = "workload.toml";
 const OBSERVATIONS_FILE: &str = "observations.jsonl";
+/// Recording blocks while this many batches wait for the checker.
+const MAX_QUEUED_BATCH_COUNT: usize = 1024;
 
-/// Collects observations in memory and, optionally, in a history directory.
+/// Checks observations and optionally saves them, on a thread that cannot delay a fault's injection.
 pub struct Recorder {
-    pub history: History,
-    writer: Option<BufWriter<File>>,
+    /// `None` once the report is built.
+    worker: Option<(SyncSender<Vec<Observation>>, JoinHandle<Report>)>,
+    report: Report,
 }
 
 impl Recorder {
-    pub fn create(plan: &Plan, directory: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn create(plan: Arc<Plan>, directory: Option<&Path>) -> anyhow::Result<Self> {
         let writer = directory.map(|directory| {
-            create_files(plan, directory)
+            create_files(&plan, directory)
                 .with_context(|| format!("cannot create a history in {}", directory.display()))
         });
+        let mut writer = writer.transpose()?;
+        let (sender, batches) = mpsc::sync_channel::<Vec<_>>(MAX_QUEUED_BATCH_COUNT);
+        let thread = thread::Builder::new()
+            .name("checker".into())
+            .spawn(move || {
+                let mut builder = ReportBuilder::new(plan);
+                for batch in batches {
+                    if let Some(Err(error)) =
+                        writer.as_mut().map(|writer| write_batch(writer, &batch))
+                    {
+                        let message = format!("cannot write {OBSERVATIONS_FILE}: {error}");
+                        eprintln!("{message}");
+                        builder.record(Observation::Error(message));
+                        writer = None;
+                    }
+                    batch
+                        .into_iter()
+                        .for_each(|observation| builder.record(observation));
+                }
+                builder.finish()
+            })?;
         Ok(Self {
-            history: History::default(),
-            writer: writer.transpose()?,
+            worker: Some((sender, thread)),
+            report: Report::default(),
         })
     }
 
-    pub fn record_observations(
-        &mut self,
-        observations: impl IntoIterator<Item = Observation>,
-    ) -> anyhow::Result<()> {
-        let result = observations.into_iter().try_for_each(|observation| {
-            if let Some(writer) = &mut self.writer {
-                serde_json::to_writer(&mut *writer, &observation)?;
-                writer.write_all(b"\n")?;
-            }
-            self.history.record(observation);
-            Ok(())
-        });
-        (result.and_then(|()| self.writer.as_mut().map_or(Ok(()), Write::flush)))
-            .with_context(|| format!("cannot write {OBSERVATIONS_FILE}"))
+    pub fn record_observations(&mut self, observations: Vec<Observation>) {
+        if let Some((sender, _)) = &self.worker
+            && sender.send(observations).is_err()
+        {
+            // Propagates the panic of the thread.
+            self.build_report();
+        }
     }
+
+    /// Ends the recording, unless an earlier call has, and returns the report.
+    pub fn build_report(&mut self) -> Report {
+        if let Some((sender, thread)) = self.worker.take() {
+            drop(sender);
+            self.report = (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        }
+        self.report.clone()
+    }
+}
+
+fn write_batch(writer: &mut impl Write, observations: &[Observation]) -> io::Result<()> {
+    for observation in observations {
+        serde_json::to_writer(&mut *writer, observation)?;
+        writer.write_all(b"\n")?;
+    }
+    writer.flush()
 }
 
 fn create_files(plan: &Plan, directory: &Path) -> anyhow::Result<BufWriter<File>> {
@@ -60,25 +98,36 @@ fn create_files(plan: &Plan, directory: &Path) -> anyhow::Result<BufWriter<File>
     ))
 }
 
-/// Reads the history that a [`Recorder`] wrote to `directory`.
-pub fn load_history(directory: &Path) -> anyhow::Result<(Plan, History)> {
-    let plan = load_plan(&directory.join(WORKLOAD_FILE), &[])?;
+/// Computes the report of the history that a [`Recorder`] wrote to `directory`.
+pub fn check_history(directory: &Path) -> anyhow::Result<Report> {
+    let plan = Arc::new(load_plan(&directory.join(WORKLOAD_FILE), &[])?);
     let path = directory.join(OBSERVATIONS_FILE);
     let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut history = History::default();
+    let mut builder = ReportBuilder::new(plan.clone());
     for (line_number, line) in (1_u64..).zip(BufReader::new(file).lines()) {
         let describe_line = || format!("{}, line {line_number}", path.display());
         let line = line.with_context(describe_line)?;
         let text = line.trim_start_matches('\u{feff}').trim();
         if !text.is_empty() {
-            history.record(parse_observation(&plan, text).with_context(describe_line)?);
+            builder.record(parse_observation(&plan, text).with_context(describe_line)?);
         }
     }
-    Ok((plan, history))
+    Ok(builder.finish())
 }
 
 fn parse_observation(plan: &Plan, text: &str) -> anyhow::Result<Observation> {
     let observation = serde_json::from_str(text)?;
+    let region = match &observation {
+        Observation::Tick(tick) => tick.region,
+        Observation::Region(event) => event.region,
+        Observation::Cut(cut) => cut.region,
+        _ => RegionId(0),
+    };
+    let region_count = plan.world.regions.len();
+    anyhow::ensure!(
+        (region.0 as usize) < region_count,
+        "region {region} is not among the workload's {region_count} regions"
+    );
     if let Observation::Cut(cut) = &observation {
         let quantity_count = plan.world.quantities.len();
         anyhow::ensure!(

@@ -16,7 +16,6 @@ mod simulate;
 use std::process::ExitCode;
 
 use clap::Parser;
-use zinc_flux_workload::build_report;
 
 use arguments::Arguments;
 use output::ReportFile;
@@ -42,8 +41,8 @@ fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             output::execute_workload(&arguments, simulate::simulate_workload)
         }
         Arguments::Check { history, report } => {
-            let (plan, history) = history_file::load_history(&history)?;
-            ReportFile::open(report.as_deref())?.publish_report(&build_report(&plan, &history))
+            let result = history_file::check_history(&history)?;
+            ReportFile::open(report.as_deref())?.publish_report(&result)
         }
         Arguments::Node => node::run_node().map(|()| ExitCode::SUCCESS),
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use zinc_flux::Tuning;
 use zinc_flux_workload::report::Latency;
-use zinc_flux_workload::{Observation, Plan, Report, build_report};
+use zinc_flux_workload::{Observation, Plan, Report};
 
 use crate::arguments::{WorkloadArguments, load_plan, parse_tuning};
 use crate::history_file::Recorder;
@@ -22,17 +22,15 @@ pub fn execute_workload(
     arguments: &WorkloadArguments,
     execute: impl FnOnce(Arc<Plan>, Tuning, &mut Recorder) -> anyhow::Result<Report>,
 ) -> anyhow::Result<ExitCode> {
-    let plan = Arc::new(load_plan(&arguments.path, &arguments.overrides)?);
+    let plan = Arc::new(load_plan(&arguments.path, &arguments.list_overrides())?);
     let tuning = parse_tuning(&arguments.tuning)?;
     let report_file = ReportFile::open(arguments.report.as_deref())?;
-    let mut recorder = Recorder::create(&plan, arguments.history.as_deref())?;
-    match execute(plan.clone(), tuning, &mut recorder) {
+    let mut recorder = Recorder::create(plan.clone(), arguments.history.as_deref())?;
+    match execute(plan, tuning, &mut recorder) {
         Ok(report) => report_file.publish_report(&report),
         Err(error) => {
-            recorder
-                .history
-                .record(Observation::Error(format!("{error:#}")));
-            report_file.write_report(&build_report(&plan, &recorder.history))?;
+            recorder.record_observations(vec![Observation::Error(format!("{error:#}"))]);
+            report_file.write_report(&recorder.build_report())?;
             Err(error)
         }
     }
@@ -89,7 +87,7 @@ fn print_latency(output: &mut impl Write, name: &str, latency: Latency) -> io::R
     }
     writeln!(
         output,
-        "{name:<24}p50 {p50:.1}, p99 {p99:.1}, p999 {p999:.1}, max {max:.1} ({sample_count} samples)"
+        "{name:<28}p50 {p50:.1}, p99 {p99:.1}, p999 {p999:.1}, max {max:.1} ({sample_count} samples)"
     )
 }
 
@@ -99,29 +97,55 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
         ("transfers_per_s", performance.transfers_per_s, 0),
         ("commands_per_s", performance.commands_per_s, 0),
         (
+            "completed_commands_per_s",
+            performance.completed_commands_per_s,
+            0,
+        ),
+        (
             "unknown_command_count",
             performance.unknown_command_count as f64,
             0,
         ),
         ("cpu_cores", performance.cpu_cores, 3),
         ("generator_cpu_cores", performance.generator_cpu_cores, 3),
+        ("client_cpu_cores", performance.client_cpu_cores, 3),
         (
             "on_time_tick_fraction",
             performance.on_time_tick_fraction,
             5,
         ),
         ("disk_bytes_per_s", performance.disk_bytes_per_s, 0),
+        (
+            "disk_bytes_per_transfer",
+            performance.disk_bytes_per_transfer,
+            2,
+        ),
+        (
+            "disk_growth_bytes_per_s",
+            performance.disk_growth_bytes_per_s,
+            0,
+        ),
         ("syncs_per_s", performance.syncs_per_s, 0),
         ("network_bytes_per_s", performance.network_bytes_per_s, 0),
+        (
+            "network_bytes_per_transfer",
+            performance.network_bytes_per_transfer,
+            2,
+        ),
         ("messages_per_s", performance.messages_per_s, 0),
         ("max_node_rss_bytes", report.max_node_rss_bytes as f64, 0),
+        (
+            "max_node_connection_count",
+            report.max_node_connection_count as f64,
+            0,
+        ),
         (
             "throttled_link_count",
             report.throttled_link_count as f64,
             0,
         ),
     ] {
-        writeln!(output, "{name:<24}{value:.precision$}")?;
+        writeln!(output, "{name:<28}{value:.precision$}")?;
     }
     print_latency(output, "border_latency_ms", performance.border_latency_ms)?;
     print_latency(output, "apply_staleness_ms", performance.apply_staleness_ms)?;
@@ -161,7 +185,7 @@ fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
     }
     writeln!(
         output,
-        "{} {}: {} link states and {} accounts checked",
+        "{} {}: {} link states, {} accounts and {} probes checked",
         report.name,
         if report.failures.is_empty() {
             "passed"
@@ -169,6 +193,7 @@ fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
             "FAILED"
         },
         report.correctness.verified_link_state_count,
-        report.correctness.verified_account_count
+        report.correctness.verified_account_count,
+        report.correctness.verified_probe_count
     )
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zinc_flux_cluster::Tuning;
 use zinc_flux_sim::simulate_workload;
-use zinc_flux_workload::{FaultSchedule, History, Plan, Workload, build_report};
+use zinc_flux_workload::{FaultSchedule, Plan, ReportBuilder, Workload};
 
 #[test]
 fn only_nodes_that_restart_retain_their_disks() {
@@ -17,11 +17,11 @@ fn only_nodes_that_restart_retain_their_disks() {
     let plan = Arc::new(Plan::new(workload.unwrap()).unwrap());
     let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
     assert_eq!(restartable_nodes, [1, 4].into());
-    let mut history = History::default();
+    let mut builder = ReportBuilder::new(plan.clone());
     simulate_workload(plan.clone(), Tuning::default(), |observation| {
-        history.record(observation)
+        builder.record(observation)
     });
-    let report = build_report(&plan, &history);
+    let report = builder.finish();
     assert_eq!(report.failures, [""; 0]);
     assert_eq!(report.faults.len(), 3);
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use zinc_flux_ledger::RegionId;
 
 use crate::conditions::{ActiveFault, Conditions};
-use crate::file::{Fault, FaultKind, FaultTarget};
+use crate::file::FaultKind;
 use crate::history::{FaultObservation, to_microseconds};
 use crate::plan::Plan;
 
@@ -231,39 +231,14 @@ impl FaultSchedule {
             .collect()
     }
 
-    /// Lists the target nodes in ascending order. While the leader of a target region is unknown
-    /// (`find_leader` returns `None`), every node is a candidate.
     fn resolve_nodes(
         &self,
         fault_index: usize,
         find_leader: impl FnOnce(RegionId) -> Option<u32>,
     ) -> Vec<u32> {
-        let deployment = &self.plan.workload.deployment;
-        let fault @ Fault { target, kind, .. } = &self.plan.workload.faults[fault_index];
+        let fault = &self.plan.workload.faults[fault_index];
         let leader = self.plan.get_target_region(fault).and_then(find_leader);
-        let target = match *kind {
-            FaultKind::Partition {
-                isolated_node_range: range,
-                ..
-            }
-            | FaultKind::OneWayPartition {
-                source_node_range: range,
-                ..
-            } => Some(FaultTarget::NodeRange(range)),
-            _ => *target,
-        };
-        let is_target = |&node: &u32| match target {
-            None => true,
-            Some(FaultTarget::NodeIndex(index)) => node == index,
-            Some(FaultTarget::NodeRange([first, last])) => (first..=last).contains(&node),
-            Some(FaultTarget::MachineIndex(index)) => deployment.get_machine_index(node) == index,
-            Some(FaultTarget::RackIndex(index)) => deployment.get_rack_index(node) == Some(index),
-            Some(FaultTarget::OwnerOfRegion(_)) => leader.is_none_or(|leader| leader == node),
-            Some(FaultTarget::MachineOfRegion(_)) => leader.is_none_or(|leader| {
-                deployment.get_machine_index(leader) == deployment.get_machine_index(node)
-            }),
-        };
-        (0..deployment.node_count).filter(is_target).collect()
+        self.plan.list_target_nodes(fault, leader)
     }
 
     fn begin_fault(&mut self, start: Duration, fault_index: usize, nodes: Vec<u32>) {

@@ -34,6 +34,8 @@ struct Pools {
     /// Indexed by quantity group and activity tier.
     border_amounts: Vec<Vec<CyclicPool<u64>>>,
     fluxes: FluxPools,
+    /// The amounts of sources and sinks, indexed by quantity group.
+    source_amounts: Vec<CyclicPool<u64>>,
     /// The digest weight of each lane of a link.
     lane_weights: Vec<u32>,
 }
@@ -48,6 +50,7 @@ pub struct TickGenerator {
     /// Indexed by link, active quantity and cell pair.
     accepted_amounts: Vec<u64>,
     fluxes: Vec<Flux>,
+    sink_amounts: Vec<u64>,
 }
 
 impl TickGenerator {
@@ -70,7 +73,13 @@ impl TickGenerator {
                 .map(|tier| create_amount_pool(range, tier.active_fraction, pair_count, &mut rng));
             border_amounts.push(tier_pools.collect());
         }
+        let mut rng = create_rng(workload.run.seed, Stream::SourcePool, 0);
+        let source_amounts = workload.quantities.iter().map(|group| {
+            let max_count = (group.source_fraction * cells.len() as f64).ceil() as usize;
+            create_amount_pool(group.transfer_amount_range, 1.0, max_count, &mut rng)
+        });
         let pools = Pools {
+            source_amounts: source_amounts.collect(),
             border_amounts,
             fluxes: FluxPools::new(CyclicPool::new(&cells, max_flux_count), interior_amounts),
             lane_weights,
@@ -81,6 +90,7 @@ impl TickGenerator {
             pools: Arc::new(pools),
             accepted_amounts: vec![0; LINK_COUNT * lane_count],
             fluxes: Vec::new(),
+            sink_amounts: Vec::new(),
         }
     }
 
@@ -102,6 +112,7 @@ impl TickGenerator {
             scheduled_us: to_microseconds(due.scheduled_time),
             begin_us: to_microseconds(due.begin_time),
             links: Default::default(),
+            net_source_units: 0,
         };
         if self.plan.schedule.stages.len() > 1 {
             self.apply_stage(tick, due)?;
@@ -125,8 +136,51 @@ impl TickGenerator {
                 });
                 tick.apply_limited_fluxes(quantity, &mut self.fluxes)?;
             }
+            observation.net_source_units = self.apply_sources(tick, &mut rng, timer)?;
         }
         Ok(observation)
+    }
+
+    /// Gives one half of a run of cells a source and the other half a sink, for each quantity with
+    /// a `source_fraction`. Returns the wrapping sum of the sources minus the sinks.
+    fn apply_sources(
+        &mut self,
+        tick: &mut OpenTick,
+        rng: &mut Rng,
+        timer: &mut impl GeneratorTimer,
+    ) -> Result<u64, WriteError> {
+        let cell_count = self.plan.workload.world.cells_per_region as usize;
+        let sum_amounts = |amounts: &[u64]| amounts.iter().copied().fold(0, u64::wrapping_add);
+        let mut net_units = 0_u64;
+        for &quantity in &self.plan.active_quantities {
+            let group_index = self.plan.get_group_index(quantity.0.into());
+            let fraction = self.plan.workload.quantities[group_index].source_fraction;
+            if fraction == 0.0 {
+                continue;
+            }
+            let count = round_randomly(fraction * cell_count as f64, rng).min(cell_count);
+            let first_cell = rng.usize(..=cell_count - count);
+            let amounts = self.pools.source_amounts[group_index].draw_window(count, rng);
+            let (lower, upper) = amounts.split_at(count / 2);
+            let mut halves = [(first_cell, lower), (first_cell + lower.len(), upper)];
+            rng.shuffle(&mut halves);
+            let [(source_cell, sources), (sink_cell, sinks)] = halves;
+            timer.measure_work(|| {
+                let values = &tick.get_cells(quantity)[sink_cell..];
+                self.sink_amounts.clear();
+                (self.sink_amounts).extend(
+                    sinks
+                        .iter()
+                        .zip(values)
+                        .map(|(sink, value)| *sink.min(value)),
+                );
+                net_units = (net_units.wrapping_add(sum_amounts(sources)))
+                    .wrapping_sub(sum_amounts(&self.sink_amounts));
+            });
+            tick.apply_deferred_sources(quantity, "sunlight", source_cell as u32, sources)?;
+            tick.apply_deferred_sinks(quantity, "radiation", sink_cell as u32, &self.sink_amounts)?;
+        }
+        Ok(net_units)
     }
 
     /// Follows the moving hot clusters with the tick rate and the bounds.

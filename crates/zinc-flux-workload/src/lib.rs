@@ -6,7 +6,7 @@
 //!
 //! A driver builds a [`Plan`] from a [`Workload`], runs a [`FrameLoop`] and a [`TickGenerator`] on
 //! each node, sends the requests of [`Players`], performs the actions of a [`FaultSchedule`],
-//! records every [`Observation`] in a [`History`], and passes that to [`build_report`].
+//! and passes every [`Observation`] to a [`ReportBuilder`], or only to a [`Checker`].
 
 pub mod check;
 mod conditions;
@@ -15,6 +15,7 @@ pub mod file;
 mod frame_loop;
 mod generator;
 pub mod history;
+mod link_table;
 mod plan;
 mod players;
 mod pools;
@@ -22,13 +23,13 @@ mod random;
 pub mod report;
 mod tick_schedule;
 
-pub use check::{Correctness, check_history};
+pub use check::{Checker, Correctness};
 pub use conditions::{Conditions, Delivery, DiskCondition};
 pub use fault_schedule::{DiskDamage, FaultAction, FaultSchedule, StopMode};
 pub use file::{Workload, WorkloadError};
 pub use frame_loop::{DueTick, FrameLoop};
 pub use generator::{GeneratorTimer, TickGenerator};
-pub use history::{History, Observation};
+pub use history::Observation;
 pub use plan::{NodeTiming, Plan};
 pub use players::{PlayerOptions, PlayerRequest, Players};
-pub use report::{Report, build_report};
+pub use report::{Report, ReportBuilder};

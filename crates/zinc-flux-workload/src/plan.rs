@@ -11,7 +11,8 @@ use zinc_flux_ledger::{
 };
 
 use crate::file::{
-    Fault, FaultTarget, FramePhase, InitialPlacement, QuantityGroup, Workload, WorkloadError,
+    Fault, FaultKind, FaultTarget, FramePhase, InitialPlacement, QuantityGroup, Workload,
+    WorkloadError,
 };
 use crate::random::{Stream, create_rng, list_log_uniform_amounts};
 use crate::tick_schedule::{LINK_COUNT, TickSchedule};
@@ -190,6 +191,35 @@ impl Plan {
             }
             _ => None,
         }
+    }
+
+    /// Lists the target nodes of `fault` in ascending order. While the `leader` of a target region
+    /// is unknown, every node is a candidate.
+    pub fn list_target_nodes(&self, fault: &Fault, leader: Option<u32>) -> Vec<u32> {
+        let deployment = &self.workload.deployment;
+        let target = match fault.kind {
+            FaultKind::Partition {
+                isolated_node_range: range,
+                ..
+            }
+            | FaultKind::OneWayPartition {
+                source_node_range: range,
+                ..
+            } => Some(FaultTarget::NodeRange(range)),
+            _ => fault.target,
+        };
+        let is_target = |&node: &u32| match target {
+            None => true,
+            Some(FaultTarget::NodeIndex(index)) => node == index,
+            Some(FaultTarget::NodeRange([first, last])) => (first..=last).contains(&node),
+            Some(FaultTarget::MachineIndex(index)) => deployment.get_machine_index(node) == index,
+            Some(FaultTarget::RackIndex(index)) => deployment.get_rack_index(node) == Some(index),
+            Some(FaultTarget::OwnerOfRegion(_)) => leader.is_none_or(|leader| leader == node),
+            Some(FaultTarget::MachineOfRegion(_)) => leader.is_none_or(|leader| {
+                deployment.get_machine_index(leader) == deployment.get_machine_index(node)
+            }),
+        };
+        (0..deployment.node_count).filter(is_target).collect()
     }
 
     /// Returns the definition of `region`, with the workload's escrow bounds.

@@ -43,6 +43,7 @@ pub struct PlayerRequest {
     pub observation: Option<Observation>,
 }
 
+#[derive(Clone)]
 struct Player {
     account: AccountId,
     /// The hot cluster that the player follows.
@@ -107,6 +108,41 @@ impl Players {
         shard
     }
 
+    /// Divides a new shard into `count` groups that can run independently.
+    pub fn split(mut self, count: usize) -> Vec<Self> {
+        let plan = self.plan.clone();
+        let Some(settings) = plan.workload.players.as_ref().filter(|_| count > 1) else {
+            return vec![self];
+        };
+        let groups = (0..count).map(|index| {
+            let mut group = Self {
+                plan: plan.clone(),
+                options: self.options,
+                rng: self.rng.fork(),
+                players: self
+                    .players
+                    .iter()
+                    .skip(index)
+                    .step_by(count)
+                    .cloned()
+                    .collect(),
+                rank_weights: self.rank_weights.clone(),
+                next_arrival: None,
+                pending_commands: FxHashMap::default(),
+                retries: VecDeque::new(),
+                duplicate: None,
+            };
+            group.next_arrival = group.draw_arrival(settings, Duration::ZERO);
+            group
+        });
+        groups.collect()
+    }
+
+    /// Returns the number of players.
+    pub fn count_players(&self) -> usize {
+        self.players.len()
+    }
+
     /// Returns the run time at which [`Self::poll_request`] must be called next.
     pub fn get_next_timeout(&self) -> Option<Duration> {
         let next_retry = self.retries.front().map(|&(time, _)| time);
@@ -129,9 +165,10 @@ impl Players {
         }
         let arrival = self.next_arrival.filter(|time| *time <= now)?;
         self.next_arrival = self.draw_arrival(settings, arrival);
-        let pending = self.draw_command(settings, arrival);
+        let mut pending = self.draw_command(settings, arrival, now);
         let mut request = pending.build_request();
         if self.rng.f64() < settings.duplicate_command_fraction {
+            pending.observation.is_duplicated = true;
             self.duplicate = Some(request.clone());
         }
         request.observation = Some(Observation::Command(pending.observation));
@@ -238,13 +275,18 @@ impl Players {
         None
     }
 
-    fn draw_command(&mut self, settings: &PlayerSettings, arrival: Duration) -> PendingCommand {
+    fn draw_command(
+        &mut self,
+        settings: &PlayerSettings,
+        arrival: Duration,
+        now: Duration,
+    ) -> PendingCommand {
         let mut rng = self.rng.fork();
         let player_index = rng.usize(..self.players.len());
         let player = &self.players[player_index];
         let action = (self.draw_carry(settings, player, arrival, &mut rng))
             .unwrap_or_else(|| self.draw_move(settings, player, &mut rng));
-        let unix_time_ms = (self.options.unix_origin + arrival).as_millis() as u64;
+        let unix_time_ms = (self.options.unix_origin + now).as_millis() as u64;
         PendingCommand {
             observation: CommandObservation {
                 key: CommandKey::new(unix_time_ms, rng.u128(..)),
@@ -252,6 +294,7 @@ impl Players {
                 account: player.account,
                 scheduled_us: to_microseconds(arrival),
                 action,
+                is_duplicated: false,
             },
             player_index,
             requires_account: !player.balances.is_empty(),

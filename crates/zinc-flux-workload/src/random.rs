@@ -16,6 +16,7 @@ pub(crate) enum Stream {
     Players,
     InitialCells,
     PlayerRegion,
+    SourcePool,
 }
 
 /// The SplitMix64 finalizer.

@@ -111,14 +111,17 @@ impl TickSchedule {
         }
     }
 
-    /// Counts the frames in `frames` in which `region` ticks.
-    pub fn count_due_frames(&self, region: RegionId, frames: &Range<u64>) -> usize {
+    /// Lists the frames in `frames` in which `region` ticks.
+    pub fn list_due_frames(
+        &self,
+        region: RegionId,
+        frames: Range<u64>,
+    ) -> impl Iterator<Item = u64> {
         let first = self.find_due_frame(region, frames.start);
-        std::iter::successors(Some(first), |frame| {
+        std::iter::successors(Some(first), move |frame| {
             Some(self.find_due_frame(region, frame + 1))
         })
-        .take_while(|frame| *frame < frames.end)
-        .count()
+        .take_while(move |frame| *frame < frames.end)
     }
 }
 

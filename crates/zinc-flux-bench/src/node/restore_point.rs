@@ -67,6 +67,11 @@ fn link_files(directory: &Path, data_directory: &Path) -> io::Result<BTreeMap<Pa
 }
 
 impl RestorePoint {
+    /// Returns whether `directory` holds a complete restore point.
+    pub fn exists(directory: &Path) -> bool {
+        read_lengths(directory).is_ok()
+    }
+
     /// Opens the restore point in `directory`, or creates it from `data_directory`, which must not
     /// change during the call.
     pub fn open(directory: &Path, data_directory: &Path) -> io::Result<Self> {

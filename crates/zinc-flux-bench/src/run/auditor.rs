@@ -18,6 +18,7 @@ use zinc_flux_workload::Observation;
 use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::history::{AuditObservation, CutObservation, to_microseconds};
 
+use super::probes::run_probes;
 use super::progress::RunState;
 use crate::clock::RunClock;
 
@@ -43,10 +44,11 @@ pub async fn run_auditor(
 ) -> anyhow::Result<()> {
     let auditor = Auditor {
         state,
-        client: Client::new(config)?,
+        client: Client::new(config.clone())?,
         clock,
     };
     tokio::join!(
+        run_probes(state, config, clock),
         auditor.run_scheduled_audits(),
         auditor.measure_restorations(),
         auditor.wait_for_drain()

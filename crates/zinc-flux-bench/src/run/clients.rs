@@ -1,22 +1,28 @@
-//! Starts the HTTP clients of a host: its players and, on host 0, the auditor.
+//! Starts the HTTP clients of a host: its players and, on host 0, the auditor and the probes.
 //!
 //! Invariant: the players have threads of their own, so audits and exports never delay arrivals.
 
+use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::Duration;
 
 use zinc_flux::NodeConfig;
 use zinc_flux_client::ClientConfig;
 use zinc_flux_workload::Observation;
+use zinc_flux_workload::history::to_microseconds;
 
+use super::auditor;
+use super::players::HostPlayers;
 use super::progress::RunState;
-use super::{auditor, players};
 use crate::clock::RunClock;
 
-/// One thread saturates below 20,000 commands/s over many regions, and its own delay then causes timeouts.
-const CLIENT_THREAD_COUNT: usize = 3;
+/// The threads for connections and replies, beside those that generate commands.
+const CONNECTION_THREAD_COUNT: usize = 2;
+const PLAYER_THREAD_NAME: &str = "players";
 const PLAYER_NICE_INCREMENT: i32 = 10;
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Starts the clients. A host that has restarted has lost its players' state and runs none.
 pub fn start_clients(
@@ -31,21 +37,57 @@ pub fn start_clients(
         thread::Builder::new()
             .name("auditor".into())
             .spawn(move || {
-                run_client(&state, auditor::run_auditor(&state, config, clock));
+                run_client(&state, 1, auditor::run_auditor(&state, config, clock));
                 state.lock_progress().is_finished = true;
             })?;
     }
     let state = state.clone();
     thread::Builder::new()
-        .name("players".into())
+        .name(PLAYER_THREAD_NAME.into())
         .spawn(move || {
-            if has_players {
+            if let Some(players) = HostPlayers::new(&state, clock).filter(|_| has_players) {
                 lower_thread_priority(&state);
-                run_client(&state, players::run_players(&state, config, clock));
+                run_client(&state, players.thread_count, async {
+                    let result = tokio::select! {
+                        result = players.run_clients(&state, config, clock) => result,
+                        result = sample_player_cpu(&state, clock) => result,
+                    };
+                    record_player_cpu(&state, clock);
+                    result
+                });
             }
             state.are_local_players_done.store(true, Ordering::SeqCst);
         })?;
     Ok(())
+}
+
+async fn sample_player_cpu<T>(state: &RunState, clock: RunClock) -> T {
+    loop {
+        record_player_cpu(state, clock);
+        tokio::time::sleep(CPU_SAMPLE_INTERVAL).await;
+    }
+}
+
+/// Records the CPU time of the players' threads, which is zero on systems other than Linux.
+fn record_player_cpu(state: &RunState, clock: RunClock) {
+    let threads = fs::read_dir("/proc/self/task")
+        .into_iter()
+        .flatten()
+        .flatten();
+    let cpu_times_ns = threads.filter_map(|thread| {
+        let read_file = |name| fs::read_to_string(thread.path().join(name)).ok();
+        read_file("comm").filter(|name| name.trim_end() == PLAYER_THREAD_NAME)?;
+        read_file("schedstat")?
+            .split(' ')
+            .next()?
+            .parse::<u64>()
+            .ok()
+    });
+    state.record_observations([Observation::ClientSample {
+        host_index: state.host_index,
+        cpu_us: cpu_times_ns.sum::<u64>() / 1000,
+        time_us: to_microseconds(clock.get_time()),
+    }]);
 }
 
 /// Lets the nodes preempt this thread and those that it starts, because real players do not run on
@@ -60,9 +102,15 @@ fn lower_thread_priority(state: &RunState) {
     }
 }
 
-fn run_client(state: &RunState, client: impl Future<Output = anyhow::Result<()>>) {
+/// Runs `client` on threads that are named like the calling one.
+fn run_client(
+    state: &RunState,
+    thread_count: usize,
+    client: impl Future<Output = anyhow::Result<()>>,
+) {
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(CLIENT_THREAD_COUNT)
+        .worker_threads(thread_count + CONNECTION_THREAD_COUNT)
+        .thread_name(thread::current().name().unwrap_or_default())
         .enable_all()
         .build();
     if let Err(error) = runtime
@@ -76,7 +124,8 @@ fn run_client(state: &RunState, client: impl Future<Output = anyhow::Result<()>>
     }
 }
 
-fn build_client_config(configs: &[NodeConfig]) -> anyhow::Result<ClientConfig> {
+/// Returns the configuration of a client whose `urls` are indexed by node.
+pub fn build_client_config(configs: &[NodeConfig]) -> anyhow::Result<ClientConfig> {
     let http_configs = || configs.iter().filter_map(|config| config.http.as_ref());
     let token = http_configs()
         .find_map(|http| http.bootstrap_token.clone())
@@ -84,7 +133,7 @@ fn build_client_config(configs: &[NodeConfig]) -> anyhow::Result<ClientConfig> {
     let ca_certificate = configs[0]
         .tls
         .as_ref()
-        .map(|tls| std::fs::read_to_string(&tls.ca_file));
+        .map(|tls| fs::read_to_string(&tls.ca_file));
     Ok(ClientConfig {
         ca_certificate: ca_certificate.transpose()?,
         ..ClientConfig::new(http_configs().map(|http| &http.url), token)

@@ -12,6 +12,7 @@ use zinc_flux::{
     CertificateAuthority, ClusterLayout, NodeConfig, NodeLayout, Tuning, WorldId, load_node_configs,
 };
 use zinc_flux_workload::Plan;
+use zinc_flux_workload::file::PlayerSettings;
 
 use crate::arguments::RunArguments;
 use crate::node::restore_point::remove_directory;
@@ -110,6 +111,7 @@ impl RunDirectory {
     /// Writes the configurations of all nodes, unless an earlier process of this run has.
     pub fn prepare_configs(
         &self,
+        plan: &Plan,
         layout: &ClusterLayout,
         tuning: Tuning,
     ) -> anyhow::Result<Vec<NodeConfig>> {
@@ -120,6 +122,11 @@ impl RunDirectory {
         Ok(layout.write(&self.path, |config| {
             config.tuning = tuning;
             config.link_events = true;
+            if let Some(http) = &mut config.http
+                && (plan.workload.players.as_ref()).is_some_and(PlayerSettings::uses_tls)
+            {
+                http.url = http.url.replace("http://", "https://");
+            }
         })?)
     }
 }

@@ -39,6 +39,7 @@ struct LocalNode {
     settings: NodeSettings,
     data_directory: PathBuf,
     log_path: PathBuf,
+    next_log_path: PathBuf,
     process: Option<NodeProcess>,
     state: NodeState,
 }
@@ -73,6 +74,7 @@ impl LocalNodes {
                 },
                 data_directory: config.data_dir.clone(),
                 log_path: config.data_dir.with_extension("log"),
+                next_log_path: config.data_dir.with_extension("log"),
                 process: None,
                 state: NodeState::Running,
             };
@@ -145,6 +147,31 @@ impl LocalNodes {
         Ok(self.observations)
     }
 
+    /// Suspends the nodes that `is_selected` accepts, and waits until none of their threads runs.
+    pub fn suspend_nodes(&self, is_selected: impl Fn(u32) -> bool) -> io::Result<()> {
+        let nodes = self.nodes.iter().filter(|(index, _)| is_selected(**index));
+        let mut processes = nodes.filter_map(|(_, node)| node.process.as_ref());
+        (processes.clone()).try_for_each(|process| process.send_signal(Signal::STOP))?;
+        processes.try_for_each(NodeProcess::wait_until_suspended)
+    }
+
+    pub fn is_running(&self, index: u32) -> bool {
+        let node = &self.nodes[&index];
+        node.process.is_some() && matches!(node.state, NodeState::Running | NodeState::DiskFailed)
+    }
+
+    /// Returns whether node `index` has created the restore point `id`.
+    pub fn has_restore_point(&self, index: u32, id: usize) -> bool {
+        RestorePoint::exists(&self.nodes[&index].get_restore_point_path(id))
+    }
+
+    /// Sends the logs of the processes that start from now on to other files.
+    pub fn set_log_extension(&mut self, extension: &str) {
+        for node in self.nodes.values_mut() {
+            node.next_log_path = node.data_directory.with_extension(extension);
+        }
+    }
+
     /// Performs the part of `action` that concerns this host's nodes.
     pub fn perform_action(&mut self, action: &FaultAction) -> anyhow::Result<()> {
         if let FaultAction::SetConditions(conditions) = action {
@@ -182,12 +209,11 @@ impl LocalNodes {
     fn start_node(&mut self, index: u32) -> anyhow::Result<()> {
         let ring_bytes =
             (TOTAL_RING_BYTES / self.nodes.len().next_power_of_two()).clamp(64 << 10, 1 << 20);
-        let node = self.nodes.get_mut(&index).expect("the node is local");
-        if node.process.is_some()
-            && matches!(node.state, NodeState::Running | NodeState::DiskFailed)
-        {
+        if self.is_running(index) {
             return Ok(());
         }
+        let node = self.nodes.get_mut(&index).expect("the node is local");
+        node.log_path.clone_from(&node.next_log_path);
         node.reap_process(&mut self.observations)?;
         let process =
             NodeProcess::spawn(&self.executable, &node.settings, &node.log_path, ring_bytes);

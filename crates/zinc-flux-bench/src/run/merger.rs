@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use zinc_flux_workload::history::to_microseconds;
-use zinc_flux_workload::{Observation, Report, build_report};
+use zinc_flux_workload::{Observation, Report};
 
+use super::barriers::BarrierSchedule;
 use super::hosts::{Coordinator, get_upload_interval};
 use super::progress::RunState;
 use crate::arguments::RunArguments;
@@ -23,6 +24,7 @@ pub struct Merger<'a> {
     arguments: &'a RunArguments,
     coordinator: &'a Coordinator,
     recorder: &'a mut Recorder,
+    barriers: BarrierSchedule,
     start_time: Instant,
     /// The time in which a decision reaches every host.
     publication_delay: Duration,
@@ -44,22 +46,35 @@ impl<'a> Merger<'a> {
             arguments,
             coordinator,
             recorder,
+            barriers: BarrierSchedule::default(),
             start_time: Instant::now(),
             publication_delay,
         }
     }
 
     pub fn update_progress(&mut self) -> anyhow::Result<()> {
-        let observations = self.state.take_observations();
         let clock = self.state.lock_progress().clock;
+        let barrier = clock.and_then(|clock| {
+            let now_us = to_microseconds(clock.get_time());
+            (self.barriers).poll_barrier(self.state, self.coordinator, now_us)
+        });
+        let mut observations = self.state.take_observations();
+        let mut leaders = self.state.lock_leaders();
         for observation in &observations {
+            leaders.record_observation(observation);
+            if self.arguments.external_faults && self.state.host_count > 1 {
+                self.barriers.track_external_fault(self.state, observation);
+            }
             match observation {
                 Observation::Error(message) if clock.is_none() => bail!("{message}"),
                 Observation::Error(message) => eprintln!("{message}"),
                 _ => {}
             }
         }
-        self.recorder.record_observations(observations)?;
+        drop(leaders);
+        self.state.lock_progress().barrier_count += u64::from(barrier.is_some());
+        observations.extend(barrier);
+        self.recorder.record_observations(observations);
         let Some(clock) = clock else {
             return self.start_clock_when_ready();
         };
@@ -80,19 +95,19 @@ impl<'a> Merger<'a> {
     pub fn finish_run(self) -> anyhow::Result<Report> {
         self.coordinator.collect_last_uploads();
         self.recorder
-            .record_observations(self.state.take_observations())?;
-        let report = build_report(&self.state.plan, &self.recorder.history);
+            .record_observations(self.state.take_observations());
+        let report = self.recorder.build_report();
         self.coordinator.distribute_report(&report)?;
         Ok(report)
     }
 
     fn start_clock_when_ready(&mut self) -> anyhow::Result<()> {
-        let (history, elapsed) = (&self.recorder.history, self.start_time.elapsed());
+        let elapsed = self.start_time.elapsed();
         let leaderless_count = self
             .state
             .plan
             .list_regions()
-            .filter(|&region| history.find_leader(region).is_none())
+            .filter(|&region| self.state.lock_leaders().find_leader(region).is_none())
             .count();
         if leaderless_count > 0 {
             let timeout_s = self.arguments.start_timeout_s;
@@ -125,7 +140,7 @@ impl<'a> Merger<'a> {
             if clock.get_delay(plan.to_run_time(fault.at_s)) <= self.publication_delay
                 && let Some(leader) = plan
                     .get_target_region(fault)
-                    .and_then(|region| self.recorder.history.find_leader(region))
+                    .and_then(|region| self.state.lock_leaders().find_leader(region))
             {
                 progress.target_leaders.entry(index).or_insert(leader);
             }

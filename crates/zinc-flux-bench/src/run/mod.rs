@@ -4,14 +4,18 @@
 //! removed.
 
 mod auditor;
+mod barriers;
 mod clients;
 mod directory;
 mod hosts;
+mod leaders;
 mod local_nodes;
 mod merger;
 mod players;
+mod probes;
 mod process;
 mod progress;
+mod submission;
 mod supervisor;
 
 use std::sync::Arc;
@@ -53,7 +57,7 @@ fn run_first_host(
 ) -> anyhow::Result<Report> {
     let layout = build_layout(&state.plan, arguments)?;
     let directory = RunDirectory::new(arguments, layout.world_id);
-    let configs = directory.prepare_configs(&layout, tuning)?;
+    let configs = directory.prepare_configs(&state.plan, &layout, tuning)?;
     let coordinator = Coordinator::start(
         state.clone(),
         ClusterIdentity::from_layout(&layout),
@@ -83,7 +87,7 @@ fn run_other_host(
         result
     });
     let directory = RunDirectory::new(arguments, layout.world_id);
-    let configs = directory.prepare_configs(&layout, tuning)?;
+    let configs = directory.prepare_configs(&state.plan, &layout, tuning)?;
     supervise_nodes(state, arguments, &directory.path, &configs, || Ok(()))?;
     exchange
         .join()

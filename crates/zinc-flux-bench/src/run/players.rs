@@ -1,87 +1,162 @@
-//! Sends the players' commands through the HTTP client.
+//! Sends the players' commands through the client library.
 //!
-//! Invariant: arrivals never wait for replies, and no reply is recorded after this returns.
+//! Invariant: a command's latency counts from its arrival, which never depends on a reply, and no
+//! reply is recorded after this returns.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use zinc_flux::{CommandKey, Location, Operation};
-use zinc_flux_client::{Client, ClientConfig, ClientError, api};
-use zinc_flux_workload::history::ReplyOutcome;
+use zinc_flux::{Location, Operation};
+use zinc_flux_client::{Client, ClientConfig, api};
 use zinc_flux_workload::{Plan, PlayerOptions, PlayerRequest, Players};
 
 use super::progress::RunState;
+use super::submission::{classify_reply, submit_command};
 use crate::clock::{RunClock, get_unix_time};
 
-/// Runs this host's players until every command has a final reply or the drain times out.
-pub async fn run_players(
-    state: &RunState,
-    config: ClientConfig,
-    clock: RunClock,
-) -> anyhow::Result<()> {
-    let Some(settings) = &state.plan.workload.players else {
-        return Ok(());
-    };
-    let attempt_timeout = Duration::from_secs_f64(settings.retry_timeout_ms / 1e3);
-    let client = Client::new(ClientConfig {
-        command_attempt_timeout: attempt_timeout,
-        retry_timeout: state.drain_deadline,
-        ..config
-    })?;
-    let options = PlayerOptions {
-        shard_index: state.host_index,
-        shard_count: state.host_count,
-        unix_origin: get_unix_time() + clock.get_delay(Duration::ZERO) - clock.get_time(),
-        retries_on_timeout: false,
-    };
-    let mut players = Players::new(state.plan.clone(), options);
-    let mut requests = JoinSet::new();
-    loop {
-        while let Some(request) = players.poll_request(clock.get_time()) {
-            let command = convert_request(&state.plan, &request)?;
-            state.record_observations(request.observation);
-            requests.spawn(execute_command(client.clone(), command, attempt_timeout));
-        }
-        let wake_time = match players.get_next_timeout() {
-            None if requests.is_empty() || clock.has_reached(state.drain_deadline) => return Ok(()),
-            next_arrival => next_arrival.unwrap_or(state.drain_deadline),
+/// The rate that one task, and so one thread, can generate and send with time to spare.
+const MAX_TASK_COMMANDS_PER_S: f64 = 50_000.0;
+/// A task that lags sends this many commands before it reads replies again.
+const MAX_BURST_COMMAND_COUNT: usize = 1024;
+
+/// The players of one host.
+pub struct HostPlayers {
+    players: Players,
+    client_count: usize,
+    /// The number of threads that the players' highest rate needs.
+    pub thread_count: usize,
+    attempt_timeout: Duration,
+}
+
+impl HostPlayers {
+    /// Returns `None` if this host has no players.
+    pub fn new(state: &RunState, clock: RunClock) -> Option<Self> {
+        let settings = state.plan.workload.players.as_ref()?;
+        let options = PlayerOptions {
+            shard_index: state.host_index,
+            shard_count: state.host_count,
+            unix_origin: get_unix_time() + clock.get_delay(Duration::ZERO) - clock.get_time(),
+            retries_on_timeout: false,
         };
-        tokio::select! {
-            () = sleep(clock.get_delay(wake_time)) => {}
-            Some(result) = requests.join_next() => {
-                let (key, outcome) = result??;
-                state.record_observations([players.handle_reply(clock.get_time(), key, outcome)]);
+        let players = Players::new(state.plan.clone(), options);
+        let player_count = Some(players.count_players() as f64).filter(|&count| count > 0.0)?;
+        let share = player_count / f64::from(settings.player_count);
+        let client_count = (settings.client_count).map_or(1.0, |count| f64::from(count) * share);
+        let multipliers = settings.bursts.iter().map(|burst| burst.rate_multiplier);
+        let max_rate =
+            player_count * settings.commands_per_player_per_s * multipliers.fold(1.0, f64::max);
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Some(Self {
+            players,
+            client_count: (client_count.round() as usize).max(1),
+            thread_count: ((max_rate / MAX_TASK_COMMANDS_PER_S).ceil() as usize)
+                .clamp(1, core_count),
+            attempt_timeout: Duration::from_secs_f64(settings.retry_timeout_ms / 1e3),
+        })
+    }
+
+    /// Runs until every command has a final reply or the drain times out.
+    pub async fn run_clients(
+        self,
+        state: &Arc<RunState>,
+        config: ClientConfig,
+        clock: RunClock,
+    ) -> anyhow::Result<()> {
+        let config = ClientConfig {
+            command_attempt_timeout: self.attempt_timeout,
+            retry_timeout: state.drain_deadline,
+            ..config
+        };
+        let tasks_per_client = self.thread_count.div_ceil(self.client_count);
+        // During a fault, the commands of an unavailable region must not hold up the others.
+        let max_pending_count = match state.plan.workload.faults.as_slice() {
+            [] => config.max_pending_command_count as usize / tasks_per_client,
+            _ => usize::MAX,
+        };
+        let mut groups = self
+            .players
+            .split(self.client_count * tasks_per_client)
+            .into_iter();
+        let mut tasks = JoinSet::new();
+        for _ in 0..self.client_count {
+            let client = Client::new(config.clone())?;
+            for players in groups.by_ref().take(tasks_per_client) {
+                let task = PlayerTask {
+                    state: state.clone(),
+                    client: client.clone(),
+                    clock,
+                    retry_delay: self.attempt_timeout,
+                    max_pending_count,
+                };
+                tasks.spawn(task.run_players(players));
             }
         }
+        tasks.join_all().await.into_iter().collect()
     }
 }
 
-async fn execute_command(
+struct PlayerTask {
+    state: Arc<RunState>,
     client: Client,
-    command: api::Command,
+    clock: RunClock,
     retry_delay: Duration,
-) -> anyhow::Result<(CommandKey, ReplyOutcome)> {
-    loop {
-        let error = match client.execute_command(&command).await {
-            Ok(_) => return Ok((command.key, ReplyOutcome::Applied)),
-            Err(ClientError::OutcomeUnknown { cause, .. }) => *cause,
-            Err(error) => error,
+    /// Further arrivals wait, unsent, while this many commands are unanswered.
+    max_pending_count: usize,
+}
+
+impl PlayerTask {
+    async fn run_players(self, mut players: Players) -> anyhow::Result<()> {
+        let (state, clock) = (&self.state, self.clock);
+        let submit = async |command: api::Command| {
+            let reply = submit_command(&self.client, &command, self.retry_delay).await?;
+            anyhow::Ok((command.key, classify_reply(&reply)))
         };
-        match error.get_status() {
-            Some(409) => return Ok((command.key, ReplyOutcome::Refused)),
-            Some(410) => return Ok((command.key, ReplyOutcome::Unknown)),
-            // The key is ahead of a leader whose wall clock has stepped back.
-            Some(400) => {}
-            _ if error == ClientError::QueueFull || error.is_retryable() => {}
-            _ => bail!(
-                "command {} in region {}: {error}",
-                command.key,
-                command.region
-            ),
+        let (mut requests, mut observations) = (FuturesUnordered::new(), Vec::new());
+        while !clock.has_reached(state.drain_deadline) {
+            let now = clock.get_time();
+            let max_count = (self.max_pending_count).min(requests.len() + MAX_BURST_COMMAND_COUNT);
+            let mut is_behind = true;
+            while is_behind && requests.len() < max_count {
+                match players.poll_request(now) {
+                    Some(request) => {
+                        requests.push(submit(convert_request(&state.plan, &request)?));
+                        observations.extend(request.observation);
+                    }
+                    None => is_behind = false,
+                }
+            }
+            // A request is sent only when `requests` is polled, so its observation precedes it.
+            state.record_observations(observations.drain(..));
+            let wake_time = match players.get_next_timeout() {
+                None if requests.is_empty() => return Ok(()),
+                _ if requests.len() >= self.max_pending_count => state.drain_deadline,
+                _ if is_behind => now,
+                next_arrival => next_arrival.unwrap_or(state.drain_deadline),
+            };
+            let mut next_result = tokio::select! {
+                biased;
+                Some(result) = requests.next() => Some(result),
+                () = sleep(clock.get_delay(wake_time)) => None,
+            };
+            while let Some(result) = next_result {
+                let (key, outcome) = result?;
+                observations.push(players.handle_reply(clock.get_time(), key, outcome));
+                next_result = requests.next().now_or_never().flatten();
+            }
         }
-        sleep(retry_delay).await;
+        state.record_observations(observations);
+        let unsent_time = players.get_next_timeout();
+        ensure!(
+            unsent_time.is_none(),
+            "the drain timed out before the commands after run time {:.1?} were sent",
+            unsent_time.unwrap_or_default()
+        );
+        Ok(())
     }
 }
 

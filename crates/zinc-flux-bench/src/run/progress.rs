@@ -1,9 +1,9 @@
 //! The state that the threads of one `run` process share.
 //!
-//! Invariant: every flag and every field of [`Progress`] is set once and never reset.
+//! Invariant: no flag, counter or field of [`Progress`] ever goes back.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use zinc_flux_workload::{FaultSchedule, Observation, Plan};
 
+use super::leaders::Leaders;
 use crate::arguments::RunArguments;
 use crate::clock::RunClock;
 
@@ -21,6 +22,8 @@ pub struct Progress {
     pub clock: Option<RunClock>,
     /// The leader of each fault's target region when the fault starts, by fault index.
     pub target_leaders: BTreeMap<usize, u32>,
+    /// The number of barriers in the history.
+    pub barrier_count: u64,
     /// Whether the final cut has been exported, or cannot be.
     pub is_finished: bool,
 }
@@ -34,8 +37,12 @@ pub struct RunState {
     /// Set on the coordinator only.
     pub are_all_players_done: AtomicBool,
     pub are_local_nodes_stopped: AtomicBool,
+    /// Everything that this host observed before this many barriers has been queued.
+    pub flushed_barrier_count: AtomicU64,
     is_interrupted: Arc<AtomicBool>,
     progress: Mutex<Progress>,
+    /// Maintained on the coordinator only.
+    leaders: Mutex<Leaders>,
     /// Observations that are not yet in the history or uploaded.
     observations: Mutex<Vec<Observation>>,
 }
@@ -59,8 +66,10 @@ impl RunState {
             are_local_players_done: AtomicBool::new(false),
             are_all_players_done: AtomicBool::new(false),
             are_local_nodes_stopped: AtomicBool::new(false),
+            flushed_barrier_count: AtomicU64::new(0),
             is_interrupted,
             progress: Mutex::default(),
+            leaders: Mutex::default(),
             observations: Mutex::default(),
         })
     }
@@ -71,6 +80,10 @@ impl RunState {
 
     pub fn lock_progress(&self) -> MutexGuard<'_, Progress> {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn lock_leaders(&self) -> MutexGuard<'_, Leaders> {
+        self.leaders.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn record_observations(&self, observations: impl IntoIterator<Item = Observation>) {

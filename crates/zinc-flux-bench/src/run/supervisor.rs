@@ -14,10 +14,11 @@ use zinc_flux::NodeConfig;
 use zinc_flux_workload::history::{FaultObservation, MAX_INJECTION_DELAY_US, to_microseconds};
 use zinc_flux_workload::{FaultAction, FaultSchedule, Observation};
 
-use super::clients::start_clients;
+use super::clients::{build_client_config, start_clients};
 use super::directory::get_listen_ip;
 use super::hosts::OutageObserver;
 use super::local_nodes::LocalNodes;
+use super::probes::run_final_probes;
 use super::progress::RunState;
 use crate::arguments::RunArguments;
 use crate::clock::RunClock;
@@ -58,10 +59,12 @@ pub fn supervise_nodes(
     let mut has_started_clients = false;
     while !state.lock_progress().is_finished {
         state.check_interruption()?;
+        let barrier_count = state.lock_progress().barrier_count;
         nodes.poll_observations(|observations| {
             state.record_observations(observations);
             update_progress()
         })?;
+        (state.flushed_barrier_count).store(barrier_count, Ordering::SeqCst);
         let clock = state.lock_progress().clock;
         let mut delay = Duration::MAX;
         if let Some(clock) = clock {
@@ -73,8 +76,11 @@ pub fn supervise_nodes(
         }
         thread::sleep(delay.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
     }
-
-    state.record_observations(nodes.stop_all()?);
+    if state.host_count == 1 && injector.is_enabled && !state.plan.workload.faults.is_empty() {
+        run_final_probes(state, nodes, build_client_config(configs)?)?;
+    } else {
+        state.record_observations(nodes.stop_all()?);
+    }
     state.are_local_nodes_stopped.store(true, Ordering::SeqCst);
     Ok(())
 }

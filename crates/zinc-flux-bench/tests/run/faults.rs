@@ -14,6 +14,7 @@ fn run_fault(fault: &str) -> (Report, String) {
         .wait_for_exit()
         .expect_report(0);
     assert_eq!(report.faults.len(), 1);
+    assert!(report.correctness.verified_probe_count > 0);
     let run_directory = fs::read_dir(directory.path().join("data"))
         .unwrap()
         .next()

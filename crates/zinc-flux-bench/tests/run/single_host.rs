@@ -120,3 +120,26 @@ fn late_fault_counts_from_its_injection() {
     let [start_s, _] = report.faults[0].observed_s.unwrap();
     assert!(start_s > 4.0, "start_s is {start_s}");
 }
+
+#[test]
+fn independent_clients_use_tls_beside_ticks_with_sources() {
+    let directory = create_directory();
+    let arguments = [
+        "--set=players.client_count=5",
+        "--set=quantities.0.source_fraction=0.5",
+        "--keep-data",
+        "--data-dir=data",
+    ];
+    let report = Bench::spawn_run(&directory, &arguments)
+        .wait_for_exit()
+        .expect_report(0);
+    assert!(report.correctness.verified_account_count > 90);
+    assert_eq!(
+        report.performance.client_cpu_cores > 0.0,
+        cfg!(target_os = "linux")
+    );
+    let mut entries = fs::read_dir(directory.path().join("data")).unwrap();
+    let configs = zinc_flux::load_node_configs(&entries.next().unwrap().unwrap().path()).unwrap();
+    let url = &configs[0].http.as_ref().unwrap().url;
+    assert!(url.starts_with("https://"), "{url}");
+}

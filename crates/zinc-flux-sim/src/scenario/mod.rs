@@ -14,8 +14,8 @@ use zinc_flux_replication::NodeId;
 use zinc_flux_storage::SimulatedFileSystem;
 use zinc_flux_workload::file::FaultKind;
 use zinc_flux_workload::{
-    Conditions, FaultSchedule, History, Observation, Plan, StopMode, TickGenerator, Workload,
-    WorkloadError, check_history,
+    Checker, Conditions, FaultSchedule, Observation, Plan, StopMode, TickGenerator, Workload,
+    WorkloadError,
 };
 
 use crate::cluster::{Cluster, PacketEditor};
@@ -129,15 +129,15 @@ impl Scenario {
         let plan = Arc::new(Plan::new(self.workload.clone())?);
         let mut cluster = start_cluster(plan.clone(), self.options.clone(), self.spare_node_count);
         cluster.packet_editor = packet_editor;
-        let mut history = History::default();
-        let record_observation = |observation| history.record(observation);
+        let mut checker = Checker::new(plan);
+        let record_observation = |observation| checker.record(observation);
         let (coverage, trace_checksum) =
             Simulation::run_to_completion(cluster, record_observation, async move |simulation| {
                 self.run_phases(&simulation).await;
                 stop_cluster(&mut simulation.get_cluster())
             });
         Ok(Outcome {
-            failures: list_failures(&plan, &history),
+            failures: list_failures(checker),
             coverage,
             trace_checksum,
         })
@@ -293,13 +293,13 @@ fn stop_cluster(cluster: &mut Cluster) -> (Coverage, u32) {
     (coverage, trace_hasher.finalize())
 }
 
-fn list_failures(plan: &Plan, history: &History) -> Vec<String> {
-    let correctness = check_history(plan, history);
+fn list_failures(checker: Checker) -> Vec<String> {
+    let mut failures = checker.get_errors().to_vec();
+    let correctness = checker.finish();
     let fields = correctness
         .list_fields()
         .into_iter()
         .filter(|&(_, value)| value > 0);
-    let mut failures = history.get_errors().to_vec();
     failures.truncate(MAX_LISTED_ERROR_COUNT);
     failures.extend(fields.map(|(name, value)| format!("{name} is {value}")));
     failures.extend(correctness.findings);

@@ -9,16 +9,16 @@ use std::collections::BTreeMap;
 use zinc_flux_ledger::RegionId;
 
 use super::Correctness;
-use crate::history::{CutObservation, History};
+use crate::history::CutObservation;
 use crate::plan::Plan;
 
 /// The regions of one cut.
 pub(super) type Cut<'a> = BTreeMap<RegionId, &'a CutObservation>;
 
-/// Checks every cut, and returns the final one if it is complete.
+/// Checks every cut, and returns the final one if it is complete. `observations` is indexed by region.
 pub(super) fn check_cuts<'a>(
     plan: &Plan,
-    history: &'a History,
+    observations: &'a [Vec<CutObservation>],
     result: &mut Correctness,
 ) -> Option<Cut<'a>> {
     let mut cuts = BTreeMap::<u64, (Cut<'a>, u64)>::new();
@@ -26,7 +26,7 @@ pub(super) fn check_cuts<'a>(
         let columns = plan.build_region_contents(region).columns;
         let sum_column = |column: &Vec<u64>| column.iter().copied().map(i128::from).sum();
         let initial_totals: Vec<i128> = columns.iter().map(sum_column).collect();
-        for observation in &history.get_region(region).cuts {
+        for observation in &observations[region.0 as usize] {
             let (cut, error_units) = cuts.entry(observation.epoch).or_default();
             cut.insert(region, observation);
             *error_units =
@@ -50,6 +50,19 @@ pub(super) fn check_cuts<'a>(
         ));
     }
     (missing_count == 0).then_some(final_cut)
+}
+
+/// Checks that the final `cut` of a region has logged the sources and sinks that its ticks applied.
+pub(super) fn check_sources(cut: &CutObservation, expected_units: u64, result: &mut Correctness) {
+    let units = cut.net_sources.iter().sum::<i128>() as u64;
+    let excess = units.wrapping_sub(expected_units).cast_signed();
+    if excess != 0 {
+        add_magnitude(&mut result.conservation_error_units, excess.into());
+        result.add_finding(format_args!(
+            "region {}: the logged sources differ from those of its ticks ({excess:+} units)",
+            cut.region
+        ));
+    }
 }
 
 fn add_magnitude(sum: &mut u64, units: i128) {

@@ -254,6 +254,9 @@ pub struct QuantityGroup {
     pub initial_cell_range: [u64; 2],
     /// Inclusive range of the log-uniform amounts.
     pub transfer_amount_range: [u64; 2],
+    /// Fraction of the cells that get a deferred source or sink in each tick.
+    #[serde(default)]
+    pub source_fraction: f64,
 }
 
 impl QuantityGroup {
@@ -310,6 +313,17 @@ pub struct PlayerSettings {
     /// Intervals with a different arrival rate.
     #[serde(default)]
     pub bursts: Vec<Burst>,
+    /// Number of independent clients, each with its own connections; by default one per host.
+    pub client_count: Option<u32>,
+    /// Whether clients use TLS on the loopback interface too; by default if `client_count` is set.
+    pub tls: Option<bool>,
+}
+
+impl PlayerSettings {
+    /// Returns whether clients use TLS on every address.
+    pub fn uses_tls(&self) -> bool {
+        self.tls.unwrap_or(self.client_count.is_some())
+    }
 }
 
 /// Relative frequency of the command types.

@@ -195,6 +195,7 @@ impl Workload {
                 "unique",
             )?;
             require_within("quantity_count", group.quantity_count, 1..=4096)?;
+            require_within("source_fraction", group.source_fraction, FRACTION_RANGE)?;
             require_subrange("initial_cell_range", group.initial_cell_range, 0..=1 << 62)?;
             require_subrange(
                 "transfer_amount_range",
@@ -260,6 +261,11 @@ impl Workload {
             "region_zipf_exponent",
             players.region_zipf_exponent,
             0.0..=100.0,
+        )?;
+        require_within(
+            "client_count",
+            players.client_count.unwrap_or(1),
+            1..=10_000,
         )?;
         let mix = players.command_mix;
         require_within("command_mix.mine", mix.mine, FACTOR_RANGE)?;

@@ -66,12 +66,14 @@ fn subtract_amounts(minuend: &[i128], subtrahend: &[i128]) -> Vec<i128> {
         .collect()
 }
 
-/// An unsigned value above the largest possible world total can only be a wrapped debit.
+/// An unsigned value above the largest possible world total can only be a wrapped debit. Sources
+/// raise that total, but no run creates 2^63 units.
 fn is_negative(plan: &Plan, quantity_index: usize, value: i128) -> bool {
-    let [_, max_initial_value] = plan.get_quantity_group(quantity_index).initial_cell_range;
+    let group = plan.get_quantity_group(quantity_index);
+    let max_source_total = i128::from(group.source_fraction > 0.0) << 63;
     let cell_count =
         plan.world.regions.len() as i128 * i128::from(plan.workload.world.cells_per_region);
-    !(0..=cell_count * i128::from(max_initial_value)).contains(&value)
+    !(0..=cell_count * i128::from(group.initial_cell_range[1]) + max_source_total).contains(&value)
 }
 
 impl CutObservation {

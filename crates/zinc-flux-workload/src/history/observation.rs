@@ -7,7 +7,7 @@ use zinc_flux_ledger::{
     AccountId, CommandError, CommandKey, CommandOutcome, CommandReply, QuantityId, RegionId,
 };
 
-use super::CutObservation;
+use super::{CutObservation, ProbeObservation};
 use crate::tick_schedule::LINK_COUNT;
 
 /// One record of a history.
@@ -57,6 +57,23 @@ pub enum Observation {
     Error(String),
     /// An external or late fault, with the start and end that one host observed.
     Outage(FaultObservation),
+    /// Every observation that any process made before the previous barrier precedes this one,
+    /// unless its host is `Truncated`. The checker then releases the records that it has verified.
+    Barrier {
+        /// When the barrier was recorded.
+        time_us: u64,
+    },
+    /// An answer to a probe.
+    Probe(ProbeObservation),
+    /// The CPU use of one host's players.
+    ClientSample {
+        /// The index of the host.
+        host_index: u32,
+        /// When the sample was taken.
+        time_us: u64,
+        /// Cumulative user plus system CPU time.
+        cpu_us: u64,
+    },
 }
 
 impl Observation {
@@ -92,8 +109,14 @@ impl Observation {
             })
             | Self::Reply(ReplyObservation { time_us, .. })
             | Self::Sample(ResourceSample { time_us, .. })
+            | Self::Barrier { time_us }
+            | Self::ClientSample { time_us, .. }
             | Self::ReplicasRestored { time_us, .. } => *time_us = convert(*time_us),
-            Self::Cut(_) | Self::Started { .. } | Self::Truncated { .. } | Self::Error(_) => {}
+            Self::Cut(_)
+            | Self::Probe(_)
+            | Self::Started { .. }
+            | Self::Truncated { .. }
+            | Self::Error(_) => {}
         }
     }
 }
@@ -146,6 +169,17 @@ pub struct TickObservation {
     pub begin_us: u64,
     /// The borders, by ascending neighbor ID.
     pub links: [LinkObservation; LINK_COUNT],
+    /// Sources minus sinks of all quantities, wrapping.
+    #[serde(default)]
+    pub net_source_units: u64,
+}
+
+impl TickObservation {
+    /// Returns the number of accepted transfers on all links.
+    pub fn count_transfers(&self) -> u64 {
+        let counts = self.links.iter().map(|link| u64::from(link.transfer_count));
+        counts.sum()
+    }
 }
 
 /// Both directions of one border in one tick.
@@ -238,6 +272,9 @@ pub struct CommandObservation {
     pub scheduled_us: u64,
     /// The requested effect.
     pub action: PlayerAction,
+    /// Whether the command is sent twice, so that a second reply is due.
+    #[serde(default)]
+    pub is_duplicated: bool,
 }
 
 /// The requested effect of a command.

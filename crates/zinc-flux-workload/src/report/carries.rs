@@ -8,58 +8,77 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zinc_flux_ledger::{AccountId, RegionId};
 
-use crate::check::timeline::Timelines;
-use crate::history::{CommandObservation, RegionEvent};
+use crate::history::{FIRST_PROBE_ACCOUNT, RegionEvent, RegionObservation};
 
 /// An acknowledged carry.
-pub(super) struct Carry<'a> {
-    pub command: &'a CommandObservation,
+pub(super) struct Carry {
+    pub account: AccountId,
+    pub source: RegionId,
     pub destination: RegionId,
+    pub scheduled_us: u64,
     pub reply_us: u64,
 }
 
+/// The carries and arrivals that have not been matched.
 #[derive(Default)]
-pub(super) struct ArrivalIndex {
+pub(super) struct CarryMatcher {
+    pub carries: Vec<Carry>,
     arrivals: BTreeSet<(RegionId, AccountId, u64)>,
     acquisitions: BTreeSet<(RegionId, u64)>,
-    /// The reply time of each carry, by source, account and scheduled time.
-    departures: BTreeMap<(RegionId, AccountId, u64), u64>,
 }
 
-impl ArrivalIndex {
-    pub fn new(timelines: &Timelines<'_>, carries: &[Carry<'_>]) -> Self {
-        let mut index = Self::default();
-        for region in timelines.plan.list_regions() {
-            for observation in &timelines.history.get_region(region).events {
-                let time_us = observation.time_us;
-                if let RegionEvent::AccountArrived { account } = observation.event {
-                    index.arrivals.insert((region, account, time_us));
-                } else if let RegionEvent::Acquired { .. } = observation.event {
-                    index.acquisitions.insert((region, time_us));
-                }
-            }
-        }
-        index.departures.extend(carries.iter().map(|carry| {
-            let command = carry.command;
-            let key = (command.region, command.account, command.scheduled_us);
-            (key, carry.reply_us)
-        }));
-        index
+impl CarryMatcher {
+    pub fn count_records(&self) -> usize {
+        self.carries.len() + self.arrivals.len()
     }
 
-    /// Returns `None` if the history lacks the arrival, as after the loss of a host.
-    pub fn find_arrival_us(&self, carry: &Carry<'_>) -> Option<u64> {
-        let (region, account) = (carry.destination, carry.command.account);
-        let start_us = carry.command.scheduled_us;
-        let select_until = |end_us| (region, account, start_us)..=(region, account, end_us);
-        let departure = self.departures.range(select_until(u64::MAX)).next();
-        let end_us = departure.map_or(u64::MAX, |(_, &reply_us)| reply_us.max(start_us));
-        if let Some(&(_, _, time_us)) = self.arrivals.range(select_until(end_us)).next() {
-            return Some(time_us);
+    pub fn record_event(&mut self, observation: &RegionObservation) {
+        let (region, time_us) = (observation.region, observation.time_us);
+        match observation.event {
+            RegionEvent::AccountArrived { account } if account < FIRST_PROBE_ACCOUNT => {
+                self.arrivals.insert((region, account, time_us));
+            }
+            RegionEvent::Acquired { .. } => _ = self.acquisitions.insert((region, time_us)),
+            _ => {}
         }
-        let mut acquisitions = self
-            .acquisitions
-            .range((region, start_us)..=(region, end_us));
-        acquisitions.next().map(|&(_, time_us)| time_us)
+    }
+
+    /// Calls `handle_latency(scheduled_us, latency_us)` for the carries whose arrival precedes
+    /// `horizon_us`. A carry whose arrival is not in the history, as after the loss of a host, has
+    /// no latency.
+    pub fn match_arrivals(&mut self, horizon_us: u64, mut handle_latency: impl FnMut(u64, u64)) {
+        let departures: BTreeMap<_, _> = (self.carries.iter())
+            .map(|carry| {
+                (
+                    (carry.source, carry.account, carry.scheduled_us),
+                    carry.reply_us,
+                )
+            })
+            .collect();
+        self.carries.retain(|carry| {
+            if carry.reply_us >= horizon_us {
+                return true;
+            }
+            let (region, account, start_us) =
+                (carry.destination, carry.account, carry.scheduled_us);
+            let select_until = |end_us| (region, account, start_us)..=(region, account, end_us);
+            let departure = departures.range(select_until(u64::MAX)).next();
+            let end_us = departure.map_or(u64::MAX, |(_, &reply_us)| reply_us.max(start_us));
+            let arrival_us = match self.arrivals.range(select_until(end_us)).next() {
+                Some(&arrival) if arrival.2 < horizon_us => {
+                    self.arrivals.remove(&arrival);
+                    Some(arrival.2)
+                }
+                None if end_us <= horizon_us => (self.acquisitions)
+                    .range((region, start_us)..=(region, end_us))
+                    .next()
+                    .map(|&(_, time_us)| time_us),
+                _ => return true,
+            };
+            if let Some(arrival_us) = arrival_us {
+                handle_latency(start_us, arrival_us - start_us);
+            }
+            false
+        });
     }
 }

@@ -1,20 +1,20 @@
 //! The effect of each injected fault.
 //!
 //! Invariant: a pause is attributed to every fault during which, or during whose recovery, it
-//! started; overlapping faults share their pauses.
+//! started; overlapping faults share their pauses. A fault is recorded, with its final times,
+//! before anything that follows its start is measured.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::RegionId;
 
-use super::delivery::LinkDelivery;
+use super::delivery::{Backlog, ReceiverTick};
 use super::latency::{Latency, LatencyHistogram, to_milliseconds};
-use super::pauses::Pause;
-use crate::check::timeline::Timelines;
+use super::pauses::{Pause, PauseFinder};
 use crate::file::FaultKind;
 use crate::history::FaultObservation;
+use crate::plan::Plan;
 
 /// How long after its end a fault is held responsible, unless another fault starts earlier.
 const RECOVERY_TIME_US: u64 = 5_000_000;
@@ -44,91 +44,138 @@ pub struct FaultReport {
     pub unaffected_border_latency_ms: Latency,
 }
 
-pub(super) struct FaultMeter<'a> {
-    fault: &'a FaultObservation,
+struct FaultMeter {
+    fault: FaultObservation,
+    /// Whether the times of `fault` are observed and not scheduled.
+    is_observed: bool,
     interval_us: Range<u64>,
     /// The start of the first fault after the end of this one.
     next_fault_us: u64,
-    affected_regions: BTreeSet<RegionId>,
+    restoration_us: Option<u64>,
     max_pause_us: u64,
     catch_up_us: u64,
     unaffected_latency: LatencyHistogram,
 }
 
-impl<'a> FaultMeter<'a> {
-    pub fn new(timelines: &Timelines<'a>, fault: &'a FaultObservation) -> Self {
-        let start_times = timelines
-            .history
-            .faults
-            .values()
-            .map(|other| other.start_us);
-        let next_fault_us = start_times
-            .filter(|&start_us| start_us > fault.end_us + 2 * IN_FLIGHT_TICK_US)
-            .fold(u64::MAX, u64::min);
-        Self {
-            fault,
-            interval_us: fault.start_us..next_fault_us.min(fault.end_us + RECOVERY_TIME_US),
-            next_fault_us,
-            affected_regions: BTreeSet::new(),
-            max_pause_us: 0,
-            catch_up_us: 0,
-            unaffected_latency: LatencyHistogram::default(),
+/// The faults so far, by their index in the workload.
+#[derive(Default)]
+pub(super) struct FaultMeters(BTreeMap<usize, FaultMeter>);
+
+impl FaultMeters {
+    pub fn list_faults(&self) -> impl Iterator<Item = &FaultObservation> + Clone {
+        self.0.values().map(|meter| &meter.fault)
+    }
+
+    pub fn record_fault(&mut self, fault: &FaultObservation, is_observed: bool) {
+        let meter = self
+            .0
+            .entry(fault.fault_index)
+            .or_insert_with(|| FaultMeter {
+                fault: fault.clone(),
+                is_observed,
+                interval_us: 0..0,
+                next_fault_us: u64::MAX,
+                restoration_us: None,
+                max_pause_us: 0,
+                catch_up_us: 0,
+                unaffected_latency: LatencyHistogram::default(),
+            });
+        if is_observed && std::mem::replace(&mut meter.is_observed, true) {
+            // The earliest times give upper bounds on the pause and the catch-up.
+            meter.fault.start_us = meter.fault.start_us.min(fault.start_us);
+            meter.fault.end_us = meter.fault.end_us.min(fault.end_us);
+        } else if is_observed {
+            meter.fault = fault.clone();
+        }
+        let start_times: Vec<u64> = self.list_faults().map(|fault| fault.start_us).collect();
+        for meter in self.0.values_mut() {
+            let FaultObservation {
+                start_us, end_us, ..
+            } = meter.fault;
+            meter.next_fault_us = (start_times.iter().copied())
+                .filter(|&other_start_us| other_start_us > end_us + 2 * IN_FLIGHT_TICK_US)
+                .fold(u64::MAX, u64::min);
+            meter.interval_us = start_us..meter.next_fault_us.min(end_us + RECOVERY_TIME_US);
         }
     }
 
-    /// Adds the pauses of one region. All regions must be added before the first link.
-    pub fn add_pauses(&mut self, region: RegionId, pauses: &[Pause]) {
-        for pause in pauses {
-            let belongs_to_next_fault = pause.end_us > self.next_fault_us
-                && pause.start_us + IN_FLIGHT_TICK_US > self.next_fault_us;
-            if pause.end_us > self.interval_us.start
-                && pause.start_us < self.interval_us.end
+    pub fn record_restoration(&mut self, fault_index: usize, time_us: u64) {
+        if let Some(meter) = self.0.get_mut(&fault_index) {
+            meter.restoration_us = Some(time_us);
+        }
+    }
+
+    pub fn add_pause(&mut self, pause: &Pause) {
+        for meter in self.0.values_mut() {
+            let belongs_to_next_fault = pause.end_us > meter.next_fault_us
+                && pause.start_us + IN_FLIGHT_TICK_US > meter.next_fault_us;
+            let interval_us = &meter.interval_us;
+            if pause.end_us > interval_us.start
+                && pause.start_us < interval_us.end
                 && !belongs_to_next_fault
             {
-                self.max_pause_us = self
-                    .max_pause_us
-                    .max(pause.end_us - pause.start_us.max(self.interval_us.start));
-                if self.fault.nodes.contains(&pause.node) {
-                    self.affected_regions.insert(region);
-                }
+                let pause_us = pause.end_us - pause.start_us.max(interval_us.start);
+                meter.max_pause_us = meter.max_pause_us.max(pause_us);
             }
         }
     }
 
-    pub fn add_link(&mut self, delivery: &LinkDelivery<'_>) {
+    /// Adds a send between `regions` whose receiver is at least as fast.
+    pub fn add_latency(&mut self, regions: [&PauseFinder; 2], scheduled_us: u64, latency_us: u64) {
+        for meter in self.0.values_mut() {
+            if scheduled_us < meter.fault.end_us {
+                meter.record_missing_until(scheduled_us + latency_us);
+            }
+            let is_affected = |region: &&PauseFinder| {
+                let mut leaders = region.list_leaders(&meter.interval_us);
+                leaders.any(|node| meter.fault.nodes.contains(&node))
+            };
+            if meter.interval_us.contains(&scheduled_us) && !regions.iter().any(is_affected) {
+                meter.unaffected_latency.record_sample(latency_us);
+            }
+        }
+    }
+
+    /// A sender may delay transfers until just before a slower receiver's tick, so on such a link
+    /// they are missing only until the last tick before the next fault that began without them.
+    pub fn add_backlog(&mut self, tick: &ReceiverTick, backlog: &Backlog<'_>) {
+        for meter in self.0.values_mut() {
+            if tick.begin_us < meter.next_fault_us
+                && let Some(held_us) = backlog.find_held_us(meter.fault.end_us)
+            {
+                meter.record_missing_until(held_us.min(tick.begin_us));
+            }
+        }
+    }
+
+    pub fn build_reports(&self, plan: &Plan) -> Vec<FaultReport> {
+        let meters = self.0.values();
+        meters
+            .filter_map(|meter| meter.build_report(plan))
+            .collect()
+    }
+}
+
+impl FaultMeter {
+    fn record_missing_until(&mut self, time_us: u64) {
         self.catch_up_us = self
             .catch_up_us
-            .max(delivery.measure_catch_up_us(self.fault.end_us, self.next_fault_us));
-        let link = delivery.link;
-        if !self.affected_regions.contains(&link.sender)
-            && !self.affected_regions.contains(&link.receiver)
-        {
-            for (_, latency_us) in delivery
-                .list_latencies()
-                .filter(|(time_us, _)| self.interval_us.contains(time_us))
-            {
-                self.unaffected_latency.record_sample(latency_us);
-            }
-        }
+            .max(time_us.saturating_sub(self.fault.end_us));
     }
 
-    pub fn build_report(&self, timelines: &Timelines<'_>) -> Option<FaultReport> {
-        let definition = timelines.plan.workload.faults.get(self.fault.fault_index)?;
-        let restoration_us = timelines
-            .history
-            .restoration_times_us
-            .get(&self.fault.fault_index);
-        let is_observed = (timelines.history.observed_faults).contains(&self.fault.fault_index);
+    fn build_report(&self, plan: &Plan) -> Option<FaultReport> {
+        let definition = plan.workload.faults.get(self.fault.fault_index)?;
         let times_s = [self.fault.start_us, self.fault.end_us]
-            .map(|time_us| time_us as f64 / 1e6 - timelines.plan.workload.run.warmup_s);
+            .map(|time_us| time_us as f64 / 1e6 - plan.workload.run.warmup_s);
         Some(FaultReport {
             kind: definition.kind,
             at_s: definition.at_s,
-            observed_s: is_observed.then_some(times_s),
+            observed_s: self.is_observed.then_some(times_s),
             nodes: self.fault.nodes.clone(),
             max_region_pause_ms: to_milliseconds(self.max_pause_us),
             catch_up_ms: to_milliseconds(self.catch_up_us),
-            replica_restoration_ms: restoration_us
+            replica_restoration_ms: self
+                .restoration_us
                 .and_then(|time_us| time_us.checked_sub(self.fault.start_us))
                 .map(to_milliseconds),
             unaffected_border_latency_ms: self.unaffected_latency.calculate_percentiles(),

@@ -33,6 +33,11 @@ impl Default for LatencyHistogram {
 }
 
 impl LatencyHistogram {
+    /// Creates a histogram with two significant digits, which takes an eighth of the memory.
+    pub(super) fn create_coarse() -> Self {
+        Self(Histogram::new(2).expect("2 significant digits are supported"))
+    }
+
     /// Adds one sample.
     pub fn record_sample(&mut self, latency_us: u64) {
         if self.0.record(latency_us).is_err() {

@@ -4,11 +4,17 @@
 //! A pause ends at such a proof, and starts at the first evidence against it since the previous
 //! one: a scheduled tick, the old leader's release, or a fault on the old leader.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use zinc_flux_ledger::RegionId;
 
-use crate::check::timeline::Timelines;
+use crate::check::timeline::Tick;
 use crate::file::FaultKind;
-use crate::history::{MAX_INJECTION_DELAY_US, RegionEvent, to_microseconds};
+use crate::history::{
+    FaultObservation, MAX_INJECTION_DELAY_US, RegionEvent, RegionObservation, to_microseconds,
+};
+use crate::plan::{NodeTiming, Plan};
 
 /// Hosts stop their nodes up to this long before the last event of the run.
 const MAX_STOP_SKEW_US: u64 = 2_000_000;
@@ -16,139 +22,172 @@ const MAX_STOP_SKEW_US: u64 = 2_000_000;
 pub(super) struct Pause {
     pub start_us: u64,
     pub end_us: u64,
-    /// The leader when the pause started.
-    pub node: u32,
     pub has_leader_change: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
     Acquired { node: u32, term: u64 },
     Released { node: u32 },
     Committed { frame: u64, term: u64 },
+    RunEnd,
 }
 
-fn list_evidence(timelines: &Timelines<'_>, region: RegionId) -> Vec<(u64, Evidence)> {
-    let mut evidence = Vec::new();
-    let mut acquisitions = Vec::new();
-    for observation in &timelines.history.get_region(region).events {
+/// Finds the pauses of one region; the commit latency of an ordinary tick is a short pause.
+pub(super) struct PauseFinder {
+    region: RegionId,
+    /// What has not been processed, with its time.
+    evidence: Vec<(u64, Evidence)>,
+    /// The term, time and node of every acquisition, ascending.
+    acquisitions: Vec<(u64, u64, u32)>,
+    leader: u32,
+    timing: NodeTiming,
+    proof_us: u64,
+    next_frame: u64,
+    release_us: u64,
+}
+
+fn can_disable_leader(plan: &Plan, fault: &FaultObservation) -> bool {
+    !matches!(
+        (plan.workload.faults.get(fault.fault_index)).map(|fault| fault.kind),
+        Some(
+            FaultKind::DiskLatency { .. }
+                | FaultKind::NetworkDegradation(_)
+                | FaultKind::RollingRestart { .. }
+                | FaultKind::WallClockStep { .. }
+        )
+    )
+}
+
+impl PauseFinder {
+    pub fn new(plan: &Plan, region: RegionId) -> Self {
+        let leader = plan.get_initial_leader(region);
+        Self {
+            region,
+            evidence: Vec::new(),
+            acquisitions: Vec::new(),
+            leader,
+            timing: plan.get_node_timing(leader),
+            proof_us: 0,
+            next_frame: 0,
+            release_us: u64::MAX,
+        }
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.evidence.len()
+    }
+
+    pub fn record_event(&mut self, observation: &RegionObservation) {
         let (time_us, node) = (observation.time_us, observation.node);
         match observation.event {
             RegionEvent::Acquired { term, .. } => {
-                evidence.push((time_us, Evidence::Acquired { node, term }));
-                acquisitions.push((term, time_us));
+                self.evidence
+                    .push((time_us, Evidence::Acquired { node, term }));
+                self.acquisitions.push((term, time_us, node));
+                self.acquisitions.sort();
             }
-            RegionEvent::Released => evidence.push((time_us, Evidence::Released { node })),
+            RegionEvent::Released => self.evidence.push((time_us, Evidence::Released { node })),
             _ => {}
         }
     }
-    for tick in &timelines.get_timeline(region).effective_ticks {
+
+    /// Adds a tick that took effect.
+    pub fn add_tick(&mut self, tick: &Tick<'_>) {
         // A host that is killed between two frames has not polled the outcome of its last tick.
         // Any other unresolved tick proves nothing: a later leader may have committed it.
-        let presumed_commit = tick
-            .is_unpolled
-            .then_some((true, tick.observation.begin_us));
+        let presumed_commit = (tick.is_unpolled).then_some((true, tick.observation.begin_us));
         if let Some((true, time_us)) = tick.resolution.or(presumed_commit) {
-            evidence.push((
-                time_us,
-                Evidence::Committed {
-                    frame: tick.observation.frame,
-                    term: tick.observation.term,
-                },
-            ));
+            let (frame, term) = (tick.observation.frame, tick.observation.term);
+            self.evidence
+                .push((time_us, Evidence::Committed { frame, term }));
         }
     }
-    // A deposed leader may learn of a commit, or resume after a failed handover, long after
-    // its successor started.
-    evidence.retain(|&(time_us, evidence)| match evidence {
-        Evidence::Committed { term, .. } | Evidence::Acquired { term, .. } => !acquisitions
-            .iter()
-            .any(|&(later_term, start_us)| later_term > term && start_us <= time_us),
-        _ => true,
-    });
-    evidence.sort_by_key(|&(time_us, _)| time_us);
-    evidence
-}
 
-/// Returns the start times of the faults that can have disabled `leader` since `proof_us`.
-fn list_leader_failures(
-    timelines: &Timelines<'_>,
-    leader: u32,
-    proof_us: u64,
-) -> impl Iterator<Item = u64> {
-    let faults = timelines.history.faults.values().filter(move |fault| {
-        let kind = timelines
-            .plan
-            .workload
-            .faults
-            .get(fault.fault_index)
-            .map(|fault| fault.kind);
-        let keeps_committing = matches!(
-            kind,
-            Some(
-                FaultKind::DiskLatency { .. }
-                    | FaultKind::NetworkDegradation(_)
-                    | FaultKind::RollingRestart { .. }
-                    | FaultKind::WallClockStep { .. }
-            )
-        );
-        !keeps_committing
-            && fault.nodes.contains(&leader)
-            && proof_us <= fault.start_us + MAX_INJECTION_DELAY_US
-    });
-    faults.map(|fault| fault.start_us)
-}
+    /// Lists the nodes that led the region during `interval_us`, as far as that is known.
+    pub fn list_leaders(&self, interval_us: &Range<u64>) -> impl Iterator<Item = u32> {
+        let count_before =
+            |end_us| (self.acquisitions).partition_point(|&(_, time_us, _)| time_us < end_us);
+        let acquisitions = self.acquisitions[..count_before(interval_us.end)].iter();
+        (acquisitions.skip(count_before(interval_us.start).saturating_sub(1)))
+            .map(|&(_, _, node)| node)
+    }
 
-/// Lists the pauses of `region`; the commit latency of an ordinary tick is a short pause.
-pub(super) fn list_pauses(
-    timelines: &Timelines<'_>,
-    region: RegionId,
-    run_end_us: u64,
-) -> Vec<Pause> {
-    let plan = timelines.plan;
-    let mut pauses = Vec::new();
-    let mut leader = plan.get_initial_leader(region);
-    let mut timing = plan.get_node_timing(leader);
-    let (mut proof_us, mut next_frame, mut release_us) = (0, 0, u64::MAX);
-    let run_end = (run_end_us, Evidence::Committed { frame: 0, term: 0 });
-    for (end_us, evidence) in list_evidence(timelines, region)
-        .into_iter()
-        .chain([run_end])
-    {
-        let due_us = to_microseconds(
-            timing.get_frame_time(plan.schedule.find_due_frame(region, next_frame)),
-        );
-        let mut pause = Pause {
-            start_us: due_us.min(release_us),
-            end_us,
-            node: leader,
-            has_leader_change: false,
+    /// A deposed leader may learn of a commit, or resume after a failed handover, long after its
+    /// successor started.
+    fn is_deposed(&self, term: u64, time_us: u64) -> bool {
+        let acquisitions = self.acquisitions.iter().rev();
+        (acquisitions.take_while(|&&(later_term, ..)| later_term > term))
+            .any(|&(_, start_us, _)| start_us <= time_us)
+    }
+
+    /// Returns the pauses that ended before `horizon_us`, and with `run_end_us` the last one too.
+    pub fn take_pauses<'a>(
+        &mut self,
+        plan: &Plan,
+        faults: impl Iterator<Item = &'a FaultObservation> + Clone,
+        horizon_us: u64,
+        run_end_us: Option<u64>,
+    ) -> Vec<Pause> {
+        self.evidence.sort();
+        let count = (self.evidence).partition_point(|&(time_us, _)| time_us < horizon_us);
+        let run_end = run_end_us.map(|time_us| (time_us, Evidence::RunEnd));
+        let evidence: Vec<_> = self.evidence.drain(..count).chain(run_end).collect();
+        let pauses = (evidence.into_iter()).filter_map(|(time_us, evidence)| {
+            self.end_pause(plan, faults.clone(), time_us, evidence)
+        });
+        let is_shutdown = |pause: &Pause| {
+            run_end_us.is_some_and(|run_end_us| pause.end_us >= run_end_us)
+                && pause.start_us >= to_microseconds(plan.get_load_end())
+                && pause.start_us + MAX_STOP_SKEW_US >= pause.end_us
         };
-        match evidence {
-            Evidence::Released { node } => {
-                if node == leader {
-                    release_us = release_us.min(end_us);
-                }
-                continue;
-            }
-            Evidence::Committed { .. } if release_us < end_us && end_us < run_end_us => continue,
-            Evidence::Committed { frame, .. } => next_frame = frame + 1,
-            Evidence::Acquired { node, .. } => {
-                pause.start_us = list_leader_failures(timelines, leader, proof_us)
-                    .fold(pause.start_us, u64::min);
-                pause.has_leader_change = true;
-                (leader, timing, release_us) = (node, plan.get_node_timing(node), u64::MAX);
-                next_frame = timing.find_next_frame(std::time::Duration::from_micros(end_us));
-            }
-        }
-        pause.start_us = pause.start_us.max(proof_us);
-        proof_us = end_us;
-        let is_shutdown = end_us >= run_end_us
-            && pause.start_us >= to_microseconds(plan.get_load_end())
-            && pause.start_us + MAX_STOP_SKEW_US >= end_us;
-        if pause.start_us < end_us && !is_shutdown {
-            pauses.push(pause);
-        }
+        pauses.filter(|pause| !is_shutdown(pause)).collect()
     }
-    pauses
+
+    fn end_pause<'a>(
+        &mut self,
+        plan: &Plan,
+        faults: impl Iterator<Item = &'a FaultObservation>,
+        end_us: u64,
+        evidence: Evidence,
+    ) -> Option<Pause> {
+        let due_frame = plan.schedule.find_due_frame(self.region, self.next_frame);
+        let mut start_us =
+            to_microseconds(self.timing.get_frame_time(due_frame)).min(self.release_us);
+        match evidence {
+            Evidence::Committed { term, .. } | Evidence::Acquired { term, .. }
+                if self.is_deposed(term, end_us) =>
+            {
+                return None;
+            }
+            Evidence::Released { node } => {
+                if node == self.leader {
+                    self.release_us = self.release_us.min(end_us);
+                }
+                return None;
+            }
+            Evidence::Committed { .. } if self.release_us < end_us => return None,
+            Evidence::Committed { frame, .. } => self.next_frame = frame + 1,
+            Evidence::Acquired { node, .. } => {
+                let leader_failures = faults.filter(|fault| {
+                    can_disable_leader(plan, fault)
+                        && fault.nodes.contains(&self.leader)
+                        && self.proof_us <= fault.start_us + MAX_INJECTION_DELAY_US
+                });
+                start_us =
+                    leader_failures.fold(start_us, |time_us, fault| time_us.min(fault.start_us));
+                (self.leader, self.release_us) = (node, u64::MAX);
+                self.timing = plan.get_node_timing(node);
+                self.next_frame = self.timing.find_next_frame(Duration::from_micros(end_us));
+            }
+            Evidence::RunEnd => {}
+        }
+        start_us = start_us.max(self.proof_us);
+        self.proof_us = self.proof_us.max(end_us);
+        (start_us < end_us).then_some(Pause {
+            start_us,
+            end_us,
+            has_leader_change: matches!(evidence, Evidence::Acquired { .. }),
+        })
+    }
 }

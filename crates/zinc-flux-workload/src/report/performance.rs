@@ -5,19 +5,17 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::CommandKey;
+use zinc_flux_ledger::RegionId;
 
-use super::carries::{ArrivalIndex, Carry};
-use super::delivery::LinkDelivery;
 use super::latency::{Latency, LatencyHistogram};
-use super::resources::{NodeDistribution, NodeValues};
-use crate::check::timeline::Timelines;
-use crate::history::{PlayerAction, ReplyObservation, ReplyOutcome, to_microseconds};
+use super::resources::{NodeDistribution, SampleInterval};
+use crate::history::{ReplyOutcome, ResourceSample, TickObservation, to_microseconds};
+use crate::plan::Plan;
 
 /// Throughput, latency and cost in one time window.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Performance {
     /// Accepted, committed transfers, counted before coalescing.
     pub transfers_per_s: f64,
@@ -25,9 +23,12 @@ pub struct Performance {
     pub cpu_cores: f64,
     /// The share of `cpu_cores` that generates and records the ticks' load.
     pub generator_cpu_cores: f64,
+    /// User plus system CPU of the players and their clients, which `cpu_cores` excludes.
+    pub client_cpu_cores: f64,
     /// `cpu_cores` by node.
     pub node_cpu_cores: NodeDistribution,
-    /// From a sender's tick until a receiving leader that is at least as fast holds it.
+    /// From a sender's tick until a receiving leader that is at least as fast holds it, or the
+    /// next tick if it was skipped.
     pub border_latency_ms: Latency,
     /// The 99th percentile of that latency for the worst sender.
     pub worst_region_border_p99_ms: f64,
@@ -35,6 +36,8 @@ pub struct Performance {
     pub apply_staleness_ms: Latency,
     /// Commands that were applied or refused.
     pub commands_per_s: f64,
+    /// The same by the time of the reply, so that it shows the throughput under overload.
+    pub completed_commands_per_s: f64,
     /// The share of `commands_per_s` that was refused.
     pub refused_commands_per_s: f64,
     /// Commands whose outcome the player never learned.
@@ -47,180 +50,159 @@ pub struct Performance {
     pub on_time_tick_fraction: f64,
     /// Bytes written to disk.
     pub disk_bytes_per_s: f64,
+    /// `disk_bytes_per_s` divided by `transfers_per_s`.
+    pub disk_bytes_per_transfer: f64,
+    /// The growth of all data directories, which is near zero once the logs are full.
+    pub disk_growth_bytes_per_s: f64,
     /// Syncs and synchronous writes.
     pub syncs_per_s: f64,
     /// Bytes sent between nodes.
     pub network_bytes_per_s: f64,
+    /// `network_bytes_per_s` divided by `transfers_per_s`.
+    pub network_bytes_per_transfer: f64,
     /// Packets sent between nodes.
     pub messages_per_s: f64,
     /// Received frames without new transfers: duplicates and acknowledgements.
     pub stale_frames_per_s: f64,
 }
 
-pub(super) struct PerformanceMeter<'a> {
-    timelines: &'a Timelines<'a>,
+pub(super) struct PerformanceMeter {
     window_us: Range<u64>,
     frames: Range<u64>,
+    /// Until `build_report`, the rates hold the totals of the window.
+    totals: Performance,
+    on_time_tick_count: u64,
+    /// Indexed by node.
+    node_cpu_us: Vec<f64>,
     border_latency: LatencyHistogram,
+    /// Indexed by region.
+    sender_latencies: Vec<LatencyHistogram>,
     staleness: LatencyHistogram,
-    worst_sender_p99_ms: f64,
+    command_latency: LatencyHistogram,
+    carry_latency: LatencyHistogram,
 }
 
-impl<'a> PerformanceMeter<'a> {
+impl PerformanceMeter {
     /// `window_s` is in seconds after warm-up.
-    pub fn new(timelines: &'a Timelines<'a>, window_s: [f64; 2]) -> Self {
-        let plan = timelines.plan;
+    pub fn new(plan: &Plan, window_s: [f64; 2]) -> Self {
         let [start, end] = window_s.map(|at_s| plan.to_run_time(at_s).min(plan.get_load_end()));
         Self {
-            timelines,
             window_us: to_microseconds(start)..to_microseconds(end),
             frames: plan.schedule.to_frame(start)..plan.schedule.to_frame(end),
+            totals: Performance::default(),
+            on_time_tick_count: 0,
+            node_cpu_us: vec![0.0; plan.workload.deployment.node_count as usize],
             border_latency: LatencyHistogram::default(),
+            sender_latencies: vec![LatencyHistogram::create_coarse(); plan.world.regions.len()],
             staleness: LatencyHistogram::default(),
-            worst_sender_p99_ms: 0.0,
+            command_latency: LatencyHistogram::default(),
+            carry_latency: LatencyHistogram::default(),
         }
     }
 
-    /// Adds all outbound links of one region.
-    pub fn add_sender(&mut self, deliveries: &[LinkDelivery<'_>]) {
-        let is_in_window = |(time_us, _): &(u64, u64)| self.window_us.contains(time_us);
-        let mut sender_latency = LatencyHistogram::default();
-        for delivery in deliveries {
-            for (_, latency_us) in delivery.list_latencies().filter(is_in_window) {
-                sender_latency.record_sample(latency_us);
-                self.border_latency.record_sample(latency_us);
-            }
-            for (_, age_us) in delivery.list_staleness().filter(is_in_window) {
-                self.staleness.record_sample(age_us);
-            }
+    /// Adds a tick that took effect.
+    pub fn add_tick(&mut self, tick: &TickObservation, is_on_time: bool) {
+        if self.frames.contains(&tick.frame) {
+            self.totals.transfers_per_s += tick.count_transfers() as f64;
+            self.on_time_tick_count += u64::from(is_on_time);
         }
-        self.worst_sender_p99_ms = self
-            .worst_sender_p99_ms
-            .max(sender_latency.calculate_percentiles().p99);
     }
 
-    pub fn build_report(&self, run_end_us: u64) -> Performance {
-        let measure_rates =
-            |counter| NodeValues::measure_rates(self.timelines, &self.window_us, counter);
-        let node_cpu_us = measure_rates(|sample| sample.cpu_us).calculate_distribution();
-        let mut performance = Performance {
-            cpu_cores: measure_rates(|sample| sample.cpu_us).calculate_sum() / 1e6,
-            generator_cpu_cores: measure_rates(|sample| sample.generator_cpu_us).calculate_sum()
-                / 1e6,
-            node_cpu_cores: NodeDistribution {
-                median: node_cpu_us.median / 1e6,
-                max: node_cpu_us.max / 1e6,
-            },
-            border_latency_ms: self.border_latency.calculate_percentiles(),
-            worst_region_border_p99_ms: self.worst_sender_p99_ms,
-            apply_staleness_ms: self.staleness.calculate_percentiles(),
-            disk_bytes_per_s: measure_rates(|sample| sample.disk_bytes).calculate_sum(),
-            syncs_per_s: measure_rates(|sample| sample.sync_count).calculate_sum(),
-            network_bytes_per_s: measure_rates(|sample| sample.network_bytes).calculate_sum(),
-            messages_per_s: measure_rates(|sample| sample.message_count).calculate_sum(),
-            stale_frames_per_s: measure_rates(|sample| sample.stale_frame_count).calculate_sum(),
-            ..Performance::default()
-        };
-        self.measure_ticks(&mut performance);
-        self.measure_commands(run_end_us, &mut performance);
-        performance
-    }
-
-    fn to_rate(&self, count: u64) -> f64 {
-        count as f64 * 1e6 / (self.window_us.end - self.window_us.start) as f64
-    }
-
-    fn measure_ticks(&self, performance: &mut Performance) {
-        let schedule = &self.timelines.plan.schedule;
-        let (mut transfer_count, mut scheduled_count, mut on_time_count) = (0, 0, 0);
-        for region in self.timelines.plan.list_regions() {
-            scheduled_count += schedule.count_due_frames(region, &self.frames);
-            let ticks = self
-                .timelines
-                .get_timeline(region)
-                .effective_ticks
-                .iter()
-                .map(|tick| tick.observation);
-            // Two leaders with different phases may both run one frame.
-            let mut last_counted_frame = None;
-            for tick in ticks.filter(|tick| self.frames.contains(&tick.frame)) {
-                transfer_count += tick
-                    .links
-                    .iter()
-                    .map(|link| u64::from(link.transfer_count))
-                    .sum::<u64>();
-                let period_us =
-                    to_microseconds(schedule.get_tick_rate(region, tick.frame).get_period());
-                if tick.begin_us <= tick.scheduled_us + period_us
-                    && last_counted_frame < Some(tick.frame)
-                {
-                    last_counted_frame = Some(tick.frame);
-                    on_time_count += 1_u64;
-                }
-            }
+    pub fn add_border_latency(&mut self, sender: RegionId, scheduled_us: u64, latency_us: u64) {
+        if self.window_us.contains(&scheduled_us) {
+            self.border_latency.record_sample(latency_us);
+            self.sender_latencies[sender.0 as usize].record_sample(latency_us);
         }
-        performance.transfers_per_s = self.to_rate(transfer_count);
-        performance.on_time_tick_fraction = match scheduled_count {
-            0 => 1.0,
-            _ => on_time_count as f64 / scheduled_count as f64,
-        };
     }
 
-    fn measure_commands(&self, run_end_us: u64, performance: &mut Performance) {
-        let history = self.timelines.history;
-        let first_replies: FxHashMap<CommandKey, &ReplyObservation> = history
-            .replies
-            .iter()
-            .rev()
-            .map(|reply| (reply.key, reply))
-            .collect();
-        let mut command_latency = LatencyHistogram::default();
-        let (mut applied_count, mut refused_count) = (0, 0);
-        for command in history
-            .commands
-            .iter()
-            .filter(|command| self.window_us.contains(&command.scheduled_us))
-        {
-            let reply = first_replies.get(&command.key);
-            let (outcome, end_us) = reply.map_or((ReplyOutcome::Unknown, run_end_us), |reply| {
-                (reply.outcome, reply.time_us)
-            });
-            command_latency.record_sample(end_us.saturating_sub(command.scheduled_us));
-            match outcome {
-                ReplyOutcome::Applied => applied_count += 1,
-                ReplyOutcome::Refused => refused_count += 1,
-                ReplyOutcome::Unknown => performance.unknown_command_count += 1,
-            }
+    pub fn add_staleness(&mut self, scheduled_us: u64, age_us: u64) {
+        if self.window_us.contains(&scheduled_us) {
+            self.staleness.record_sample(age_us);
         }
-        performance.commands_per_s = self.to_rate(applied_count + refused_count);
-        performance.refused_commands_per_s = self.to_rate(refused_count);
-        performance.command_latency_ms = command_latency.calculate_percentiles();
-        performance.carry_latency_ms = self.measure_carries(&first_replies);
     }
 
-    fn measure_carries(&self, first_replies: &FxHashMap<CommandKey, &ReplyObservation>) -> Latency {
-        let commands = self.timelines.history.commands.iter();
-        let carries = commands.filter_map(|command| {
-            let PlayerAction::Carry { destination } = command.action else {
-                return None;
-            };
-            let reply = first_replies.get(&command.key)?;
-            (reply.outcome == ReplyOutcome::Applied).then_some(Carry {
-                command,
-                destination,
-                reply_us: reply.time_us,
+    pub fn add_carry_latency(&mut self, scheduled_us: u64, latency_us: u64) {
+        if self.window_us.contains(&scheduled_us) {
+            self.carry_latency.record_sample(latency_us);
+        }
+    }
+
+    pub fn add_command(&mut self, scheduled_us: u64, end_us: u64, outcome: ReplyOutcome) {
+        let totals = &mut self.totals;
+        if outcome != ReplyOutcome::Unknown && self.window_us.contains(&end_us) {
+            totals.completed_commands_per_s += 1.0;
+        }
+        if self.window_us.contains(&scheduled_us) {
+            (self.command_latency).record_sample(end_us.saturating_sub(scheduled_us));
+            totals.commands_per_s += f64::from(outcome != ReplyOutcome::Unknown);
+            totals.refused_commands_per_s += f64::from(outcome == ReplyOutcome::Refused);
+            totals.unknown_command_count += u64::from(outcome == ReplyOutcome::Unknown);
+        }
+    }
+
+    pub fn add_node_interval(&mut self, interval: &SampleInterval) {
+        let measure =
+            |counter: fn(&ResourceSample) -> u64| interval.measure_change(&self.window_us, counter);
+        if let Some(cpu_us) = self.node_cpu_us.get_mut(interval.current.node as usize) {
+            *cpu_us += measure(|sample| sample.cpu_us);
+        }
+        let totals = &mut self.totals;
+        totals.generator_cpu_cores += measure(|sample| sample.generator_cpu_us) / 1e6;
+        totals.disk_bytes_per_s += measure(|sample| sample.disk_bytes);
+        totals.disk_growth_bytes_per_s += measure(|sample| sample.data_directory_bytes);
+        totals.syncs_per_s += measure(|sample| sample.sync_count);
+        totals.network_bytes_per_s += measure(|sample| sample.network_bytes);
+        totals.messages_per_s += measure(|sample| sample.message_count);
+        totals.stale_frames_per_s += measure(|sample| sample.stale_frame_count);
+    }
+
+    pub fn add_client_interval(&mut self, interval: &SampleInterval) {
+        self.totals.client_cpu_cores +=
+            interval.measure_change(&self.window_us, |sample| sample.cpu_us) / 1e6;
+    }
+
+    pub fn build_report(self, plan: &Plan) -> Performance {
+        let window_us = (self.window_us.end - self.window_us.start) as f64;
+        let to_rate = |total: f64| total * 1e6 / window_us;
+        let divide = |total: f64, count: f64| if count > 0.0 { total / count } else { 0.0 };
+        let node_cores = || self.node_cpu_us.iter().map(|cpu_us| cpu_us / window_us);
+        let scheduled_tick_count: usize = (plan.list_regions())
+            .map(|region| {
+                plan.schedule
+                    .list_due_frames(region, self.frames.clone())
+                    .count()
             })
-        });
-        let carries: Vec<_> = carries.collect();
-        let arrivals = ArrivalIndex::new(self.timelines, &carries);
-        let mut latency = LatencyHistogram::default();
-        for carry in &carries {
-            if self.window_us.contains(&carry.command.scheduled_us)
-                && let Some(arrival_us) = arrivals.find_arrival_us(carry)
-            {
-                latency.record_sample(arrival_us - carry.command.scheduled_us);
-            }
+            .sum();
+        let totals = self.totals;
+        Performance {
+            transfers_per_s: to_rate(totals.transfers_per_s),
+            cpu_cores: node_cores().sum(),
+            generator_cpu_cores: to_rate(totals.generator_cpu_cores),
+            client_cpu_cores: to_rate(totals.client_cpu_cores),
+            node_cpu_cores: NodeDistribution::from_values(node_cores()),
+            border_latency_ms: self.border_latency.calculate_percentiles(),
+            worst_region_border_p99_ms: (self.sender_latencies.iter())
+                .map(|histogram| histogram.calculate_percentiles().p99)
+                .fold(0.0, f64::max),
+            apply_staleness_ms: self.staleness.calculate_percentiles(),
+            commands_per_s: to_rate(totals.commands_per_s),
+            completed_commands_per_s: to_rate(totals.completed_commands_per_s),
+            refused_commands_per_s: to_rate(totals.refused_commands_per_s),
+            unknown_command_count: totals.unknown_command_count,
+            command_latency_ms: self.command_latency.calculate_percentiles(),
+            carry_latency_ms: self.carry_latency.calculate_percentiles(),
+            on_time_tick_fraction: match scheduled_tick_count {
+                0 => 1.0,
+                count => self.on_time_tick_count as f64 / count as f64,
+            },
+            disk_bytes_per_s: to_rate(totals.disk_bytes_per_s),
+            disk_bytes_per_transfer: divide(totals.disk_bytes_per_s, totals.transfers_per_s),
+            disk_growth_bytes_per_s: to_rate(totals.disk_growth_bytes_per_s),
+            syncs_per_s: to_rate(totals.syncs_per_s),
+            network_bytes_per_s: to_rate(totals.network_bytes_per_s),
+            network_bytes_per_transfer: divide(totals.network_bytes_per_s, totals.transfers_per_s),
+            messages_per_s: to_rate(totals.messages_per_s),
+            stale_frames_per_s: to_rate(totals.stale_frames_per_s),
         }
-        latency.calculate_percentiles()
     }
 }

@@ -1,13 +1,15 @@
-//! Resource use, from the cumulative samples of each node process.
+//! Resource use, from the cumulative samples of each process.
 //!
 //! Invariant: counters are interpolated between samples and constant outside them, so a process
 //! contributes only for its lifetime.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::check::timeline::Timelines;
+use super::fields::{Report, SecondReport};
+use super::series::Series;
 use crate::history::ResourceSample;
 
 /// The distribution of a value over the nodes.
@@ -19,76 +21,119 @@ pub struct NodeDistribution {
     pub max: f64,
 }
 
-type Field = fn(&ResourceSample) -> u64;
-
-/// One value per node.
-pub(super) struct NodeValues(Vec<f64>);
-
-impl NodeValues {
-    fn fold_processes(
-        timelines: &Timelines<'_>,
-        fold: impl Fn(f64, &[ResourceSample]) -> f64,
-    ) -> Self {
-        let values = (0..timelines.plan.workload.deployment.node_count).map(|node| {
-            let processes = timelines
-                .history
-                .samples
-                .range((node, 0)..=(node, u64::MAX));
-            processes.fold(0.0, |value, (_, samples)| fold(value, samples))
-        });
-        Self(values.collect())
-    }
-
-    /// Measures each node's increase of `counter` per second in `window_us`.
-    pub fn measure_rates(
-        timelines: &Timelines<'_>,
-        window_us: &Range<u64>,
-        counter: Field,
-    ) -> Self {
-        let window_s = (window_us.end - window_us.start) as f64 / 1e6;
-        Self::fold_processes(timelines, |rate, samples| {
-            let [start, end] = [window_us.start, window_us.end]
-                .map(|time_us| interpolate_counter(samples, time_us, counter));
-            rate + (end - start) / window_s
-        })
-    }
-
-    /// Finds each node's highest `gauge` among the samples in `window_us`.
-    pub fn find_maxima(timelines: &Timelines<'_>, window_us: &Range<u64>, gauge: Field) -> Self {
-        Self::fold_processes(timelines, |maximum, samples| {
-            let samples = samples
-                .iter()
-                .filter(|sample| window_us.contains(&sample.time_us));
-            samples
-                .map(|sample| gauge(sample) as f64)
-                .fold(maximum, f64::max)
-        })
-    }
-
-    pub fn calculate_sum(&self) -> f64 {
-        self.0.iter().sum()
-    }
-
-    pub fn calculate_distribution(mut self) -> NodeDistribution {
-        self.0.sort_by(f64::total_cmp);
-        NodeDistribution {
-            median: self.0[self.0.len() / 2],
-            max: self.0[self.0.len() - 1],
+impl NodeDistribution {
+    pub(super) fn from_values(values: impl Iterator<Item = f64>) -> Self {
+        let mut values: Vec<f64> = values.collect();
+        values.sort_by(f64::total_cmp);
+        Self {
+            median: values[values.len() / 2],
+            max: values[values.len() - 1],
         }
     }
 }
 
-fn interpolate_counter(samples: &[ResourceSample], time_us: u64, counter: Field) -> f64 {
-    let (earlier, later) =
-        samples.split_at(samples.partition_point(|sample| sample.time_us <= time_us));
-    match (earlier.last(), later.first()) {
-        (Some(before), Some(after)) => {
-            let fraction = (time_us as f64 - before.time_us as f64)
-                / (after.time_us as f64 - before.time_us as f64);
-            counter(before) as f64 * (1.0 - fraction) + counter(after) as f64 * fraction
+/// Two consecutive samples of one process.
+pub(super) struct SampleInterval {
+    previous: ResourceSample,
+    pub current: ResourceSample,
+}
+
+impl SampleInterval {
+    /// Returns the part of the change of `counter` that lies in `window_us`.
+    pub fn measure_change(
+        &self,
+        window_us: &Range<u64>,
+        counter: fn(&ResourceSample) -> u64,
+    ) -> f64 {
+        let (start_us, end_us) = (self.previous.time_us, self.current.time_us);
+        let overlap_us = (end_us.min(window_us.end)).saturating_sub(start_us.max(window_us.start));
+        let change = counter(&self.current) as f64 - counter(&self.previous) as f64;
+        change * overlap_us as f64 / end_us.saturating_sub(start_us).max(1) as f64
+    }
+}
+
+/// The latest sample of each process, by node or host and process ID.
+#[derive(Default)]
+pub(super) struct LatestSamples(BTreeMap<(u32, u64), ResourceSample>);
+
+impl LatestSamples {
+    pub fn replace_sample(&mut self, current: ResourceSample) -> Option<SampleInterval> {
+        let previous = self.0.insert((current.node, current.process_id), current)?;
+        Some(SampleInterval { previous, current })
+    }
+}
+
+#[derive(Clone, Default)]
+struct NodeGauges {
+    peak_rss_bytes: u64,
+    max_connection_count: u64,
+    /// The second of the node's latest sample, and what the node adds to that second's totals.
+    second_totals: (Option<usize>, [u64; 3]),
+}
+
+/// Measures peaks by node, and totals by second.
+pub(super) struct ResourceMeter {
+    nodes: Vec<NodeGauges>,
+    pub series: Series<SecondReport>,
+}
+
+impl ResourceMeter {
+    pub fn new(node_count: u32, series: Series<SecondReport>) -> Self {
+        Self {
+            nodes: vec![NodeGauges::default(); node_count as usize],
+            series,
         }
-        (before, after) => before
-            .or(after)
-            .map_or(0.0, |sample| counter(sample) as f64),
+    }
+
+    pub fn add_sample(&mut self, sample: &ResourceSample) {
+        let Some(node) = self.nodes.get_mut(sample.node as usize) else {
+            return;
+        };
+        node.peak_rss_bytes = node.peak_rss_bytes.max(sample.peak_rss_bytes);
+        node.max_connection_count = node.max_connection_count.max(sample.connection_count);
+        let index = self.series.find_index(sample.time_us);
+        if node.second_totals.0 != index {
+            node.second_totals = (index, [0; 3]);
+        }
+        let Some(second) = self.series.find_mut(sample.time_us) else {
+            return;
+        };
+        second.max_node_rss_bytes = second.max_node_rss_bytes.max(sample.peak_rss_bytes);
+        second.max_node_disk_bytes = second.max_node_disk_bytes.max(sample.data_directory_bytes);
+        let gauges = [
+            (&mut second.total_rss_bytes, sample.rss_bytes),
+            (&mut second.total_disk_bytes, sample.data_directory_bytes),
+            (
+                &mut second.total_quarantined_bytes,
+                sample.quarantined_bytes,
+            ),
+        ];
+        for ((total, value), maximum) in gauges.into_iter().zip(&mut node.second_totals.1) {
+            *total += value.saturating_sub(*maximum);
+            *maximum = value.max(*maximum);
+        }
+    }
+
+    pub fn add_interval(&mut self, interval: &SampleInterval) {
+        let times_us = interval.previous.time_us..interval.current.time_us;
+        for (window_us, second) in self.series.list_overlapping_mut(times_us) {
+            second.network_bytes +=
+                interval.measure_change(&window_us, |sample| sample.network_bytes) as u64;
+        }
+    }
+
+    pub fn fill_report(self, report: &mut Report) {
+        let summarize = |gauge: fn(&NodeGauges) -> u64| {
+            let values = self.nodes.iter().map(|node| gauge(node) as f64);
+            let distribution = NodeDistribution::from_values(values);
+            (distribution.max as u64, distribution.median as u64)
+        };
+        (report.max_node_rss_bytes, report.median_node_rss_bytes) =
+            summarize(|node| node.peak_rss_bytes);
+        (
+            report.max_node_connection_count,
+            report.median_node_connection_count,
+        ) = summarize(|node| node.max_connection_count);
+        report.time_series = self.series.values;
     }
 }

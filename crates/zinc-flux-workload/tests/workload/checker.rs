@@ -1,10 +1,10 @@
 //! Each test alters a correct history and expects exactly the matching fields to be non-zero.
 
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{
-    CutObservation, LinkObservation, PlayerAction, RegionEvent, RegionObservation,
-    ReplyObservation, ReplyOutcome,
+    AccountSighting, CutObservation, LinkObservation, PlayerAction, ProbeObservation, RegionEvent,
+    RegionObservation, ReplyObservation, ReplyOutcome,
 };
 
 use crate::reference_run::{CENTER, ReferenceRun, Scenario};
@@ -23,6 +23,15 @@ fn assert_violations(run: &ReferenceRun, expected_fields: &[&str]) {
         report.correctness.findings
     );
     assert_eq!(report.failures.len(), expected_fields.len());
+    let streamed_fields = run.stream_report().0.correctness.list_fields();
+    for name in expected_fields {
+        assert!(
+            streamed_fields
+                .iter()
+                .any(|(other, value)| other == name && *value > 0),
+            "{name}"
+        );
+    }
 }
 
 fn find_center_cut(run: &mut ReferenceRun) -> &mut CutObservation {
@@ -126,14 +135,15 @@ fn detects_each_altered_observation() {
             let reply = run
                 .observations
                 .iter()
-                .find_map(|observation| match observation {
-                    Observation::Reply(reply) => Some(ReplyObservation {
-                        outcome: ReplyOutcome::Refused,
-                        ..*reply
-                    }),
+                .enumerate()
+                .find_map(|(index, observation)| match observation {
+                    Observation::Reply(reply) => Some((index, *reply)),
                     _ => None,
                 });
-            run.observations.extend(reply.map(Observation::Reply));
+            let (index, reply) = reply.unwrap();
+            let outcome = ReplyOutcome::Refused;
+            let contradiction = Observation::Reply(ReplyObservation { outcome, ..reply });
+            run.observations.insert(index + 1, contradiction);
         }),
         ("missing_observation_count", |run| {
             drop(run.observations.pop())
@@ -204,4 +214,89 @@ fn tolerates_missing_ticks_only_after_a_host_failure_and_resumes_checking() {
     assert!(run.build_report().correctness.unverified_link_state_count > 0);
     find_center_link(&mut run, 60).sent.units += 1;
     assert_violations(&run, &["lost_transfer_count"]);
+}
+
+#[test]
+fn detects_a_source_that_no_tick_applied() {
+    let mut run = ReferenceRun::record(Scenario::Failover, &["quantities.0.source_fraction=0.5"]);
+    assert_violations(&run, &[]);
+    let cut = find_center_cut(&mut run);
+    assert_ne!(cut.net_sources[0], 0);
+    cut.net_sources[0] += 1;
+    cut.cell_totals[0] += 1;
+    assert_violations(&run, &["conservation_error_units"]);
+}
+
+#[test]
+fn detects_an_empty_account_in_two_regions() {
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &["players.player_count=0"]);
+    for observation in &mut run.observations {
+        if let Observation::Cut(cut) = observation
+            && cut.region.0 < 2
+        {
+            cut.accounts.push((AccountId(u64::MAX), vec![0, 0]));
+        }
+    }
+    assert_violations(&run, &["duplicate_account_count"]);
+}
+
+#[test]
+fn judges_each_kind_of_probe() {
+    let (region, node, account) = (CENTER, 0, AccountId(1));
+    let read = |value| ProbeObservation::Read {
+        region,
+        node,
+        min_value: 4,
+        max_value: 5,
+        value,
+    };
+    let isolated_read = |is_answered| ProbeObservation::IsolatedRead {
+        region,
+        node,
+        is_answered,
+    };
+    let retry = |result: &str| ProbeObservation::Retry {
+        region,
+        key: CommandKey(1),
+        original_result: "version 1".into(),
+        result: result.into(),
+    };
+    let sight = |(region, sender, value): (u32, Option<u32>, u64)| AccountSighting {
+        region: RegionId(region),
+        sender: sender.map(RegionId),
+        value,
+    };
+    let lookup = |sender, result: Option<_>| ProbeObservation::Lookup {
+        account,
+        expected: sight((1, sender, 7)),
+        result: result.map(sight),
+    };
+    let creation = |count| ProbeObservation::Creation {
+        account,
+        regions: (0..count).map(RegionId).collect(),
+    };
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &["players.player_count=0"]);
+    let stale = &["stale_read_count"][..];
+    for (probe, expected_fields) in [
+        (read(4), &[][..]),
+        (read(5), &[]),
+        (read(3), stale),
+        (read(6), stale),
+        (isolated_read(false), &[]),
+        (isolated_read(true), stale),
+        (retry("version 1"), &[]),
+        (retry("version 2"), &["duplicate_command_effect_count"]),
+        (lookup(Some(0), Some((1, Some(0), 7))), &[]),
+        (lookup(Some(0), Some((1, None, 7))), &[]),
+        (lookup(None, Some((1, Some(0), 7))), stale),
+        (lookup(Some(0), Some((0, None, 7))), stale),
+        (lookup(None, Some((1, None, 6))), stale),
+        (lookup(None, None), stale),
+        (creation(1), &[]),
+        (creation(2), &["duplicate_account_count"]),
+    ] {
+        run.observations.push(Observation::Probe(probe));
+        assert_violations(&run, expected_fields);
+        run.observations.pop();
+    }
 }

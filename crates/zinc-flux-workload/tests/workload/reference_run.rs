@@ -1,16 +1,20 @@
 //! Records a history on the ledger alone, with a fixed latency and an optional failover.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zinc_flux_ledger::audit::ExportLine;
-use zinc_flux_ledger::{LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader, RegionState};
+use zinc_flux_ledger::{
+    AccountId, CommandError, LedgerConfig, LinkExchange, OpenTick, RegionId, RegionLeader,
+    RegionState,
+};
 use zinc_flux_workload::history::{
     CutObservation, FaultObservation, RegionEvent, RegionObservation, ReplyOutcome, to_microseconds,
 };
 use zinc_flux_workload::{
-    DueTick, FrameLoop, History, Observation, Plan, PlayerOptions, Players, Report, TickGenerator,
-    build_report,
+    DueTick, FrameLoop, Observation, Plan, PlayerOptions, Players, Report, ReportBuilder,
+    TickGenerator,
 };
 
 use crate::build_plan;
@@ -68,6 +72,8 @@ pub struct ReferenceRun {
     pub plan: Arc<Plan>,
     pub observations: Vec<Observation>,
     regions: Vec<Region>,
+    /// The region that created each account.
+    account_regions: BTreeMap<AccountId, RegionId>,
     generator: TickGenerator,
     scenario: Scenario,
 }
@@ -80,6 +86,7 @@ impl ReferenceRun {
             plan: plan.clone(),
             observations: Vec::new(),
             regions: Vec::new(),
+            account_regions: BTreeMap::new(),
             generator,
             scenario,
         };
@@ -119,12 +126,36 @@ impl ReferenceRun {
         run
     }
 
+    /// Returns the report without barriers, after checking that barriers change no verdict.
     pub fn build_report(&self) -> Report {
-        let mut history = History::default();
-        self.observations
-            .iter()
-            .for_each(|observation| history.record(observation.clone()));
-        build_report(&self.plan, &history)
+        let mut builder = ReportBuilder::new(self.plan.clone());
+        (self.observations.iter()).for_each(|observation| builder.record(observation.clone()));
+        let report = builder.finish();
+        let (streamed_report, _) = self.stream_report();
+        assert_eq!(
+            streamed_report.failures.is_empty(),
+            report.failures.is_empty()
+        );
+        report
+    }
+
+    /// Returns the report with a barrier every 100 ms, and the most records that were held at once.
+    pub fn stream_report(&self) -> (Report, usize) {
+        let mut builder = ReportBuilder::new(self.plan.clone());
+        let (mut barrier_us, mut max_record_count) = (0, 0);
+        for observation in &self.observations {
+            if let Observation::Tick(tick) = observation
+                && tick.begin_us >= barrier_us + 100_000
+            {
+                barrier_us = tick.begin_us;
+                max_record_count = max_record_count.max(builder.count_records());
+                builder.record(Observation::Barrier {
+                    time_us: barrier_us,
+                });
+            }
+            builder.record(observation.clone());
+        }
+        (builder.finish(), max_record_count)
     }
 
     fn record_event(&mut self, time: Duration, region: RegionId, event: RegionEvent) {
@@ -142,9 +173,21 @@ impl ReferenceRun {
         while let Some(request) = players.poll_request(now) {
             let region = &mut self.regions[request.region.0 as usize];
             let leader = region.leader.as_mut().unwrap();
-            let outcome = ReplyOutcome::from_result(
-                &leader.execute_command(&request.command, now.as_millis() as u64),
-            );
+            let mut result = leader.execute_command(&request.command, now.as_millis() as u64);
+            if let Err(CommandError::AccountUnresolved { account, .. }) = result {
+                // This answers as the registry would.
+                match *self
+                    .account_regions
+                    .entry(account)
+                    .or_insert(request.region)
+                {
+                    region if region == request.region => leader.add_claim(account, false),
+                    region => leader.set_account_location(account, Some(region)),
+                }
+                result = leader.execute_command(&request.command, now.as_millis() as u64);
+                leader.clear_account_location(account);
+            }
+            let outcome = ReplyOutcome::from_result(&result);
             if let Some(record) = leader.take_record() {
                 region.commit_record(&record);
             }

@@ -196,6 +196,7 @@ fn carry_that_a_failover_commits_is_not_matched_with_a_later_arrival() {
                 account,
                 scheduled_us: time_us,
                 action: PlayerAction::Carry { destination },
+                is_duplicated: false,
             }),
             Observation::Reply(ReplyObservation {
                 key,
@@ -239,4 +240,63 @@ fn deposed_leader_that_resumes_causes_no_pause() {
         280.0,
         0.001,
     );
+}
+
+#[test]
+fn barriers_change_no_field_of_the_report() {
+    let expected = "expected.fault_free_window_s=[0, 1]";
+    for scenario in [Scenario::FaultFree, Scenario::Failover] {
+        let run = ReferenceRun::record(scenario, &[MACHINE_LOSS, expected]);
+        assert_eq!(run.stream_report().0, run.build_report());
+    }
+}
+
+#[test]
+fn held_records_do_not_grow_with_the_run() {
+    let [short_count, long_count] = ["run.duration_s=4", "run.duration_s=40"].map(|duration| {
+        let run = ReferenceRun::record(
+            Scenario::Failover,
+            &[duration, "players.command_mix.carry=0"],
+        );
+        let (report, max_record_count) = run.stream_report();
+        assert_eq!(report.failures, [""; 0]);
+        max_record_count as f64
+    });
+    assert_close(long_count, short_count, 0.2);
+}
+
+#[test]
+fn skipped_ticks_count_in_border_latency() {
+    let [fault_free, failover] = [Scenario::FaultFree, Scenario::Failover].map(|scenario| {
+        let report = ReferenceRun::record(scenario, &[MACHINE_LOSS]).build_report();
+        report.performance.border_latency_ms
+    });
+    assert_eq!(failover.sample_count, fault_free.sample_count);
+    // Six frames at 20 Hz pass before the next tick that takes effect.
+    assert_close(
+        failover.max,
+        300.0 + BORDER_LATENCY.as_secs_f64() * 1e3,
+        0.001,
+    );
+}
+
+#[test]
+fn unanswered_command_fails_only_a_run_without_faults() {
+    for (faults, expected_failure_count) in [("faults=[]", 1), (MACHINE_LOSS, 0)] {
+        let mut run = ReferenceRun::record(
+            Scenario::FaultFree,
+            &[faults, "players.duplicate_command_fraction=0"],
+        );
+        let index = (run.observations.iter())
+            .rposition(|observation| matches!(observation, Observation::Reply(_)));
+        run.observations.remove(index.unwrap());
+        let report = run.build_report();
+        assert_eq!(report.whole_run.unknown_command_count, 1);
+        assert_eq!(
+            report.failures.len(),
+            expected_failure_count,
+            "{:?}",
+            report.failures
+        );
+    }
 }

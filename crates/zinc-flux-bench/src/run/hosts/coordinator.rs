@@ -30,6 +30,7 @@ struct RemoteHost {
     session_id: u64,
     last_sequence: u64,
     last_contact: Instant,
+    flushed_barrier_count: u64,
     are_players_done: bool,
     has_uploaded_all: bool,
     has_report: bool,
@@ -78,10 +79,21 @@ impl Coordinator {
 
     /// Returns whether every host satisfies `condition` or has been silent for too long.
     fn check_live_hosts(&self, condition: fn(&RemoteHost) -> bool) -> bool {
-        let timeout = 2 * SOCKET_TIMEOUT + get_upload_interval(self.state.host_count);
-        self.lock_hosts()
-            .values()
-            .all(|host| condition(host) || host.last_contact.elapsed() > timeout)
+        (self.lock_hosts().values()).all(|host| condition(host) || self.is_silent(host))
+    }
+
+    fn is_silent(&self, host: &RemoteHost) -> bool {
+        host.last_contact.elapsed()
+            > 2 * SOCKET_TIMEOUT + get_upload_interval(self.state.host_count)
+    }
+
+    /// Returns whether every other host has uploaded what it observed before `barrier_count`
+    /// barriers. A silent host may only be cut off, so it is exempt only if it is in `lost_hosts`.
+    pub fn has_flushed(&self, barrier_count: u64, lost_hosts: &BTreeSet<u32>) -> bool {
+        self.lock_hosts().iter().all(|(index, host)| {
+            host.flushed_barrier_count >= barrier_count
+                || (lost_hosts.contains(index) && self.is_silent(host))
+        })
     }
 
     fn wait_for_live_hosts(&self, condition: fn(&RemoteHost) -> bool) {
@@ -194,6 +206,7 @@ impl Coordinator {
             session_id,
             last_sequence: 0,
             last_contact: Instant::now(),
+            flushed_barrier_count: 0,
             are_players_done: false,
             has_uploaded_all: false,
             has_report: false,
@@ -217,11 +230,13 @@ impl Coordinator {
             HostRequest::Upload {
                 sequence,
                 observations,
+                flushed_barrier_count,
                 are_players_done,
                 is_last,
             } => {
                 if sequence > host.last_sequence {
                     self.state.record_observations(observations);
+                    host.flushed_barrier_count = flushed_barrier_count;
                     (
                         host.last_sequence,
                         host.are_players_done,

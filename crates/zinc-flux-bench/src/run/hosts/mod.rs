@@ -19,7 +19,7 @@ use super::directory::ClusterIdentity;
 use super::progress::Progress;
 use crate::arguments::RunArguments;
 pub use coordinator::Coordinator;
-pub use outage::OutageObserver;
+pub use outage::{OutageObserver, PROBE_TIMEOUT_US};
 pub use uploader::Uploader;
 
 /// A silent connection is replaced after this time, so that uploads resume soon after a partition.
@@ -34,6 +34,7 @@ enum HostRequest {
     Upload {
         sequence: u64,
         observations: Vec<Observation>,
+        flushed_barrier_count: u64,
         are_players_done: bool,
         is_last: bool,
     },

@@ -27,7 +27,7 @@ const MIN_OUTAGE_US: u64 = 300_000;
 /// The silence that proves a fault without an end.
 const PERMANENT_OUTAGE_US: u64 = 2_000_000;
 /// Probing stops this long after the scheduled end of a fault.
-const PROBE_TIMEOUT_US: u64 = 15_000_000;
+pub const PROBE_TIMEOUT_US: u64 = 15_000_000;
 
 /// Answers the other hosts' probes, and probes the targets of faults.
 pub struct OutageObserver {

@@ -129,6 +129,7 @@ impl Uploader {
     fn upload_observations(&mut self) -> anyhow::Result<bool> {
         // The flags are read first, so that they cover only observations that are already queued.
         let are_players_done = self.state.are_local_players_done.load(Ordering::SeqCst);
+        let flushed_barrier_count = self.state.flushed_barrier_count.load(Ordering::SeqCst);
         let is_last = self.state.are_local_nodes_stopped.load(Ordering::SeqCst);
         let mut queue = self.state.take_observations().into_iter();
         loop {
@@ -149,6 +150,11 @@ impl Uploader {
             self.send_request(&HostRequest::Upload {
                 sequence: self.upload_count,
                 observations,
+                flushed_barrier_count: if is_complete {
+                    flushed_barrier_count
+                } else {
+                    0
+                },
                 are_players_done: are_players_done && is_complete,
                 is_last: is_last && is_complete,
             })?;

@@ -1,0 +1,220 @@
+//! Checks each account's final state against the replies that its player received.
+//!
+//! Invariant checked: at most one region holds an account, and its final balances and region equal
+//! the effects of all its acknowledged commands, none of its refused ones, and some subset of
+//! those without a reply.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use zinc_flux_ledger::{AccountId, RegionId};
+
+use super::Correctness;
+use super::cuts::Cut;
+use crate::history::{CommandObservation, FIRST_PROBE_ACCOUNT, PlayerAction, ReplyOutcome};
+use crate::random::mix_bits;
+
+/// Above this many unknown effects on one value, only the range of their subset sums is checked.
+const MAX_ENUMERATED_EFFECT_COUNT: usize = 12;
+
+/// One integer of an account's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Variable {
+    /// The balance of the quantity with this index.
+    Balance(usize),
+    /// 1 if this region holds the account, otherwise 0.
+    Presence(RegionId),
+}
+
+type Effect = (Variable, i128);
+
+/// A Bloom filter of effects. It only chooses the field in which a wrong account is counted.
+#[derive(Default)]
+struct EffectFilter([u64; 8]);
+
+impl EffectFilter {
+    fn list_bits(effect: Effect) -> [(usize, u64); 3] {
+        let hash = mix_bits(FxBuildHasher.hash_one(effect));
+        [0, 9, 18].map(|shift| {
+            (
+                (hash >> shift >> 6) as usize % 8,
+                1 << ((hash >> shift) % 64),
+            )
+        })
+    }
+
+    fn insert(&mut self, effect: Effect) {
+        for (index, mask) in Self::list_bits(effect) {
+            self.0[index] |= mask;
+        }
+    }
+
+    fn may_contain(&self, effect: Effect) -> bool {
+        (Self::list_bits(effect).iter()).all(|&(index, mask)| self.0[index] & mask != 0)
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    /// The region of the first command, which alone can create the account.
+    first_region: Option<RegionId>,
+    has_applied_command: bool,
+    /// The sum of the acknowledged effects on each variable.
+    applied_sums: Vec<Effect>,
+    unknown_effects: Vec<Effect>,
+    effect_filter: EffectFilter,
+    /// The source and destination of each carry that was not refused, without repeats.
+    carries: Vec<(RegionId, RegionId)>,
+}
+
+/// The expected state of every player's account.
+#[derive(Default)]
+pub(super) struct Accounts(FxHashMap<AccountId, Account>);
+
+impl Accounts {
+    pub fn add_account(&mut self, command: &CommandObservation) {
+        let account = self.0.entry(command.account).or_default();
+        account.first_region.get_or_insert(command.region);
+    }
+
+    pub fn add_command(&mut self, command: &CommandObservation, outcome: ReplyOutcome) {
+        let account = self.0.entry(command.account).or_default();
+        account.has_applied_command |= outcome == ReplyOutcome::Applied;
+        match command.action {
+            PlayerAction::Mine {
+                quantity, amount, ..
+            } => account.add_effect(
+                (Variable::Balance(quantity.0.into()), amount.into()),
+                outcome,
+            ),
+            PlayerAction::Deposit {
+                quantity, amount, ..
+            } => account.add_effect(
+                (Variable::Balance(quantity.0.into()), -i128::from(amount)),
+                outcome,
+            ),
+            PlayerAction::Carry { destination } => {
+                account.add_effect((Variable::Presence(command.region), -1), outcome);
+                account.add_effect((Variable::Presence(destination), 1), outcome);
+                let carry = (command.region, destination);
+                if outcome != ReplyOutcome::Refused && !account.carries.contains(&carry) {
+                    account.carries.push(carry);
+                }
+            }
+        }
+    }
+
+    /// `is_truncated(first_region)` tells whether a failed host may have lost such commands.
+    pub fn check_final_cut(
+        self,
+        cut: &Cut<'_>,
+        is_truncated: impl Fn(Option<RegionId>) -> bool,
+        result: &mut Correctness,
+    ) {
+        let mut accounts: BTreeMap<_, (Account, Vec<_>)> = (self.0.into_iter())
+            .map(|(id, account)| (id, (account, Vec::new())))
+            .collect();
+        for (&region, observation) in cut {
+            for (id, balances) in &observation.accounts {
+                (accounts.entry(*id).or_default().1).push((region, balances.as_slice()));
+            }
+        }
+        for (id, (account, final_states)) in accounts {
+            if let [(first, _), (second, _), ..] = final_states[..] {
+                result.duplicate_account_count += 1;
+                result.add_finding(format_args!(
+                    "account {id} is in regions {first} and {second}"
+                ));
+            }
+            if id >= FIRST_PROBE_ACCOUNT
+                || is_truncated(account.first_region)
+                || (final_states.is_empty() && account.may_be_in_transit(cut))
+            {
+                continue;
+            }
+            result.verified_account_count += 1;
+            let mut excesses = account.calculate_excesses(&final_states).into_iter();
+            let Some(excess) = excesses.find(|&excess| !account.is_explained(excess)) else {
+                continue;
+            };
+            // One more execution of some command may explain the excess.
+            if account.effect_filter.may_contain(excess) || final_states.len() > 1 {
+                result.duplicate_command_effect_count += 1;
+            } else {
+                result.lost_acknowledged_command_count += 1;
+            }
+            result.add_finding(format_args!(
+                "account {id}: {:?} differs by {} from its acknowledged commands",
+                excess.0, excess.1
+            ));
+        }
+    }
+}
+
+impl Account {
+    fn add_effect(&mut self, effect: Effect, outcome: ReplyOutcome) {
+        self.effect_filter.insert(effect);
+        match outcome {
+            ReplyOutcome::Applied => {
+                match (self.applied_sums.iter_mut()).find(|(variable, _)| *variable == effect.0) {
+                    Some((_, sum)) => *sum += effect.1,
+                    None => self.applied_sums.push(effect),
+                }
+            }
+            ReplyOutcome::Unknown => self.unknown_effects.push(effect),
+            ReplyOutcome::Refused => {}
+        }
+    }
+
+    /// Returns whether the account may be in a parcel on a link that has not drained.
+    fn may_be_in_transit(&self, cut: &Cut<'_>) -> bool {
+        self.carries.iter().any(|(source, destination)| {
+            let sent = (cut.get(source)).and_then(|region| region.outbound.get(destination));
+            let applied = (cut.get(destination)).and_then(|region| region.inbound.get(source));
+            sent.map(|end| end.sequence) > applied.map(|end| end.sequence)
+        })
+    }
+
+    /// Returns the final value of each variable minus its acknowledged effects.
+    fn calculate_excesses(&self, final_states: &[(RegionId, &[i128])]) -> BTreeMap<Variable, i128> {
+        let mut excesses = BTreeMap::new();
+        let mut add_excess = |variable, value| *excesses.entry(variable).or_default() += value;
+        if let Some(region) = self.first_region
+            && (self.has_applied_command || !final_states.is_empty())
+        {
+            add_excess(Variable::Presence(region), -1);
+        }
+        for &(variable, sum) in &self.applied_sums {
+            add_excess(variable, -sum);
+        }
+        for &(region, balances) in final_states {
+            add_excess(Variable::Presence(region), 1);
+            for (index, &balance) in balances.iter().enumerate() {
+                if balance != 0 {
+                    add_excess(Variable::Balance(index), balance);
+                }
+            }
+        }
+        excesses
+    }
+
+    /// Returns whether a subset of the unknown effects on `variable` sums to `excess`.
+    fn is_explained(&self, (variable, excess): Effect) -> bool {
+        let effects = self
+            .unknown_effects
+            .iter()
+            .filter(|effect| effect.0 == variable);
+        let changes: Vec<i128> = effects.map(|effect| effect.1).collect();
+        if changes.len() > MAX_ENUMERATED_EFFECT_COUNT {
+            let minimum: i128 = changes.iter().filter(|change| **change < 0).sum();
+            let maximum: i128 = changes.iter().filter(|change| **change > 0).sum();
+            return (minimum..=maximum).contains(&excess);
+        }
+        let mut sums = BTreeSet::from([0]);
+        for change in changes {
+            sums = sums.iter().flat_map(|&sum| [sum, sum + change]).collect();
+        }
+        sums.contains(&excess)
+    }
+}
