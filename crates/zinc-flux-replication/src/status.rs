@@ -40,6 +40,8 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// The sets of nodes of which a quorum needs a majority each: two during a replacement.
     pub voter_sets: Vec<Vec<NodeId>>,
+    /// The nodes that hold voters once every change in this replica's log has committed.
+    pub latest_voters: Vec<NodeId>,
     /// The ID of this replica.
     pub replica: ReplicaId,
     /// The node and ID of each voter, those of an uncommitted change included. After a disk

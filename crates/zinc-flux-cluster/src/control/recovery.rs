@@ -192,7 +192,7 @@ fn plan_recovery(
         risks: Vec::new(),
         is_applied: false,
     };
-    if is_quorum(newest, &voter_nodes) {
+    if is_quorum(newest, &voter_nodes) && is_majority(&newest.latest_voters, &voter_nodes) {
         report.risks.push(format!(
             "Nodes {} are a quorum, so no committed entry is lost, unless one of their disks is old or corrupt.",
             format_nodes(&voter_nodes)
@@ -209,6 +209,7 @@ fn plan_recovery(
     }
     // A restarted survivor may have an old disk, unless another node of the group knows nothing newer.
     let is_current = !active_nodes.is_empty()
+        || voter_nodes.len() > 1
         || (newest.voter_nodes.iter())
             .any(|node| !voter_nodes.contains(node) && survey.responses.contains_key(node));
     let is_lossless = is_current && !is_quorum(newest, &lost_nodes);
@@ -264,8 +265,11 @@ fn require_stopped_nodes(
 
 /// Returns whether `nodes` hold a majority of each voter set that `replica` knows.
 fn is_quorum(replica: &ReplicaSummary, nodes: &[NodeId]) -> bool {
-    let mut voter_sets = replica.voter_sets.iter();
-    voter_sets.all(|set| 2 * set.iter().filter(|node| nodes.contains(node)).count() > set.len())
+    (replica.voter_sets.iter()).all(|set| is_majority(set, nodes))
+}
+
+fn is_majority(set: &[NodeId], nodes: &[NodeId]) -> bool {
+    2 * set.iter().filter(|node| nodes.contains(node)).count() > set.len()
 }
 
 /// Returns the nodes of `replica`'s voters that are not in `reachable_nodes`, in order of ID.

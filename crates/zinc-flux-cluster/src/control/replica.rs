@@ -27,6 +27,7 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
             silence: (context.replication).get_peer_silence(context.now.monotonic, node),
         }),
         voter_sets: status.voter_sets,
+        latest_voters: status.latest_voters,
         voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,
         reaches_all_voters: status.healthy_voters.len() == voter_nodes.len(),

@@ -138,6 +138,7 @@ pub(crate) struct ReplicaSummary {
     pub id: ReplicaId,
     pub demotion: Option<Demotion>,
     pub voter_sets: Vec<Vec<NodeId>>,
+    pub latest_voters: Vec<NodeId>,
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.

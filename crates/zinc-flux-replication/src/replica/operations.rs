@@ -80,6 +80,7 @@ impl Replica {
         GroupStatus {
             route: self.get_route(),
             learners: collect_nodes(&membership.learners),
+            latest_voters: collect_nodes(&latest.voters),
             replica: self.get_id(),
             voter_sets: [&membership.voters, &membership.outgoing_voters]
                 .into_iter()

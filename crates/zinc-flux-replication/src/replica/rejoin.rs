@@ -121,10 +121,12 @@ impl Rejoin {
         consensus: &Consensus,
         nodes: &[NodeId],
     ) -> Result<(), GroupError> {
-        let membership = self
-            .find_newest_report(consensus, self.probe.as_deref())
-            .committed_membership;
-        if !membership.has_quorum(|voter| !nodes.contains(&voter.node)) {
+        let report = self.find_newest_report(consensus, self.probe.as_deref());
+        let is_survivor = |voter: &Member| !nodes.contains(&voter.node);
+        // The next leader would commit a pending demotion, even that of a survivor.
+        if !report.committed_membership.has_quorum(is_survivor)
+            || !report.latest_membership.has_quorum(is_survivor)
+        {
             let group = consensus.group;
             return Err(GroupError::NoQuorum { group });
         }

@@ -278,3 +278,19 @@ fn refuses_to_resume_without_a_quorum_that_may_hold_other_commits() {
     let result = (cluster.get_replication(NODES[2])).resume_group(GROUP, &NODES[..2], &NODES[..3]);
     assert_eq!(result, Err(GroupError::LostQuorum { group: GROUP }));
 }
+
+/// A recovery that only released the rejoin would commit the demotion, and need the lost leader again.
+#[test]
+fn one_recovery_suffices_if_the_leader_is_lost_during_a_demotion() {
+    for delay_ms in 0..10 {
+        let mut cluster = Cluster::start(delay_ms, 3, 1, Duration::ZERO);
+        cluster.stop_node(NODES[2], true);
+        cluster.wait_until(|cluster| cluster.sum_counter(|counters| counters.demotion_count) > 0);
+        cluster.run_for(delay_ms);
+        cluster.stop_node(NODES[0], false);
+        cluster.start_node(NODES[2]);
+        cluster.run_for(2000);
+        recover_group(&mut cluster, GROUP, NODES[0], &NODES[1..3]);
+        cluster.wait_for_commits(20);
+    }
+}
