@@ -112,6 +112,9 @@ pub struct Tuning {
     /// The longest time between a node's reports of moved accounts to the registry. A longer one
     /// saves commits, and makes lookups follow more forwarding records.
     pub location_report_interval_ms: u64,
+    /// The largest cluster in which any two nodes connect directly. In a larger one, nodes that share
+    /// no group or border reach each other through relays. `journal/relay.md` has the trade-off.
+    pub max_full_mesh_node_count: u32,
 }
 
 impl Tuning {
@@ -145,6 +148,7 @@ impl Default for Tuning {
             avoid_slow_nodes: true,
             max_fast_region_count: 6,
             location_report_interval_ms: 20_000,
+            max_full_mesh_node_count: 64,
         }
     }
 }

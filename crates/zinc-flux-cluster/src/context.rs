@@ -12,6 +12,7 @@ use crate::config::{CoreConfig, Now};
 use crate::error::PacketError;
 use crate::event::{HostEvent, HostEventKind};
 use crate::metrics::CoreMetrics;
+use crate::relay::{PathKind, RELAY_CHANNEL, Relay};
 use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
 
@@ -29,6 +30,7 @@ pub(crate) enum Channel {
     PhysicsFailure,
     Access,
     Clock,
+    Relay = RELAY_CHANNEL,
 }
 
 impl TryFrom<u8> for Channel {
@@ -43,6 +45,7 @@ impl TryFrom<u8> for Channel {
             Self::PhysicsFailure,
             Self::Access,
             Self::Clock,
+            Self::Relay,
         ]
         .into_iter()
         .find(|&candidate| candidate as u8 == channel)
@@ -58,6 +61,7 @@ pub(crate) struct Context {
     pub(crate) command_traffic: CommandTraffic,
     pub(crate) random: fastrand::Rng,
     pub(crate) replication: Replication,
+    pub(crate) relay: Relay,
     pub(crate) routes: RouteTable,
     pub(crate) outbound_requests: OutboundRequests,
     pub(crate) inbound_requests: InboundRequests,
@@ -82,14 +86,40 @@ impl Context {
         message: &impl Serialize,
     ) -> usize {
         let mut byte_count = 0;
-        self.replication
-            .get_outbox_mut()
-            .push(peer, channel as u8, |packet| {
-                let start = packet.len();
-                postcard::to_io(message, &mut *packet).expect("messages have only sized sequences");
-                byte_count = packet.len() - start;
-            });
+        self.send_payload(peer, channel, |packet| {
+            let start = packet.len();
+            postcard::to_io(message, &mut *packet).expect("messages have only sized sequences");
+            byte_count = packet.len() - start;
+        });
         byte_count
+    }
+
+    /// Queues a message for `peer`. `encode` appends its payload to a packet.
+    pub(crate) fn send_payload(
+        &mut self,
+        peer: NodeId,
+        channel: Channel,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let key = (peer, self.get_path_kind(peer, channel));
+        let outbox = self.replication.get_outbox_mut();
+        self.relay
+            .send_message(outbox, self.now.monotonic, key, channel as u8, encode);
+    }
+
+    /// Records that `peer` has not answered on `channel` in time, which a cut path may explain.
+    pub(crate) fn check_path(&mut self, peer: NodeId, channel: Channel) {
+        let key = (peer, self.get_path_kind(peer, channel));
+        self.relay
+            .check_path(self.replication.get_outbox_mut(), self.now.monotonic, key);
+    }
+
+    fn get_path_kind(&self, peer: NodeId, channel: Channel) -> PathKind {
+        if matches!(channel, Channel::Frame) || self.replication.shares_group_with(peer) {
+            PathKind::Direct
+        } else {
+            PathKind::Overlay
+        }
     }
 
     /// Appends a reading of the wall clock to a replication `packet` for `peer`, if one is due.

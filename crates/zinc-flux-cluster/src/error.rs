@@ -17,6 +17,8 @@ pub enum PacketError {
     TruncatedFrame { byte_count: usize },
     #[error("malformed message: {0}")]
     Malformed(#[from] postcard::Error),
+    #[error("the path of a relayed message does not lead from node {sender} to this node")]
+    InvalidPath { sender: NodeId },
     #[error("channel {channel} is unknown")]
     UnknownChannel { channel: u8 },
 }

@@ -17,6 +17,7 @@ mod metrics;
 mod node;
 mod region;
 mod registry;
+mod relay;
 mod request;
 mod route;
 

@@ -25,6 +25,8 @@ pub struct CoreMetrics {
     pub stale_frame_count: u64,
     /// Frames for regions that this node does not lead.
     pub misrouted_frame_count: u64,
+    /// Messages that this node forwarded between two others.
+    pub relayed_message_count: u64,
     /// The regions that currently have a replica on this node.
     pub replica_count: u32,
     /// The regions that this node currently leads.

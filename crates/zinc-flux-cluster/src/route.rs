@@ -244,6 +244,7 @@ impl Context {
             return;
         }
         for peer in candidates.into_iter().filter(|&peer| peer != node) {
+            self.check_path(peer, Channel::Route);
             self.send_message(peer, Channel::Route, &RouteMessage::Query(group));
         }
     }

@@ -87,6 +87,15 @@ impl ViewCache {
         let removed_members = members.filter(|(_, member)| member.state == MemberState::Removed);
         self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         context.routes.set_view(Arc::clone(&self.view));
+        // Before the world exists, most members have no view and could not forward anything.
+        let members = self
+            .view
+            .members
+            .keys()
+            .filter(|_| self.view.world.is_some());
+        context
+            .relay
+            .set_members(members.copied().collect(), self.removed_nodes.clone());
     }
 }
 

@@ -15,6 +15,10 @@ use crate::request::{InboundRequest, Requester};
 
 impl NodeCore {
     pub(super) fn run_until_idle(&mut self) -> Result<(), FatalError> {
+        let context = &mut self.context;
+        context
+            .relay
+            .run_timers(context.replication.get_outbox_mut(), context.now.monotonic);
         self.context.run_request_timers();
         self.update_checkpoint_pause();
         self.regions.run_timers(&mut self.context)?;

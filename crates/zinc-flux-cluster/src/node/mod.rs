@@ -26,6 +26,7 @@ use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
 use crate::region::{Reconciler, RegionHost};
 use crate::registry::{AccountLocator, ShardHost};
+use crate::relay::Relay;
 use crate::request::OutboundRequests;
 
 /// A whole node, without I/O.
@@ -63,6 +64,11 @@ impl NodeCore {
         let mut context = Context {
             replication: Replication::new(replication_config, wal, recovered, now.monotonic)?,
             outbound_requests: OutboundRequests::new(&mut random),
+            relay: Relay::new(
+                config.node_id,
+                config.tuning.max_full_mesh_node_count,
+                !config.seed,
+            ),
             config,
             now,
             peer_clocks: Default::default(),
@@ -104,28 +110,60 @@ impl NodeCore {
             .prefetch_frame_receivers(context, list_frames(&packet));
         for message in split_packet(&packet) {
             let (channel, payload) = message?;
+            let context = &mut self.context;
             match Channel::try_from(channel)? {
                 Channel::Replication => {
                     context
                         .replication
-                        .handle_message(now.monotonic, from, payload)?
+                        .handle_message(now.monotonic, from, payload)?;
+                    self.control.probe_access(context, from);
                 }
-                Channel::Frame => self.regions.handle_frame(context, from, payload)?,
-                Channel::Request => context.handle_request_message(from, payload)?,
-                Channel::Route => context.handle_route_message(from, payload)?,
-                Channel::PhysicsFailure => self.regions.handle_failure_message(context, payload)?,
                 Channel::Clock => {
                     let unix_time_ms = postcard::from_bytes(payload)?;
                     (context.peer_clocks).record_reading(context.now, from, unix_time_ms);
                 }
-                Channel::Access => {
-                    // A probe starts no further probe, so two idle nodes fall silent.
-                    self.control.handle_access_message(context, from, payload)?;
-                    continue;
+                Channel::Relay => {
+                    let (outbox, now) =
+                        (context.replication.get_outbox_mut(), context.now.monotonic);
+                    if let Some(delivery) =
+                        context.relay.handle_message(outbox, now, from, payload)?
+                        && !self.is_removed(delivery.source)
+                    {
+                        self.handle_routed_message(
+                            delivery.source,
+                            delivery.channel,
+                            delivery.payload,
+                        )?;
+                    }
                 }
+                _ => self.handle_routed_message(from, channel, payload)?,
             }
-            self.control.probe_access(context, from);
         }
+        Ok(())
+    }
+
+    /// Takes a message that may have reached this node through relays.
+    fn handle_routed_message(
+        &mut self,
+        from: NodeId,
+        channel: u8,
+        payload: &[u8],
+    ) -> Result<(), PacketError> {
+        let context = &mut self.context;
+        match Channel::try_from(channel)? {
+            Channel::Frame => self.regions.handle_frame(context, from, payload)?,
+            Channel::Request => context.handle_request_message(from, payload)?,
+            Channel::Route => context.handle_route_message(from, payload)?,
+            Channel::PhysicsFailure => self.regions.handle_failure_message(context, payload)?,
+            // A probe starts no further probe, so two idle nodes fall silent.
+            Channel::Access => {
+                return Ok(self.control.handle_access_message(context, from, payload)?);
+            }
+            Channel::Replication | Channel::Clock | Channel::Relay => {
+                return Err(PacketError::UnknownChannel { channel });
+            }
+        }
+        self.control.probe_access(context, from);
         Ok(())
     }
 
@@ -167,6 +205,7 @@ impl NodeCore {
         let timeouts = [
             Some(self.context.replication.get_next_timeout()),
             self.context.outbound_requests.get_next_timeout(),
+            self.context.relay.get_next_timeout(),
             self.regions.get_next_timeout(),
             self.regions.frame_clock.get_next_timeout(),
             self.control.get_next_timeout(),
@@ -227,6 +266,7 @@ impl NodeCore {
         CoreMetrics {
             replica_count: self.regions.count_replicas() as u32,
             leader_count: self.regions.count_leaders() as u32,
+            relayed_message_count: self.context.relay.get_forwarded_message_count(),
             replication: self.context.replication.get_counters(),
             ..self.context.metrics
         }

@@ -83,8 +83,10 @@ impl FrameRouter {
                     continue;
                 }
                 Some(node) => {
-                    let outbox = context.replication.get_outbox_mut();
-                    outbox.push(node, Channel::Frame as u8, |packet| {
+                    if outgoing.is_retransmission {
+                        context.check_path(node, Channel::Frame);
+                    }
+                    context.send_payload(node, Channel::Frame, |packet| {
                         packet.extend_from_slice(&messages[start..])
                     });
                 }

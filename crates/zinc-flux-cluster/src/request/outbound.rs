@@ -10,7 +10,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{InboundRequest, ReplyTo, RequestMessage};
-use crate::context::Context;
+use crate::context::{Channel, Context};
 use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId};
 
 /// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
@@ -252,8 +252,12 @@ impl Context {
             }
             // The first redirect already names the leader, or subscribes to its election.
             let is_first_redirect = pending.target.is_none() && pending.attempt_count == 1;
+            let target = pending.target;
             if let Some(group) = pending.get_group().filter(|_| !is_first_redirect) {
                 self.query_route(group);
+            }
+            if let Some(peer) = target {
+                self.check_path(peer, Channel::Request);
             }
             match retransmit_time {
                 Some(time) => self.outbound_requests.set_timer(id, time),

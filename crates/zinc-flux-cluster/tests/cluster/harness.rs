@@ -1,6 +1,6 @@
 //! Drives nodes in virtual time. Each step delivers the previous step's packets and syncs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub struct TestNode {
     pub blocked_peers: Vec<u32>,
     /// By receiver, the additional delay of this node's packets.
     pub peer_delays: BTreeMap<u32, Duration>,
+    /// The nodes from which a packet has arrived, each of which would need a connection.
+    pub senders: BTreeSet<u32>,
     pub is_disk_stalled: bool,
     /// The time that a sync takes in addition to one step.
     pub sync_latency: Duration,
@@ -238,6 +240,7 @@ impl TestCluster {
                 && !source.blocked_peers.contains(&receiver)
                 && !destination.blocked_peers.contains(&sender)
             {
+                self.nodes[receiver as usize].senders.insert(sender);
                 let draw = self.random.f64();
                 let copy_count = usize::from(draw >= self.loss_fraction)
                     + usize::from(draw >= 1.0 - self.loss_fraction);

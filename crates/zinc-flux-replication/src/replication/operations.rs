@@ -162,6 +162,14 @@ impl Replication {
         self.context.peers.get_return_time(node)
     }
 
+    /// Whether `node` holds a replica of one of this node's groups.
+    pub fn shares_group_with(&self, node: NodeId) -> bool {
+        self.context
+            .peers
+            .iter_monitored_nodes()
+            .any(|other| other == node)
+    }
+
     /// Returns for how long `node`, which shares a group with this node, has been silent at `now`.
     pub fn get_peer_silence(&self, now: Duration, node: NodeId) -> Duration {
         self.context.peers.get_silence(now, node)

@@ -23,6 +23,12 @@ impl Scenario {
         randomize_workload(&mut scenario.workload, rng);
         randomize_options(&mut scenario.options, rng);
         add_random_faults(&mut scenario, rng);
+        if rng.bool() {
+            // Five or more nodes then use an overlay with paths of up to three hops.
+            for tuning in &mut scenario.options.tunings {
+                tuning.max_full_mesh_node_count = 4;
+            }
+        }
         scenario
             .actions
             .push((Duration::ZERO, Action::ContestAccounts));

@@ -1,0 +1,44 @@
+//! The header of a message that names its own path.
+//!
+//! Invariant: a message only advances to a later position of its path, so it cannot circulate.
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_replication::{NodeId, Outbox};
+
+use super::overlay::Path;
+use super::{PathKind, RELAY_CHANNEL};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Content {
+    /// A message of `channel` follows. If `is_detour`, the destination answers on the reverse path.
+    Message {
+        channel: u8,
+        is_detour: bool,
+    },
+    Probe,
+    ProbeReply,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub path: Path,
+    /// The default path for which `path` stands.
+    pub kind: PathKind,
+    pub content: Content,
+}
+
+impl Envelope {
+    /// Queues this envelope, and the payload that `encode` appends, for the path's second node.
+    pub fn send(&self, outbox: &mut Outbox, encode: impl FnOnce(&mut Vec<u8>)) {
+        outbox.push(self.path[1], RELAY_CHANNEL, |packet| {
+            postcard::to_io(self, &mut *packet).expect("a path has a size");
+            encode(packet);
+        });
+    }
+
+    /// Returns the nodes after `receiver`, unless `sender` does not precede it.
+    pub fn find_remaining_nodes(&self, sender: NodeId, receiver: NodeId) -> Option<&[NodeId]> {
+        let position = self.path.iter().position(|&node| node == receiver)?;
+        (self.path[..position].last() == Some(&sender)).then(|| &self.path[position + 1..])
+    }
+}

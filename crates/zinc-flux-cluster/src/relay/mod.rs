@@ -1,0 +1,256 @@
+//! Chooses the path of every message other than Raft's, and forwards those of other nodes.
+//!
+//! A message takes its default path: the direct connection, or in a large cluster the overlay, which
+//! bounds each node's connections. If that path stops answering, both ends use a detour through
+//! other nodes until it answers again. See `journal/relay.md`.
+//!
+//! Invariant: a relay keeps no state and repeats nothing. To the protocols above, any path is a
+//! network that may lose and reorder messages.
+
+mod envelope;
+mod overlay;
+mod search;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use zinc_flux_replication::{NodeId, Outbox};
+
+use self::envelope::{Content, Envelope};
+use self::overlay::{Overlay, Path};
+use self::search::Searches;
+use crate::error::PacketError;
+
+/// The channel of a packet that carries envelopes.
+pub(crate) const RELAY_CHANNEL: u8 = 32;
+
+const RANDOM_PATH_COUNT_PER_ROUND: usize = 3;
+/// An overlay search also tries a new connection from this age on, because many relays may be down.
+/// A node that is merely slow must not receive one from every other.
+const DIRECT_PROBE_DELAY: Duration = Duration::from_millis(1500);
+/// The node that chose a detour probes the default path at this interval while it sends.
+const DEFAULT_PATH_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The other node follows the detour for this long after each message on it.
+const FOLLOWED_DETOUR_LIFETIME: Duration = Duration::from_secs(2);
+
+/// The default path to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum PathKind {
+    /// For the few peers with which a node shares a group or a border.
+    Direct,
+    Overlay,
+}
+
+type PathKey = (NodeId, PathKind);
+
+#[derive(Clone, Copy)]
+enum DetourRole {
+    Chosen { probe_time: Duration },
+    Followed { expiry_time: Duration },
+}
+
+/// A message that has reached its destination.
+pub(crate) struct Delivery<'a> {
+    pub source: NodeId,
+    pub channel: u8,
+    pub payload: &'a [u8],
+}
+
+pub(crate) struct Relay {
+    node: NodeId,
+    overlay: Overlay,
+    /// Whether this node has a view that lists it. Until then it knows no relay.
+    is_member: bool,
+    detours: FxHashMap<PathKey, (Path, DetourRole)>,
+    searches: Searches,
+    random: fastrand::Rng,
+    forwarded_message_count: u64,
+}
+
+impl Relay {
+    pub fn new(node: NodeId, max_full_mesh_node_count: u32, seed: u64) -> Self {
+        Self {
+            node,
+            overlay: Overlay::new(max_full_mesh_node_count as usize),
+            is_member: false,
+            detours: FxHashMap::default(),
+            searches: Searches::default(),
+            random: fastrand::Rng::with_seed(seed),
+            forwarded_message_count: 0,
+        }
+    }
+
+    /// Both lists are in ascending order, and `members` includes `removed_members`.
+    pub fn set_members(&mut self, members: Vec<NodeId>, removed_members: Vec<NodeId>) {
+        self.overlay.set_members(members, removed_members);
+        self.is_member = self.overlay.contains(self.node);
+    }
+
+    pub fn get_forwarded_message_count(&self) -> u64 {
+        self.forwarded_message_count
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        self.searches.get_next_timeout()
+    }
+
+    fn build_key(&self, peer: NodeId, kind: PathKind) -> PathKey {
+        if self.is_member && self.overlay.is_full_mesh() {
+            (peer, PathKind::Direct)
+        } else {
+            (peer, kind)
+        }
+    }
+
+    fn find_default_path(&self, (peer, kind): PathKey) -> Path {
+        match kind {
+            PathKind::Direct => Path::from_slice(&[self.node, peer]),
+            PathKind::Overlay => self.overlay.find_path(self.node, peer),
+        }
+    }
+
+    /// Returns the current path for `key`, and whether the peer must be asked to follow it.
+    fn select_path(&mut self, outbox: &mut Outbox, now: Duration, key: PathKey) -> (Path, bool) {
+        let default_path = self.find_default_path(key);
+        match self.detours.get_mut(&key) {
+            Some((path, DetourRole::Chosen { probe_time })) => {
+                if now >= *probe_time {
+                    *probe_time = now + DEFAULT_PATH_PROBE_INTERVAL;
+                    send_control(outbox, default_path, key.1, Content::Probe);
+                }
+                return (path.clone(), true);
+            }
+            Some((path, DetourRole::Followed { expiry_time })) if now < *expiry_time => {
+                return (path.clone(), false);
+            }
+            Some(_) => drop(self.detours.remove(&key)),
+            None => {}
+        }
+        (default_path, !self.is_member && key.1 == PathKind::Overlay)
+    }
+
+    /// Queues a message of `channel` for `peer`. `encode` appends the payload to a packet.
+    pub fn send_message(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Duration,
+        (peer, kind): PathKey,
+        channel: u8,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let key @ (_, kind) = self.build_key(peer, kind);
+        let (path, is_detour) = self.select_path(outbox, now, key);
+        if path.len() == 2 && !is_detour {
+            return outbox.push(peer, channel, encode);
+        }
+        let content = Content::Message { channel, is_detour };
+        Envelope {
+            path,
+            kind,
+            content,
+        }
+        .send(outbox, encode);
+    }
+
+    /// Records that an answer from `peer` is overdue, and looks for a detour if its path is the cause.
+    pub fn check_path(&mut self, outbox: &mut Outbox, now: Duration, (peer, kind): PathKey) {
+        let key = self.build_key(peer, kind);
+        if self.is_member && peer != self.node && self.searches.start_search(now, key) {
+            let (path, _) = self.select_path(outbox, now, key);
+            send_control(outbox, path, key.1, Content::Probe);
+        }
+    }
+
+    pub fn run_timers(&mut self, outbox: &mut Outbox, now: Duration) {
+        while let Some((key @ (peer, kind), age)) = self.searches.poll_round(now) {
+            let mut paths = vec![self.find_default_path(key)];
+            for _ in 0..RANDOM_PATH_COUNT_PER_ROUND {
+                paths.extend(self.overlay.draw_path(&mut self.random, self.node, peer));
+            }
+            if age >= DIRECT_PROBE_DELAY {
+                paths.push(self.find_default_path((peer, PathKind::Direct)));
+            }
+            paths.sort_unstable();
+            paths.dedup();
+            for path in paths {
+                send_control(outbox, path, kind, Content::Probe);
+            }
+        }
+    }
+
+    /// Processes one message of [`RELAY_CHANNEL`], and returns its contents if they are for this node.
+    pub fn handle_message<'a>(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Duration,
+        sender: NodeId,
+        message: &'a [u8],
+    ) -> Result<Option<Delivery<'a>>, PacketError> {
+        let (envelope, payload) = postcard::take_from_bytes::<Envelope>(message)?;
+        let remaining_nodes = envelope.find_remaining_nodes(sender, self.node);
+        if let [next_node, ..] = *remaining_nodes.ok_or(PacketError::InvalidPath { sender })? {
+            self.forwarded_message_count += 1;
+            outbox.push(next_node, RELAY_CHANNEL, |packet| {
+                packet.extend_from_slice(message)
+            });
+            return Ok(None);
+        }
+        let Envelope {
+            mut path,
+            kind,
+            content,
+        } = envelope;
+        let source = path[0];
+        path.reverse();
+        match content {
+            Content::Message { channel, is_detour } => {
+                if is_detour {
+                    self.follow_detour(now, (source, kind), path);
+                }
+                return Ok(Some(Delivery {
+                    source,
+                    channel,
+                    payload,
+                }));
+            }
+            Content::Probe => send_control(outbox, path, kind, Content::ProbeReply),
+            Content::ProbeReply => self.handle_probe_reply(now, (source, kind), path),
+        }
+        Ok(None)
+    }
+
+    /// If both ends have chosen a detour, the one with the lower ID remains responsible for it.
+    fn follow_detour(&mut self, now: Duration, key: PathKey, path: Path) {
+        let role = match self.detours.get(&key) {
+            Some(&(_, role @ DetourRole::Chosen { .. })) if self.node < key.0 => role,
+            _ => DetourRole::Followed {
+                expiry_time: now + FOLLOWED_DETOUR_LIFETIME,
+            },
+        };
+        self.detours.insert(key, (path, role));
+    }
+
+    fn handle_probe_reply(&mut self, now: Duration, key: PathKey, path: Path) {
+        let was_searching = self.searches.finish_search(now, key);
+        if path == self.find_default_path(key) {
+            self.detours.remove(&key);
+        } else if was_searching {
+            if key.1 == PathKind::Direct && !self.detours.contains_key(&key) {
+                tracing::warn!(peer = %key.0, relay = %path[1], "a peer answers only through a relay");
+            }
+            let probe_time = now + DEFAULT_PATH_PROBE_INTERVAL;
+            self.detours
+                .insert(key, (path, DetourRole::Chosen { probe_time }));
+        }
+    }
+}
+
+fn send_control(outbox: &mut Outbox, path: Path, kind: PathKind, content: Content) {
+    Envelope {
+        path,
+        kind,
+        content,
+    }
+    .send(outbox, |_| {});
+}
