@@ -30,6 +30,10 @@ const UNREACHABLE_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// An answer that is late by at most this much is noise, which lengthens later timeouts. A later one
 /// ends an outage.
 const MAX_NOISE_DELAY: Duration = Duration::from_millis(300);
+/// Where failovers are slow, longer outages are noise too. If they recur, they would otherwise
+/// interrupt each election that they cause.
+const MAX_NOISE_TIMEOUT_MULTIPLE: u32 = 4;
+const MAX_NOISE_OUTAGE: Duration = Duration::from_secs(4);
 const NOISE_HALF_LIFE: Duration = Duration::from_secs(30);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -51,6 +55,8 @@ struct Probe {
     next_time: Duration,
     remaining_timeout: Duration,
     is_shared: bool,
+    /// The longest delay of an answer that counts as noise.
+    max_noise_delay: Duration,
 }
 
 #[derive(Debug)]
@@ -98,7 +104,7 @@ impl FailureDetector {
     pub fn record_packet(&mut self, now: Duration) -> bool {
         if let Some(probe) = self.probe.take() {
             let delay = now.saturating_sub(probe.start_time);
-            if delay <= MAX_NOISE_DELAY && delay > self.get_noise(now) {
+            if delay <= probe.max_noise_delay && delay > self.get_noise(now) {
                 self.noise = (delay, now);
             }
         }
@@ -127,8 +133,14 @@ impl FailureDetector {
     pub fn mark_unreachable(&mut self, now: Duration) -> bool {
         let was_alive = std::mem::take(&mut self.is_alive);
         if was_alive {
-            // The time until a restart is no noise.
-            self.probe = Some(Probe::for_unreachable_peer(Duration::ZERO, now));
+            self.probe = Some(Probe {
+                start_time: now,
+                next_time: now + UNREACHABLE_PROBE_INTERVAL,
+                remaining_timeout: Duration::ZERO,
+                is_shared: true,
+                // The time until a restart is no noise.
+                max_noise_delay: Duration::ZERO,
+            });
         }
         was_alive
     }
@@ -163,12 +175,8 @@ impl FailureDetector {
         )
     }
 
-    /// Returns the next due action. The peer may be silent for `stall_allowance` in any case.
-    pub fn poll_action(
-        &mut self,
-        now: Duration,
-        stall_allowance: Duration,
-    ) -> Option<DetectorAction> {
+    /// Returns the next due action. The peer has at least `min_timeout` to answer a probe.
+    pub fn poll_action(&mut self, now: Duration, min_timeout: Duration) -> Option<DetectorAction> {
         let is_idle_initiator =
             self.is_initiator && self.probe.is_none() && 2 * self.mean_gap >= MAX_QUIET_PERIOD;
         if now + MAX_PROBE_ADVANCE * u32::from(is_idle_initiator) < self.get_next_timeout() {
@@ -176,7 +184,7 @@ impl FailureDetector {
         }
         let interval = self.get_probe_interval();
         let Some(probe) = &mut self.probe else {
-            self.begin_probe(now, None, stall_allowance);
+            self.probe = Some(self.create_probe(now, None, min_timeout));
             return Some(DetectorAction::SendProbe);
         };
         if !self.is_alive {
@@ -187,7 +195,7 @@ impl FailureDetector {
             // This process was paused, and the peer may have been too.
             probe.remaining_timeout = probe.remaining_timeout.max(MIN_SHARED_PROBE_TIMEOUT);
         } else if probe.remaining_timeout.is_zero() {
-            (self.is_alive, *probe) = (false, Probe::for_unreachable_peer(probe.start_time, now));
+            (self.is_alive, probe.next_time) = (false, now + UNREACHABLE_PROBE_INTERVAL);
             return Some(DetectorAction::ReportUnreachable);
         }
         let timeout = probe.remaining_timeout;
@@ -205,22 +213,37 @@ impl FailureDetector {
         &mut self,
         now: Duration,
         shared_timeout: Option<Duration>,
-        stall_allowance: Duration,
+        min_timeout: Duration,
     ) -> bool {
-        let is_due =
-            self.is_alive && self.probe.is_none() && self.get_silence(now) >= MIN_QUIET_PERIOD;
-        if is_due {
-            self.begin_probe(now, shared_timeout, stall_allowance);
+        if !self.is_alive || self.get_silence(now) < MIN_QUIET_PERIOD {
+            return false;
         }
+        let previous_probe = self.probe.take();
+        let probe = self.create_probe(now, shared_timeout, min_timeout);
+        let (is_due, start_time) = match &previous_probe {
+            Some(previous) => (
+                probe.get_deadline() < previous.get_deadline(),
+                previous.start_time,
+            ),
+            None => (true, now),
+        };
+        self.probe = if is_due {
+            Some(Probe {
+                start_time,
+                ..probe
+            })
+        } else {
+            previous_probe
+        };
         is_due
     }
 
-    fn begin_probe(
-        &mut self,
+    fn create_probe(
+        &self,
         now: Duration,
         shared_timeout: Option<Duration>,
-        stall_allowance: Duration,
-    ) {
+        min_timeout: Duration,
+    ) -> Probe {
         let base_timeout = match shared_timeout {
             Some(timeout) => timeout.clamp(MIN_SHARED_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT),
             None => (2 * self.get_quiet_period() - (2 * MIN_QUIET_PERIOD - MIN_PROBE_TIMEOUT))
@@ -228,26 +251,23 @@ impl FailureDetector {
         };
         let timeout = (base_timeout.max(3 * self.get_round_trip()))
             .max(self.get_noise(now) * 3 / 2)
-            .max(stall_allowance);
+            .max(min_timeout);
         let mut probe = Probe {
             start_time: now,
             next_time: now,
             remaining_timeout: timeout,
             is_shared: shared_timeout.is_some(),
+            max_noise_delay: (min_timeout * MAX_NOISE_TIMEOUT_MULTIPLE)
+                .clamp(MAX_NOISE_DELAY, MAX_NOISE_OUTAGE),
         };
         probe.schedule_next(now, self.get_probe_interval());
-        self.probe = Some(probe);
+        probe
     }
 }
 
 impl Probe {
-    fn for_unreachable_peer(start_time: Duration, now: Duration) -> Self {
-        Self {
-            start_time,
-            next_time: now + UNREACHABLE_PROBE_INTERVAL,
-            remaining_timeout: Duration::ZERO,
-            is_shared: true,
-        }
+    fn get_deadline(&self) -> Duration {
+        self.next_time + self.remaining_timeout
     }
 
     fn schedule_next(&mut self, now: Duration, interval: Duration) {

@@ -40,6 +40,7 @@ pub(crate) struct SyncMeter {
     /// The start and the end of the last finished sync.
     last_sync: Option<(Duration, Duration)>,
     last_slow_end_time: Option<Duration>,
+    recent_durations: [Duration; 3],
 }
 
 impl SyncMeter {
@@ -54,6 +55,8 @@ impl SyncMeter {
     pub fn finish_sync(&mut self, now: Duration) {
         let start_time = self.start_time.take().unwrap_or(now).min(now);
         self.last_sync = Some((start_time, now));
+        self.recent_durations.rotate_right(1);
+        self.recent_durations[0] = now - start_time;
         if now - start_time > MAX_FAST_SYNC_DURATION {
             self.last_slow_end_time = Some(now);
         }
@@ -75,11 +78,14 @@ impl SyncMeter {
         self.list_syncs(now).max().unwrap_or_default().0
     }
 
+    /// Returns the time that each of the last few syncs took at least. An outlier does not raise it.
+    pub fn get_sustained_latency(&self) -> Duration {
+        self.recent_durations.into_iter().min().unwrap_or_default()
+    }
+
     /// Returns the duration of the last finished sync.
     pub fn get_last_duration(&self) -> Duration {
-        (self.last_sync).map_or(Duration::ZERO, |(start_time, end_time)| {
-            end_time - start_time
-        })
+        self.recent_durations[0]
     }
 
     /// Returns the start of the latest sync that takes `timeout` or longer, if the disk is that slow.

@@ -15,6 +15,10 @@ use crate::sync_meter::{SyncMeter, to_milliseconds};
 /// A node repeats a stall allowance, and reports a slow disk, well within these times.
 const STALL_ALLOWANCE_LIFETIME: Duration = Duration::from_secs(5);
 const SYNC_REPORT_LIFETIME: Duration = Duration::from_millis(500);
+/// A failover takes about this many syncs until its first reply. An outage that ends sooner is
+/// cheaper to wait for.
+const FAILOVER_SYNC_COUNT: u32 = 8;
+const MAX_FAILOVER_COST: Duration = Duration::from_secs(2);
 
 impl Peer {
     fn get_condition(
@@ -25,11 +29,21 @@ impl Peer {
         (self.condition.as_ref()).filter(|(time, _)| now < *time + lifetime)
     }
 
-    /// A peer decodes a region before it can announce it, so `local_allowance` counts too.
-    fn get_stall_allowance(&self, now: Duration, local_allowance: Duration) -> Duration {
+    /// Returns the time that the peer gets to answer a probe in any case. A peer decodes a region
+    /// before it can announce that, so this node's stall allowance counts too.
+    fn get_min_timeout(
+        &self,
+        now: Duration,
+        local_allowance: Duration,
+        sync_meter: &SyncMeter,
+    ) -> Duration {
         let condition = self.get_condition(now, STALL_ALLOWANCE_LIFETIME);
         let allowance_ms = condition.map_or(0, |(_, condition)| condition.stall_allowance_ms);
-        local_allowance.max(Duration::from_millis(allowance_ms.into()))
+        let failover_cost =
+            (sync_meter.get_sustained_latency() * FAILOVER_SYNC_COUNT).min(MAX_FAILOVER_COST);
+        failover_cost
+            .max(local_allowance)
+            .max(Duration::from_millis(allowance_ms.into()))
     }
 }
 
@@ -113,8 +127,8 @@ impl Peers {
     pub fn run_detectors(&mut self, now: Duration, sync_meter: &SyncMeter) {
         let actions = self.monitored_nodes.iter().filter_map(|node| {
             let peer = self.peers.get_mut(node)?;
-            let stall_allowance = peer.get_stall_allowance(now, self.stall_allowance);
-            Some((*node, peer.detector.poll_action(now, stall_allowance)?))
+            let min_timeout = peer.get_min_timeout(now, self.stall_allowance, sync_meter);
+            Some((*node, peer.detector.poll_action(now, min_timeout)?))
         });
         for (node, action) in Vec::from_iter(actions) {
             if action == DetectorAction::ReportUnreachable {
@@ -143,10 +157,10 @@ impl Peers {
         if self.monitored_nodes.contains(&node)
             && let Some(peer) = self.peers.get_mut(&node)
         {
-            let stall_allowance = peer.get_stall_allowance(now, self.stall_allowance);
+            let min_timeout = peer.get_min_timeout(now, self.stall_allowance, sync_meter);
             if peer
                 .detector
-                .expedite_probe(now, shared_timeout, stall_allowance)
+                .expedite_probe(now, shared_timeout, min_timeout)
             {
                 self.send_probe(now, node, sync_meter);
             }

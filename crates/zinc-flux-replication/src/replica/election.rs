@@ -64,19 +64,24 @@ impl ElectionTimer {
         }
     }
 
-    /// Whether a due replica campaigns. It first leaves that to a voter with a faster disk.
-    pub fn should_campaign(
-        &self,
-        context: &Context,
+    /// Returns whether a due replica campaigns. It first leaves that to a voter with a faster disk.
+    pub fn begin_attempt(
+        &mut self,
+        context: &mut Context,
         consensus: &Consensus,
         rejoin: &Rejoin,
     ) -> bool {
         let is_reachable = |voter: &Member| {
             voter.replica == consensus.get_id() || context.peers.is_reachable(voter.node)
         };
-        can_campaign(consensus, rejoin)
+        let campaigns = can_campaign(consensus, rejoin)
             && consensus.membership.has_quorum(is_reachable)
-            && (self.has_retried() || !consensus.has_faster_voter(context))
+            && (self.has_retried() || !consensus.has_faster_voter(context));
+        // An outage below the peer timeout can fail a campaign, and its end resets no backoff.
+        let max_exponent = if campaigns { 1 } else { u32::MAX };
+        let delay = context.draw_backoff((self.attempt_count - 1).min(max_exponent));
+        self.deadline = Some(context.set_timer(consensus.group, delay));
+        campaigns
     }
 
     /// Gives an election that is under way the time to finish.
@@ -124,7 +129,7 @@ impl ElectionTimer {
         CAMPAIGN_STAGGER * rank + UNREADY_DELAY * u32::from(yields)
     }
 
-    /// Returns whether a replica without a leader is due to campaign, and schedules its next attempt.
+    /// Returns whether a replica without a leader is due to call `begin_attempt`.
     pub fn poll_campaign(
         &mut self,
         context: &mut Context,
@@ -146,7 +151,6 @@ impl ElectionTimer {
             self.deadline = Some(context.set_timer(consensus.group, RETRANSMIT_INTERVAL));
             return false;
         }
-        self.postpone_campaign(context, consensus.group);
         self.attempt_count += 1;
         true
     }

@@ -2,7 +2,8 @@
 //!
 //! The leader sends `MsgTimeoutNow` right behind its last entry. The successor requests votes while
 //! it syncs that entry and its own vote, so the old leader takes no further part unless the third
-//! replica fails. Both ends retransmit within a few round trips.
+//! replica fails. Both ends retransmit within a few round trips. A replica that wins a pre-vote
+//! campaigns as a successor does.
 //!
 //! Invariant: a replica defers a vote until its own term, vote and log are durable. Everything else
 //! here only repeats or delays messages, as a network may. See `journal/handover.md`.
@@ -23,7 +24,7 @@ use crate::message::{Readiness, ReplicaMessage};
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the old leader waits for the election to begin after its last commit, and to end.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
-/// The retransmission interval is this, plus the handover's age divided by `RETRY_AGE_DIVISOR`.
+/// The retransmission interval is this or half a sync, plus the handover's age divided by `RETRY_AGE_DIVISOR`.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 const RETRY_AGE_DIVISOR: u32 = 16;
 /// Further messages that would be deferred are dropped, like lost packets.
@@ -103,7 +104,7 @@ impl Handover {
         handover
     }
 
-    /// Steps `request`, a `MsgTimeoutNow`. Returns the successor's side if it started a campaign.
+    /// Steps `request`, a `MsgTimeoutNow` or a pre-vote. Returns the successor's side if it started a campaign.
     pub fn begin_campaign(
         context: &mut Context,
         consensus: &mut Consensus,
@@ -230,7 +231,8 @@ impl Handover {
         if context.now < self.retry_time {
             return;
         }
-        let interval = MIN_RETRY_INTERVAL + (context.now - self.start_time) / RETRY_AGE_DIVISOR;
+        let interval = MIN_RETRY_INTERVAL.max(context.disk.sync_meter.get_sustained_latency() / 2)
+            + (context.now - self.start_time) / RETRY_AGE_DIVISOR;
         let interval = interval.min(self.deadline - context.now);
         self.retry_time = context.set_timer(consensus.group, interval);
         if let Some(followers) = followers {

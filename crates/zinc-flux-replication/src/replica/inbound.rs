@@ -125,6 +125,7 @@ impl Replica {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
                 self.handle_vote_request(context, message)
             }
+            MessageType::MsgRequestPreVoteResponse => self.begin_campaign(context, message),
             MessageType::MsgTimeoutNow => self.handle_timeout_now(context, message),
             _ => consensus.step_raft(message),
         }
@@ -171,12 +172,15 @@ impl Replica {
             if self.handover.is_none() && request.term == consensus.raft.term {
                 self.handover = Some(Handover::await_last_entry(context, request));
             }
-        } else if can_campaign(consensus, &self.rejoin)
-            && let Some(handover) =
-                Handover::begin_campaign(context, consensus, &mut self.writer, request)
-        {
-            self.handover = Some(handover);
+        } else if can_campaign(consensus, &self.rejoin) {
+            self.begin_campaign(context, request);
         }
+    }
+
+    fn begin_campaign(&mut self, context: &mut Context, message: Message) {
+        let handover =
+            Handover::begin_campaign(context, &mut self.consensus, &mut self.writer, message);
+        self.handover = handover.or(self.handover.take());
     }
 
     /// Writes all pending state and returns its description for a rejoining peer.

@@ -267,7 +267,7 @@ impl Replica {
         if !(self.election_timer).poll_campaign(context, consensus, self.is_host_ready) {
             return;
         }
-        if (self.election_timer).should_campaign(context, consensus, &self.rejoin) {
+        if (self.election_timer).begin_attempt(context, consensus, &self.rejoin) {
             consensus.step_raft(Message {
                 msg_type: MessageType::MsgHup,
                 ..Message::default()

@@ -42,6 +42,12 @@ impl Reporter {
             if message.to == consensus.raft.leader_id {
                 self.readiness = Some(readiness);
             }
+            // A pre-vote promises nothing.
+            let is_pre_vote = matches!(
+                message.msg_type,
+                MessageType::MsgRequestPreVote | MessageType::MsgRequestPreVoteResponse
+            );
+            let batch = if is_pre_vote { 0 } else { batch };
             let message = message.into();
             let message = ReplicaMessage::Raft { readiness, message };
             consensus.send_message(context, batch, receiver, message);

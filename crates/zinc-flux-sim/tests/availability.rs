@@ -1,0 +1,335 @@
+//! How long faults interrupt regions and commands, in virtual time and with default settings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use zinc_flux_cluster::Tuning;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_sim::simulate_workload;
+use zinc_flux_workload::history::RegionEvent;
+use zinc_flux_workload::{Observation, Plan, Workload};
+
+/// The 60 Hz region that holds the players. Node 0 is its first leader.
+const HOT_REGION: RegionId = RegionId(0);
+/// Every fault starts at or after this time, when the nodes know each other's traffic.
+const FAULT_START_MS: u64 = 3000;
+
+/// What the hosts and the players observed, with times in milliseconds since the start of the load.
+#[derive(Default)]
+struct Timeline {
+    /// The time and the node of each region's leaderships, by term.
+    leaders: BTreeMap<RegionId, BTreeMap<u64, (u64, u32)>>,
+    /// When each command of the hot region was sent and first answered.
+    commands: Vec<(u64, u64)>,
+}
+
+impl Timeline {
+    /// Lists the region, time and node of each leadership that began after the first fault.
+    fn list_leader_changes(&self) -> Vec<(RegionId, u64, u32)> {
+        let changes = self.leaders.iter().flat_map(|(&region, terms)| {
+            terms
+                .values()
+                .map(move |&(time_ms, node)| (region, time_ms, node))
+        });
+        changes
+            .filter(|&(_, time_ms, _)| time_ms >= FAULT_START_MS)
+            .collect()
+    }
+
+    /// Returns the time from `start_ms` until each region that `nodes` led then has another leader.
+    fn measure_failovers(&self, nodes: [u32; 2], start_ms: u64) -> BTreeMap<RegionId, u64> {
+        let is_faulty = |node| (nodes[0]..=nodes[1]).contains(&node);
+        let failovers = self.leaders.iter().filter_map(|(&region, terms)| {
+            let &(_, leader) = terms.values().rfind(|&&(time_ms, _)| time_ms < start_ms)?;
+            let successor =
+                (terms.values()).find(|&&(time_ms, node)| time_ms >= start_ms && !is_faulty(node));
+            is_faulty(leader).then(|| {
+                (
+                    region,
+                    successor.map_or(u64::MAX, |(time_ms, _)| time_ms - start_ms),
+                )
+            })
+        });
+        failovers.collect()
+    }
+
+    fn get_max_command_ms(&self) -> u64 {
+        self.commands
+            .iter()
+            .map(|(start_ms, end_ms)| end_ms - start_ms)
+            .max()
+            .unwrap()
+    }
+
+    /// Returns the longest time without a reply.
+    fn get_max_reply_gap_ms(&self) -> u64 {
+        let mut times_ms = Vec::from_iter(self.commands.iter().map(|&(_, end_ms)| end_ms));
+        times_ms.sort_unstable();
+        times_ms
+            .windows(2)
+            .map(|pair| pair[1] - pair[0])
+            .max()
+            .unwrap()
+    }
+}
+
+/// Runs the small world with `faults`, a round trip of 3 ms and 100 commands per second.
+fn run_workload(seed: u64, duration_s: u64, faults: &[String], settings: &[&str]) -> Timeline {
+    let mut overrides = vec![
+        format!("run.seed={seed}"),
+        format!("run.duration_s={duration_s}"),
+        format!("faults=[{}]", faults.join(",")),
+    ];
+    let common_settings = [
+        "run.audit_interval_s=5",
+        "run.drain_timeout_s=60",
+        "deployment.round_trip_ms=3",
+        "ticks.default_hz=1",
+        "ticks.slow_hz=0.1",
+        "players.commands_per_player_per_s=10",
+        "players.command_mix={mine=0.5, deposit=0.5, carry=0}",
+        "players.retry_timeout_ms=300",
+    ];
+    overrides.extend(
+        common_settings
+            .iter()
+            .chain(settings)
+            .map(|&setting| setting.to_owned()),
+    );
+    let workload = Workload::parse(include_str!("../src/scenario/small_world.toml"), &overrides);
+    let plan = Arc::new(Plan::new(workload.unwrap()).unwrap());
+    let (mut timeline, mut pending_commands) = (Timeline::default(), BTreeMap::new());
+    simulate_workload(plan, Tuning::default(), |observation| match observation {
+        Observation::Region(observation) => {
+            if let RegionEvent::Acquired { term, .. } = observation.event {
+                let terms = timeline.leaders.entry(observation.region).or_default();
+                terms
+                    .entry(term)
+                    .or_insert((observation.time_us / 1000, observation.node));
+            }
+        }
+        Observation::Command(command) => {
+            pending_commands.insert(command.key, command.scheduled_us / 1000);
+        }
+        Observation::Reply(reply) => {
+            let start_ms = pending_commands.remove(&reply.key);
+            timeline
+                .commands
+                .extend(start_ms.map(|start_ms| (start_ms, reply.time_us / 1000)));
+        }
+        Observation::Error(message) => panic!("seed {seed}: {message}"),
+        _ => {}
+    });
+    assert_eq!(
+        pending_commands.len(),
+        0,
+        "seed {seed}: unanswered commands"
+    );
+    timeline
+}
+
+fn format_fault(start_ms: u64, fields: &str) -> String {
+    format!("{{at_s={}, {fields}}}", start_ms as f64 / 1e3)
+}
+
+/// Injects `fault` at a different phase for each seed, and checks the regions that `nodes` led.
+fn check_failover(
+    fault: &str,
+    nodes: [u32; 2],
+    node_count: u32,
+    max_hot_ms: u64,
+    max_command_ms: u64,
+) {
+    (0..24).into_par_iter().for_each(|seed| {
+        let start_ms = FAULT_START_MS + 37 * seed;
+        let setting = format!("deployment.node_count={node_count}");
+        let timeline = run_workload(seed, 7, &[format_fault(start_ms, fault)], &[&setting]);
+        let failovers = timeline.measure_failovers(nodes, start_ms);
+        let command_ms = timeline.get_max_command_ms();
+        assert!(
+            failovers[&HOT_REGION] <= max_hot_ms
+                && failovers.values().all(|&duration_ms| duration_ms <= 500)
+                && command_ms <= max_command_ms,
+            "seed {seed}, node_count {node_count}: failovers {failovers:?}, command_ms {command_ms}"
+        );
+    });
+}
+
+#[test]
+fn fast_region_resumes_within_150_ms_of_a_silent_machine_loss() {
+    for node_count in [3, 5, 9] {
+        check_failover(
+            "kind='machine_loss', node_index=0",
+            [0, 0],
+            node_count,
+            150,
+            500,
+        );
+    }
+}
+
+#[test]
+fn regions_resume_within_500_ms_of_a_one_way_partition() {
+    for (sources, destinations) in [([0, 0], [1, 4]), ([1, 4], [0, 0])] {
+        let fault = format!(
+            "kind='one_way_partition', source_node_range={sources:?}, destination_node_range={destinations:?}, duration_s=2"
+        );
+        check_failover(&fault, [0, 0], 5, 500, 1000);
+    }
+}
+
+#[test]
+fn regions_with_a_quorum_resume_within_500_ms_of_a_partition() {
+    check_failover(
+        "kind='partition', isolated_node_range=[0, 0], duration_s=2",
+        [0, 0],
+        9,
+        150,
+        1000,
+    );
+}
+
+#[test]
+fn idle_regions_resume_within_500_ms() {
+    let settings = [
+        "hot_clusters=[{tick_hz=0.1, player_fraction=1, waypoints=[{at_s=0, center=[0, 0], radius=0}]}]",
+        "ticks.default_hz=0.1",
+        "players.commands_per_player_per_s=0.02",
+    ];
+    for fault in [
+        "kind='machine_loss', node_index=0",
+        "kind='one_way_partition', source_node_range=[1, 4], destination_node_range=[0, 0], duration_s=2",
+    ] {
+        (0..24).into_par_iter().for_each(|seed| {
+            let start_ms = FAULT_START_MS + 37 * seed;
+            let timeline = run_workload(seed, 7, &[format_fault(start_ms, fault)], &settings);
+            let failovers = timeline.measure_failovers([0, 0], start_ms);
+            assert!(
+                *failovers.values().max().unwrap() <= 500,
+                "seed {seed}, {fault}: {failovers:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn ten_minutes_of_noise_cause_no_failover() {
+    // Each machine stops for 8 to 35 ms twice per second, and for up to 90 ms twice per minute.
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut faults = Vec::new();
+    for node in 0..3 {
+        let mut time_ms = FAULT_START_MS;
+        while time_ms < 599_000 {
+            let max_duration_ms = if rng.u8(..60) == 0 { 90 } else { 35 };
+            let duration_ms = rng.u64(8..=max_duration_ms);
+            let fields = format!(
+                "kind='process_pause', node_index={node}, duration_s={}",
+                duration_ms as f64 / 1e3
+            );
+            faults.push(format_fault(time_ms, &fields));
+            time_ms += duration_ms + rng.u64(10..1000);
+        }
+    }
+    let timeline = run_workload(
+        1,
+        600,
+        &faults,
+        &[
+            "deployment.node_count=3",
+            "players.commands_per_player_per_s=1",
+        ],
+    );
+    assert_eq!(timeline.list_leader_changes(), []);
+}
+
+#[test]
+fn neither_a_common_pause_nor_a_long_round_trip_causes_a_failover() {
+    let pause = format_fault(
+        FAULT_START_MS,
+        "kind='process_pause', node_range=[0, 4], duration_s=2",
+    );
+    assert_eq!(run_workload(1, 7, &[pause], &[]).list_leader_changes(), []);
+    assert_eq!(
+        run_workload(1, 20, &[], &["deployment.round_trip_ms=300"]).list_leader_changes(),
+        []
+    );
+}
+
+#[test]
+fn slow_disks_give_slow_commits_and_no_election() {
+    for latency_ms in [1200, 5000] {
+        (0..8).into_par_iter().for_each(|seed| {
+            let fields = format!("kind='disk_latency', node_range=[0, 4], added_sync_latency_ms={latency_ms}, duration_s=40");
+            let timeline = run_workload(seed, 55, &[format_fault(FAULT_START_MS + 37 * seed, &fields)], &["players.commands_per_player_per_s=1"]);
+            let (gap_ms, command_ms) = (timeline.get_max_reply_gap_ms(), timeline.get_max_command_ms());
+            assert_eq!(timeline.list_leader_changes(), [], "seed {seed}, latency_ms {latency_ms}");
+            assert!(gap_ms <= 3 * latency_ms + 500 && command_ms <= 5 * latency_ms, "seed {seed}, latency_ms {latency_ms}: gap_ms {gap_ms}, command_ms {command_ms}");
+        });
+    }
+}
+
+#[test]
+fn slow_disks_elect_a_leader_within_a_few_syncs() {
+    for latency_ms in [1200, 5000] {
+        (0..8).into_par_iter().for_each(|seed| {
+            let fields = format!("kind='disk_latency', node_range=[0, 2], added_sync_latency_ms={latency_ms}, duration_s=60");
+            let start_ms = 15_000 + 370 * seed;
+            let faults = [format_fault(FAULT_START_MS, &fields), format_fault(start_ms, "kind='machine_loss', node_index=0")];
+            let timeline = run_workload(seed, 64, &faults, &["deployment.node_count=3", "players.commands_per_player_per_s=1"]);
+            let failovers = timeline.measure_failovers([0, 0], start_ms);
+            assert!(*failovers.values().max().unwrap() <= 6 * latency_ms + 500, "seed {seed}, latency_ms {latency_ms}: {failovers:?}");
+        });
+    }
+}
+
+#[test]
+fn leader_hands_over_only_to_the_faster_replica() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let fields =
+            "kind='disk_latency', node_range=[0, 1], added_sync_latency_ms=1200, duration_s=20";
+        let timeline = run_workload(
+            seed,
+            23,
+            &[format_fault(FAULT_START_MS + 37 * seed, fields)],
+            &["deployment.node_count=3"],
+        );
+        let changes = timeline.list_leader_changes().into_iter();
+        let nodes = Vec::from_iter(
+            changes
+                .filter(|&(region, time_ms, _)| region == HOT_REGION && time_ms < 23_000)
+                .map(|(.., node)| node),
+        );
+        assert_eq!(nodes, [2], "seed {seed}");
+    });
+}
+
+/// Isolates each of three nodes in turn for `period_ms`, and checks the longest time without a reply.
+fn check_rotating_isolation(period_ms: u64, latency_ms: u64, max_gap_ms: u64) {
+    (0..6).into_par_iter().for_each(|seed| {
+        let isolate_node = |index: u64| {
+            // Half of the seeds rotate in each direction.
+            let node = index * (1 + seed % 2) % 3;
+            let duration_s = period_ms as f64 / 1e3;
+            let fields = format!("kind='partition', isolated_node_range=[{node}, {node}], duration_s={duration_s}");
+            format_fault(FAULT_START_MS + 37 * seed + period_ms * index, &fields)
+        };
+        let fields = format!("kind='disk_latency', node_range=[0, 2], added_sync_latency_ms={latency_ms}, duration_s=34");
+        let mut faults = vec![format_fault(1000, &fields)];
+        faults.extend((0..30_000 / period_ms).map(isolate_node));
+        let gap_ms = run_workload(seed, 36, &faults, &["deployment.node_count=3"]).get_max_reply_gap_ms();
+        assert!(gap_ms <= max_gap_ms, "seed {seed}, period_ms {period_ms}, latency_ms {latency_ms}: gap_ms {gap_ms}");
+    });
+}
+
+#[test]
+fn rotating_isolation_with_slow_disks_leaves_no_gap_above_2_s() {
+    check_rotating_isolation(700, 100, 2000);
+}
+
+#[test]
+fn isolation_that_rotates_just_after_each_timeout_does_not_starve_elections() {
+    for (period_ms, latency_ms) in [(700, 50), (1200, 100)] {
+        check_rotating_isolation(period_ms, latency_ms, 4 * period_ms);
+    }
+}
