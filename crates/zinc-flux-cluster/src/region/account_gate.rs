@@ -194,7 +194,7 @@ impl AccountGate {
             byte_count: request.estimate_command_bytes() + accounts.len() * MISSING_ACCOUNT_BYTES,
             request,
             start_time: now,
-            deadline: now + wait,
+            deadline: now + wait + context.get_commit_allowance(),
             accounts,
             resolutions: BTreeMap::new(),
             search: SearchState::StartsAt(now),

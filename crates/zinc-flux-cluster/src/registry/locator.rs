@@ -153,9 +153,10 @@ impl AccountLocator {
     fn queue_step(&mut self, context: &mut Context, step: Step, task: Task) {
         let account = task.search.account;
         let shard = context.routes.get_view().find_shard(account);
+        let allowance = context.get_commit_allowance() * u32::from(shard.is_some());
         match (step, shard) {
             (Step::Finish(result), _) => self.finish_task(context, task, result),
-            _ if context.now.monotonic >= task.deadline => {
+            _ if context.now.monotonic >= task.deadline + allowance => {
                 self.finish_task(context, task, SearchResult::Failed);
             }
             (Step::Read(region), _) => {

@@ -57,6 +57,8 @@ struct PendingRequest {
     command_bytes: usize,
     start_time: Duration,
     deadline: Duration,
+    /// The part of `deadline` that allows for slow commits, if the request waits for any.
+    commit_allowance: Option<Duration>,
     timer: Duration,
     /// When the request is retransmitted, if `timer` is for the route query that precedes that.
     retransmit_time: Option<Duration>,
@@ -176,6 +178,11 @@ impl OutboundRequests {
 }
 
 impl Context {
+    /// Returns the time by which slow disks lengthen each timeout that covers a commit.
+    pub(crate) fn get_commit_allowance(&self) -> Duration {
+        (self.replication.get_sync_duration() * MAX_COMMIT_SYNC_COUNT).min(MAX_COMMIT_ALLOWANCE)
+    }
+
     /// Sends a request for the control plane, whose `handle_response` receives the outcome.
     pub(crate) fn send_request(
         &mut self,
@@ -194,14 +201,10 @@ impl Context {
         request: AnyRequest,
         timeout: Duration,
     ) -> RequestId {
+        let awaits_commit = matches!(destination, Destination::Leader(_)) || matches!(request, AnyRequest::Locator(_));
+        let commit_allowance = self.get_commit_allowance() * u32::from(awaits_commit);
         let requests = &mut self.outbound_requests;
         let start_time = self.now.monotonic;
-        let commit_allowance = match destination {
-            Destination::Leader(_) => (self.replication.get_sync_duration()
-                * MAX_COMMIT_SYNC_COUNT)
-                .min(MAX_COMMIT_ALLOWANCE),
-            Destination::Local | Destination::Node(_) => Duration::ZERO,
-        };
         let command_bytes = match &request {
             AnyRequest::Region(_, request) => request.estimate_command_bytes(),
             _ => 0,
@@ -222,6 +225,7 @@ impl Context {
             command_bytes,
             start_time,
             deadline,
+            commit_allowance: awaits_commit.then_some(commit_allowance),
             timer: deadline,
             retransmit_time: None,
             attempt_count: 0,
@@ -242,8 +246,14 @@ impl Context {
         while let Some(&(time, id)) = self.outbound_requests.timers.first()
             && time <= now
         {
+            let current_allowance = self.get_commit_allowance();
             let pending = (self.outbound_requests.pending.get_mut(&id))
                 .expect("a timer belongs to a pending request");
+            // The disks may have slowed down since the request began.
+            if let Some(allowance) = &mut pending.commit_allowance {
+                pending.deadline = pending.deadline.saturating_add(current_allowance.saturating_sub(*allowance));
+                *allowance = current_allowance.max(*allowance);
+            }
             let retransmit_time = pending.retransmit_time.take();
             if pending.deadline <= now {
                 self.outbound_requests
