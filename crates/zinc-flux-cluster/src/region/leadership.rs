@@ -248,7 +248,6 @@ impl Leadership {
         self.batch_deadline = None;
         while !self.handover.is_active()
             && self.marker_gate.is_open()
-            && !is_pipeline_full(&self.commit_queue)
             && let Some(leader) = &mut self.leader
         {
             if leader.has_urgent_input(&self.exchange) {
@@ -256,6 +255,9 @@ impl Leadership {
             }
             let tick_time = self.schedule.next_tick_time;
             (self.writes).execute_writes(context, leader, state, &mut self.commit_queue, tick_time);
+            if is_pipeline_full(&self.commit_queue) {
+                return;
+            }
             let record_bytes = leader.get_open_record_bytes();
             if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
                 self.batch_deadline = find_batch_deadline(context, tick_time);

@@ -22,7 +22,7 @@ use crate::request::ReplyTo;
 
 /// A write is refused with `Overloaded` while the region's queue holds this much.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
-/// Writes stay queued while this many records, or this many bytes, are uncommitted.
+/// Writes stay in the open record while this many records, or this many bytes, are uncommitted.
 const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
 /// No further write joins an open record of this size.
@@ -140,7 +140,7 @@ impl WriteExecutor {
     }
 }
 
-/// Returns whether writes stay queued until more of `commit_queue` has committed.
+/// Returns whether writes stay in the open record until more of `commit_queue` has committed.
 pub(super) fn is_pipeline_full(commit_queue: &CommitQueue) -> bool {
     commit_queue.count_records() >= MAX_PIPELINED_RECORD_COUNT
         || commit_queue.count_bytes() >= MAX_PIPELINED_BYTES

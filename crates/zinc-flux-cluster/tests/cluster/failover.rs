@@ -1,13 +1,14 @@
 //! Changes of leader, planned and unplanned. Durations are in virtual time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{CommitOutcome, GroupId, HostEventKind, NodeId, Request, TickError};
 use zinc_flux_ledger::{Direction, RegionId};
 
 use crate::harness::{ORE, TestCluster, spread_ore};
-use crate::operator::INITIAL_CELL_VALUE;
+use crate::operator::{INITIAL_CELL_VALUE, build_plan, build_snapshots};
 use crate::player::{REGION_0, REGION_1, mine_ore};
 
 /// Asserts that the leader of region 0 has the interior flow of every committed tick.
@@ -346,4 +347,35 @@ fn slow_region_rewinds_at_most_one_tick_in_a_failover_and_none_in_a_handover() {
     }
     assert_eq!(max_rewound_count, 1);
     cluster.assert_balanced(cluster.get_gateway());
+}
+
+/// Returns the failover time of a 60 Hz region whose nodes hold, or once held, 4 million values.
+fn measure_failover_beside_large_region(moves_large_region: bool) -> Duration {
+    let mut cluster = TestCluster::new(6, |_| {});
+    let mut plan = Arc::unwrap_or_clone(build_plan(6, 2, 60.0));
+    plan.definition.regions[1].cell_count = 1 << 22;
+    plan.initial_leaders = vec![NodeId(0); 2];
+    let snapshots = build_snapshots(&plan);
+    cluster.create_world(&Arc::new(plan), &snapshots);
+    let first_node = if moves_large_region { 3 } else { 0 };
+    for (region, first_node) in [(REGION_0, 0), (REGION_1, first_node)] {
+        let nodes = (first_node..first_node + 3).map(NodeId).collect();
+        let request = ControlRequest::MoveRegion { region, nodes };
+        cluster.wait_until(20, |cluster| {
+            let response = cluster.execute_control(0, request.clone());
+            matches!(response, Ok(ControlResponse::Move { is_complete: true, .. }))
+        });
+    }
+    cluster.run_for(Duration::from_secs(2));
+    cluster.kill_node(0);
+    measure_wait(&mut cluster, |cluster| cluster.find_leader(REGION_0).is_some())
+}
+
+#[test]
+fn large_region_lengthens_the_timeout_only_while_the_node_holds_it() {
+    let durations = [false, true].map(measure_failover_beside_large_region);
+    assert!(
+        durations[0] > Duration::from_millis(900) && durations[1] <= Duration::from_millis(150),
+        "{durations:?}"
+    );
 }
