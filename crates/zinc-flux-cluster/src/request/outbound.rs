@@ -201,7 +201,8 @@ impl Context {
         request: AnyRequest,
         timeout: Duration,
     ) -> RequestId {
-        let awaits_commit = matches!(destination, Destination::Leader(_)) || matches!(request, AnyRequest::Locator(_));
+        let awaits_commit = matches!(destination, Destination::Leader(_))
+            || matches!(request, AnyRequest::Locator(_));
         let commit_allowance = self.get_commit_allowance() * u32::from(awaits_commit);
         let requests = &mut self.outbound_requests;
         let start_time = self.now.monotonic;
@@ -251,7 +252,9 @@ impl Context {
                 .expect("a timer belongs to a pending request");
             // The disks may have slowed down since the request began.
             if let Some(allowance) = &mut pending.commit_allowance {
-                pending.deadline = pending.deadline.saturating_add(current_allowance.saturating_sub(*allowance));
+                pending.deadline = pending
+                    .deadline
+                    .saturating_add(current_allowance.saturating_sub(*allowance));
                 *allowance = current_allowance.max(*allowance);
             }
             let retransmit_time = pending.retransmit_time.take();

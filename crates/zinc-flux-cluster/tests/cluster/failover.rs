@@ -363,12 +363,20 @@ fn measure_failover_beside_large_region(moves_large_region: bool) -> Duration {
         let request = ControlRequest::MoveRegion { region, nodes };
         cluster.wait_until(20, |cluster| {
             let response = cluster.execute_control(0, request.clone());
-            matches!(response, Ok(ControlResponse::Move { is_complete: true, .. }))
+            matches!(
+                response,
+                Ok(ControlResponse::Move {
+                    is_complete: true,
+                    ..
+                })
+            )
         });
     }
     cluster.run_for(Duration::from_secs(2));
     cluster.kill_node(0);
-    measure_wait(&mut cluster, |cluster| cluster.find_leader(REGION_0).is_some())
+    measure_wait(&mut cluster, |cluster| {
+        cluster.find_leader(REGION_0).is_some()
+    })
 }
 
 #[test]
