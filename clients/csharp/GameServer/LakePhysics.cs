@@ -1,3 +1,4 @@
+using System.Numerics;
 using ZincFlux;
 
 namespace GameServer;
@@ -13,14 +14,18 @@ internal sealed class LakePhysics : IDisposable
     private const int ColumnCount = 3;
     private const int RegionWidth = 32;
     private const int CellCount = RegionWidth * RegionWidth;
+    // The offsets of each cell's south and east edge. A row of zeros precedes each block.
+    private const int South = RegionWidth;
+    private const int East = South + CellCount;
+    private const int EdgeCount = East + CellCount;
     private const double UnitsPerMeter = 1e6;
     /// <summary>The share of a difference in depth that flows in one tick.</summary>
     private const double FlowFraction = 0.05;
 
-    private readonly double[] _fluxes = new double[2 * CellCount];
-    private readonly long[] _amounts = new long[2 * CellCount];
+    private readonly double[] _fluxes = new double[EdgeCount];
+    private readonly long[] _amounts = new long[EdgeCount];
     private readonly long[] _deltas = new long[CellCount];
-    private readonly Quantizer _interiorQuantizer = Quantizer.Create(2 * CellCount, UnitsPerMeter);
+    private readonly Quantizer _interiorQuantizer = Quantizer.Create(EdgeCount, UnitsPerMeter);
     private readonly List<Quantizer> _borderQuantizers = [];
 
     /// <summary>Creates a world in which region N starts with N + 1 meters of water.</summary>
@@ -68,32 +73,36 @@ internal sealed class LakePhysics : IDisposable
     private static double ComputeFlux(ulong units, ulong neighborUnits) =>
         (long)(units - neighborUnits) * (FlowFraction / UnitsPerMeter);
 
-    /// <summary>Returns the east and south neighbors of a cell, or the cell itself at the region's edge.</summary>
-    private static (int East, int South) GetNeighbors(int cell) =>
-        ((cell + 1) % RegionWidth == 0 ? cell : cell + 1, cell + RegionWidth < CellCount ? cell + RegionWidth : cell);
-
     /// <summary>Quantizes each edge's flux, not each cell's change, so that the deltas sum to exactly zero.</summary>
     private void LevelInterior(Tick tick)
     {
         ReadOnlySpan<ulong> cells = tick.GetCells(Water)[..CellCount];
-        Span<double> fluxes = _fluxes;
-        Span<long> amounts = _amounts, deltas = _deltas;
-        for (int cell = 0; cell < CellCount; cell++)
+        ComputeFluxes(cells, RegionWidth, _fluxes.AsSpan(South));
+        ComputeFluxes(cells, 1, _fluxes.AsSpan(East));
+        for (int cell = RegionWidth - 1; cell < CellCount; cell += RegionWidth)
         {
-            (int east, int south) = GetNeighbors(cell);
-            fluxes[2 * cell] = ComputeFlux(cells[cell], cells[east]);
-            fluxes[(2 * cell) + 1] = ComputeFlux(cells[cell], cells[south]);
+            _fluxes[East + cell] = 0;
         }
-        _interiorQuantizer.QuantizeSigned(fluxes, amounts);
-        deltas.Clear();
-        for (int cell = 0; cell < CellCount; cell++)
+        long[] amounts = _amounts, deltas = _deltas;
+        _interiorQuantizer.QuantizeSigned(_fluxes, amounts);
+        for (int cell = 0; cell < CellCount; cell += Vector<long>.Count)
         {
-            (int east, int south) = GetNeighbors(cell);
-            deltas[cell] -= amounts[2 * cell] + amounts[(2 * cell) + 1];
-            deltas[east] += amounts[2 * cell];
-            deltas[south] += amounts[(2 * cell) + 1];
+            var inflow = new Vector<long>(amounts, South + cell - RegionWidth) + new Vector<long>(amounts, East + cell - 1);
+            (inflow - new Vector<long>(amounts, South + cell) - new Vector<long>(amounts, East + cell)).CopyTo(deltas, cell);
         }
         tick.ApplyDeltas(Water, firstCell: 0, deltas);
+    }
+
+    /// <summary>Computes the flux from each cell to the one <paramref name="offset"/> later. The JIT does not vectorize loops.</summary>
+    private static void ComputeFluxes(ReadOnlySpan<ulong> cells, int offset, Span<double> fluxes)
+    {
+        int edgeCount = cells.Length - offset;
+        for (int start = 0; start < edgeCount; start += Vector<ulong>.Count)
+        {
+            int cell = Math.Min(start, edgeCount - Vector<ulong>.Count);
+            var difference = Vector.AsVectorInt64(new Vector<ulong>(cells[cell..]) - new Vector<ulong>(cells[(cell + offset)..]));
+            (Vector.ConvertToDouble(difference) * (FlowFraction / UnitsPerMeter)).CopyTo(fluxes[cell..]);
+        }
     }
 
     /// <summary>Sends only outflow; the neighbor computes the opposite direction.</summary>

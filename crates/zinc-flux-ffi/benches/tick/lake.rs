@@ -9,6 +9,9 @@ pub const WATER: QuantityId = QuantityId(0);
 pub const REGION_COUNT: u32 = 6;
 const REGION_WIDTH: usize = 32;
 const CELL_COUNT: usize = REGION_WIDTH * REGION_WIDTH;
+const SOUTH: usize = REGION_WIDTH;
+const EAST: usize = SOUTH + CELL_COUNT;
+const EDGE_COUNT: usize = EAST + CELL_COUNT;
 const UNITS_PER_METER: f64 = 1e6;
 const FLOW_FRACTION: f64 = 0.05;
 
@@ -50,17 +53,9 @@ fn compute_flux(units: u64, neighbor_units: u64) -> f64 {
     units.wrapping_sub(neighbor_units).cast_signed() as f64 * (FLOW_FRACTION / UNITS_PER_METER)
 }
 
-fn get_neighbors(cell: usize) -> [usize; 2] {
-    let (east, south) = (cell + 1, cell + REGION_WIDTH);
-    [
-        if east % REGION_WIDTH == 0 { cell } else { east },
-        if south < CELL_COUNT { south } else { cell },
-    ]
-}
-
 pub struct LakePhysics {
-    fluxes: [f64; 2 * CELL_COUNT],
-    amounts: [i64; 2 * CELL_COUNT],
+    fluxes: [f64; EDGE_COUNT],
+    amounts: [i64; EDGE_COUNT],
     interior_quantizer: Quantizer,
     border_quantizers: Vec<Quantizer>,
 }
@@ -70,7 +65,7 @@ impl LakePhysics {
         Self {
             fluxes: [0.0; _],
             amounts: [0; _],
-            interior_quantizer: create_quantizer(2 * CELL_COUNT),
+            interior_quantizer: create_quantizer(EDGE_COUNT),
             border_quantizers: Vec::new(),
         }
     }
@@ -87,19 +82,21 @@ impl LakePhysics {
 
     fn level_interior(&mut self, tick: &mut Tick) -> Result<(), KernelError> {
         let cells = &tick.get_cells(WATER)[..CELL_COUNT];
-        for cell in 0..CELL_COUNT {
-            let [east, south] = get_neighbors(cell);
-            self.fluxes[2 * cell] = compute_flux(cells[cell], cells[east]);
-            self.fluxes[2 * cell + 1] = compute_flux(cells[cell], cells[south]);
+        for (start, offset) in [(SOUTH, REGION_WIDTH), (EAST, 1)] {
+            let pairs = cells.iter().zip(&cells[offset..]);
+            for (flux, (&units, &neighbor_units)) in self.fluxes[start..].iter_mut().zip(pairs) {
+                *flux = compute_flux(units, neighbor_units);
+            }
         }
-        (self.interior_quantizer).quantize_signed(&self.fluxes, &mut self.amounts)?;
-        let mut deltas = [0; CELL_COUNT];
-        for cell in 0..CELL_COUNT {
-            let [east, south] = get_neighbors(cell);
-            deltas[cell] -= self.amounts[2 * cell] + self.amounts[2 * cell + 1];
-            deltas[east] += self.amounts[2 * cell];
-            deltas[south] += self.amounts[2 * cell + 1];
+        for cell in (REGION_WIDTH - 1..CELL_COUNT).step_by(REGION_WIDTH) {
+            self.fluxes[EAST + cell] = 0.0;
         }
+        let amounts = &mut self.amounts;
+        (self.interior_quantizer).quantize_signed(&self.fluxes, amounts)?;
+        let deltas: [i64; CELL_COUNT] = std::array::from_fn(|cell| {
+            let inflow = amounts[SOUTH + cell - REGION_WIDTH] + amounts[EAST + cell - 1];
+            inflow - amounts[SOUTH + cell] - amounts[EAST + cell]
+        });
         Ok(tick.apply_deltas(WATER, 0, &deltas)?)
     }
 

@@ -113,15 +113,16 @@ fn main() {
         }
     }
     samples.iter_mut().for_each(|samples| samples.sort());
-    let rust_median = samples[0][ROUND_COUNT / 2];
+    let (rust_minimum, rust_median) = (samples[0][0], samples[0][ROUND_COUNT / 2]);
     let names = ["Rust"]
         .into_iter()
         .chain(programs.iter().map(|(name, _)| *name));
     for (name, samples) in names.zip(samples) {
         let median = samples[ROUND_COUNT / 2];
         let ratio = median as f64 / rust_median as f64;
+        let fastest_ratio = samples[0] as f64 / rust_minimum as f64;
         println!(
-            "{name:12} {median} ns per tick, ratio {ratio:.3}, range {} to {}",
+            "{name:12} {median} ns per tick, ratio {ratio:.3}, range {} to {}, ratio of the minima {fastest_ratio:.3}",
             samples[0],
             samples[ROUND_COUNT - 1]
         );

@@ -14,6 +14,10 @@ constexpr uint32_t kColumnCount = 3;
 constexpr uint32_t kRegionCount = 6;
 constexpr size_t kRegionWidth = 32;
 constexpr size_t kCellCount = kRegionWidth * kRegionWidth;
+// The offsets of each cell's south and east edge. A row of zeros precedes each block.
+constexpr size_t kSouth = kRegionWidth;
+constexpr size_t kEast = kSouth + kCellCount;
+constexpr size_t kEdgeCount = kEast + kCellCount;
 constexpr double kUnitsPerMeter = 1e6;
 // The share of a difference in depth that flows in one tick.
 constexpr double kFlowFraction = 0.05;
@@ -64,31 +68,27 @@ class LakePhysics {
            (kFlowFraction / kUnitsPerMeter);
   }
 
-  // Returns the east and south neighbors of `cell`, or `cell` itself at the region's edge.
-  static std::array<size_t, 2> get_neighbors(size_t cell) {
-    return {(cell + 1) % kRegionWidth == 0 ? cell : cell + 1,
-            cell + kRegionWidth < kCellCount ? cell + kRegionWidth : cell};
-  }
-
   // Quantizes each edge's flux, not each cell's change, so that the deltas sum to exactly zero.
   void level_interior(ZfTick* tick) {
     const auto cells = get_output<ZfColumnView>(zf_tick_get_cells, tick, kWater);
     if (cells.length != kCellCount) {
       throw std::runtime_error("the region's cell_count differs from that of the lake");
     }
-    for (size_t cell = 0; cell < kCellCount; ++cell) {
-      const auto [east, south] = get_neighbors(cell);
-      fluxes_[2 * cell] = compute_flux(cells.values[cell], cells.values[east]);
-      fluxes_[2 * cell + 1] = compute_flux(cells.values[cell], cells.values[south]);
+    for (size_t cell = 0; cell + kRegionWidth < kCellCount; ++cell) {
+      fluxes_[kSouth + cell] = compute_flux(cells.values[cell], cells.values[cell + kRegionWidth]);
+    }
+    for (size_t cell = 0; cell + 1 < kCellCount; ++cell) {
+      fluxes_[kEast + cell] = compute_flux(cells.values[cell], cells.values[cell + 1]);
+    }
+    for (size_t cell = kRegionWidth - 1; cell < kCellCount; cell += kRegionWidth) {
+      fluxes_[kEast + cell] = 0;
     }
     check_status(zf_quantizer_quantize_signed(interior_quantizer_.get(), fluxes_.data(),
                                               amounts_.data(), fluxes_.size()));
     std::array<int64_t, kCellCount> deltas{};
     for (size_t cell = 0; cell < kCellCount; ++cell) {
-      const auto [east, south] = get_neighbors(cell);
-      deltas[cell] -= amounts_[2 * cell] + amounts_[2 * cell + 1];
-      deltas[east] += amounts_[2 * cell];
-      deltas[south] += amounts_[2 * cell + 1];
+      const int64_t inflow = amounts_[kSouth + cell - kRegionWidth] + amounts_[kEast + cell - 1];
+      deltas[cell] = inflow - amounts_[kSouth + cell] - amounts_[kEast + cell];
     }
     check_status(zf_tick_apply_deltas(tick, kWater, 0, deltas.data(), deltas.size()));
   }
@@ -116,8 +116,8 @@ class LakePhysics {
                               amounts.size(), nullptr));
   }
 
-  std::array<double, 2 * kCellCount> fluxes_{};
-  std::array<int64_t, 2 * kCellCount> amounts_{};
-  Handle<ZfQuantizer> interior_quantizer_ = create_quantizer(2 * kCellCount);
+  std::array<double, kEdgeCount> fluxes_{};
+  std::array<int64_t, kEdgeCount> amounts_{};
+  Handle<ZfQuantizer> interior_quantizer_ = create_quantizer(kEdgeCount);
   std::vector<Handle<ZfQuantizer>> border_quantizers_;
 };
