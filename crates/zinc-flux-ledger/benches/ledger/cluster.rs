@@ -6,6 +6,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use zinc_flux_ledger::*;
 
+use crate::physics::{Physics, Writes};
+
 const FRAME_PERIOD: Duration = Duration::from_nanos(1_000_000_000 / 60);
 /// Opposite directions are three apart.
 const DIRECTIONS: [(i32, i32); 6] = [(1, 0), (0, 1), (-1, 1), (-1, 0), (0, -1), (1, -1)];
@@ -25,7 +27,7 @@ pub struct Shape {
     pub max_amounts: &'static [u64],
     /// The probability of a transfer on a lane, for each link, repeated cyclically.
     pub active_fractions: &'static [f64],
-    pub interior_change_fraction: f64,
+    pub physics: Physics,
     pub config: LedgerConfig,
 }
 
@@ -40,8 +42,9 @@ pub struct Totals {
     pub frame_bytes: usize,
 }
 
-pub const PHASE_NAMES: [&str; 7] = [
-    "credit", "interior", "send", "seal", "apply x3", "transmit", "receive",
+/// The last is the physics and its writes on a plain array, which the total omits.
+pub const PHASE_NAMES: [&str; 8] = [
+    "credit", "interior", "send", "seal", "apply x3", "transmit", "receive", "plain",
 ];
 
 #[derive(Clone, Copy)]
@@ -53,12 +56,14 @@ enum Phase {
     Apply,
     Transmit,
     Receive,
+    Plain,
 }
 
 pub struct Region {
     pub replicas: [RegionState; 3],
     pub leader: Option<Box<RegionLeader>>,
     pub exchange: LinkExchange,
+    plain_columns: Vec<Vec<u64>>,
 }
 
 pub struct Cluster {
@@ -71,7 +76,7 @@ pub struct Cluster {
     random: Rng,
     now: Duration,
     phase_start: Instant,
-    fluxes: Vec<Flux>,
+    writes: Writes,
     /// One pool per element of `max_amounts`.
     flux_pools: Vec<Vec<Flux>>,
     /// One pool per element of `max_amounts`, for each distinct active fraction.
@@ -80,7 +85,12 @@ pub struct Cluster {
 
 impl Shape {
     fn count_fluxes(&self) -> usize {
-        (f64::from(self.region_side.pow(2)) * self.interior_change_fraction / 2.0) as usize
+        match self.physics {
+            Physics::Scatter(fraction) => {
+                (f64::from(self.region_side.pow(2)) * fraction / 2.0) as usize
+            }
+            _ => 0,
+        }
     }
 
     /// Returns one sixth of the region's perimeter.
@@ -139,8 +149,10 @@ impl Shape {
             columns: columns.collect(),
             ..RegionContents::default()
         };
+        let plain_columns = contents.columns.clone();
         let state = RegionState::new(&definition, contents).unwrap();
         Region {
+            plain_columns,
             leader: Some(Box::new(RegionLeader::new(&state, self.config))),
             exchange: LinkExchange::new(&state, self.config, 1),
             replicas: [state.clone(), state.clone(), state],
@@ -206,7 +218,7 @@ impl Cluster {
                 .collect(),
             totals: Totals::default(),
             frames: Vec::new(),
-            fluxes: Vec::new(),
+            writes: Writes::default(),
             frame_bytes: Vec::new(),
             shape,
             random,
@@ -310,11 +322,16 @@ impl Cluster {
                 shape.count_fluxes(),
                 &mut self.random,
             );
-            fluxes.clone_into(&mut self.fluxes);
-            tick.apply_limited_fluxes(quantity, &mut self.fluxes)
-                .unwrap();
+            let (physics, side) = (shape.physics, shape.region_side as usize);
+            let values = &mut self.regions[index].plain_columns[usize::from(quantity.0)];
+            self.writes.run_on_array(physics, side, fluxes, values);
+            self.end_phase(Phase::Plain);
+            (self
+                .writes
+                .apply_to_tick(physics, side, &mut tick, quantity))
+            .unwrap();
+            self.end_phase(Phase::Interior);
         }
-        self.end_phase(Phase::Interior);
         let mut accepted_amounts = vec![0; shape.pair_count as usize];
         for link in tick.list_links() {
             let fraction = shape.active_fractions

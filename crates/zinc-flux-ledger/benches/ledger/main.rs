@@ -1,11 +1,13 @@
 //! Microbenchmarks of the ledger on one core: `cargo bench -p zinc-flux-ledger -- [NAME]...`.
 
 mod cluster;
+mod physics;
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use cluster::{Cluster, PHASE_NAMES, Region, Shape, Totals};
+use physics::Physics;
 use zinc_flux_ledger::*;
 
 /// The 60 Hz regions of `workloads/zirconia.toml`.
@@ -20,7 +22,7 @@ fn define_zirconia() -> Shape {
             1.0, 0.06, 0.06, 0.55, 0.06, 0.06, 0.55, 0.06, 0.06, 1.0, 0.06, 0.55, 0.06, 0.06, 0.55,
             0.06, 0.06, 0.55, 0.06, 0.06,
         ],
-        interior_change_fraction: 0.12,
+        physics: Physics::Scatter(0.12),
         config: LedgerConfig::default(),
     }
 }
@@ -35,7 +37,7 @@ fn list_shapes() -> [(&'static str, Shape); 13] {
         torus_side: 3,
         region_side: 256,
         pair_count: 168,
-        interior_change_fraction: 0.8,
+        physics: Physics::Scatter(0.8),
         ..base
     };
     let wide = Shape {
@@ -96,8 +98,8 @@ fn list_shapes() -> [(&'static str, Shape); 13] {
         (
             "256_sparse",
             Shape {
-                active_fractions: &[0.001],
-                interior_change_fraction: 0.001,
+                active_fractions: &[0.00586],
+                physics: Physics::Scatter(0.0028),
                 ..wide
             },
         ),
@@ -128,11 +130,12 @@ fn list_shapes() -> [(&'static str, Shape); 13] {
 /// Prints the cost of one tick in the median of several windows, each of one checkpoint interval.
 fn measure_ticks(name: &str, shape: Shape) {
     let mut cluster = Cluster::new(shape);
-    let windows = (0..8).map(|_| {
+    let window_count = if shape.region_side > 256 { 2 } else { 8 };
+    let windows = (0..window_count).map(|_| {
         (0..60).for_each(|_| cluster.run_round());
         std::mem::take(&mut cluster.totals)
     });
-    let sum_durations = |totals: &Totals| totals.durations.iter().sum::<Duration>();
+    let sum_durations = |totals: &Totals| totals.durations.iter().rev().skip(1).sum::<Duration>();
     let mut windows: Vec<Totals> = windows.skip(1).collect();
     windows.sort_by_key(sum_durations);
     let totals = &windows[windows.len() / 2];
@@ -282,6 +285,24 @@ fn main() {
         .filter(|(name, _)| is_selected(name))
     {
         measure_ticks(name, shape);
+    }
+    for region_side in [16, 64, 256, 1024] {
+        use Physics::*;
+        for physics in [Fluxes, Limited, Rows, Deltas, Sunlight] {
+            let name = format!("{physics:?}_{region_side}").to_lowercase();
+            let shape = Shape {
+                torus_side: 3,
+                region_side,
+                pair_count: (region_side - 1) * 4 / 6,
+                quantity_count: 2,
+                active_fractions: &[0.5],
+                physics,
+                ..define_zirconia()
+            };
+            if is_selected(&name) || is_selected("stencils") {
+                measure_ticks(&name, shape);
+            }
+        }
     }
     if is_selected("duplicates") {
         measure_duplicate_frames();

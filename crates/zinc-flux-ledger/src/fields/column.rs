@@ -6,8 +6,10 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use zinc_flux_prefetch::load_values;
 
 use super::encoding::{CellVector, encode_dense_cells, encode_sparse_cells};
+use super::flux::Flux;
 use super::kernels::{add_values, has_few_values, sum_values};
 
 /// A column becomes dense above one non-zero value per this many cells.
@@ -44,7 +46,7 @@ impl Column {
     pub fn encode(&self, output: &mut Vec<u8>) {
         match self {
             Self::Sparse { .. } => encode_sparse_cells(&self.list_values(), output),
-            Self::Dense(values) => drop(encode_dense_cells(values, output)),
+            Self::Dense(values) => encode_dense_cells(values, output),
         }
     }
 
@@ -111,10 +113,19 @@ impl Column {
         i128::from(value.wrapping_add(amount)) - i128::from(value)
     }
 
+    pub fn add_moves(&mut self, moves: impl IntoIterator<Item = Flux>) {
+        for flux in moves {
+            flux.for_each_addition(|cell, amount| _ = self.add_amount(cell, amount));
+        }
+    }
+
     /// Adds `vector`, and returns the exact change of the sum of all values.
     pub fn add_vector(&mut self, vector: CellVector) -> i128 {
         let mut change = 0;
         if vector.is_sparse() {
+            if vector.count_values() > get_max_sparse_count(self.get_cell_count()) {
+                load_values(self.as_dense().unwrap_or_default());
+            }
             vector.for_each_value(|cell, amount| change += self.add_and_measure(cell, amount));
         } else {
             let values = self.make_dense();

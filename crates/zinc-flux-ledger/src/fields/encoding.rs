@@ -54,12 +54,11 @@ pub(super) fn encode_sparse_cells(amounts: &[(u32, u64)], output: &mut Vec<u8>) 
     encode_vector(&values, output);
 }
 
-/// Appends `amounts`, one per cell. Returns whether so few are non-zero that the form is sparse.
+/// Appends `amounts`, one per cell.
 #[multiversion(targets("x86_64+avx2+lzcnt+popcnt"))]
-pub(super) fn encode_dense_cells(amounts: &[u64], output: &mut Vec<u8>) -> bool {
+pub(super) fn encode_dense_cells(amounts: &[u64], output: &mut Vec<u8>) {
     if has_few_values(amounts, get_max_sparse_count(amounts.len())) {
-        encode_sparse_cells(&list_values(amounts), output);
-        return true;
+        return encode_sparse_cells(&list_values(amounts), output);
     }
     let mut buffer = [0; CHUNK_LENGTH];
     let [dense_bits, smooth_bits] = [false, true].map(|is_smooth| {
@@ -78,7 +77,6 @@ pub(super) fn encode_dense_cells(amounts: &[u64], output: &mut Vec<u8>) -> bool 
             output,
         );
     }
-    false
 }
 
 /// Returns the values that encode `amounts[start..]`, as far as `buffer` holds them.
@@ -107,6 +105,7 @@ pub(crate) struct CellVector<'a> {
     bytes: &'a [u8],
     form: u8,
     cell_count: usize,
+    value_count: usize,
     /// It is empty unless the form is sparse.
     gaps: PackedVector<'a>,
     values: PackedVector<'a>,
@@ -142,6 +141,7 @@ impl<'a> CellVector<'a> {
         Ok(Self {
             form,
             cell_count,
+            value_count,
             gaps,
             values: PackedVector::read(reader, value_count)?,
             bytes: &bytes[..bytes.len().saturating_sub(reader.get_remainder().len())],
@@ -154,6 +154,11 @@ impl<'a> CellVector<'a> {
 
     pub(super) fn get_cell_count(self) -> usize {
         self.cell_count
+    }
+
+    /// Returns the number of encoded amounts.
+    pub(super) fn count_values(self) -> usize {
+        self.value_count
     }
 
     pub(super) fn is_sparse(self) -> bool {

@@ -1,60 +1,42 @@
 //! The loops over dense columns. All arithmetic wraps, and sums are exact for up to 2^31 values.
 
 use multiversion::multiversion;
-use zinc_flux_prefetch::prefetch_item;
 
-/// How many fluxes ahead their cells are prefetched.
-const PREFETCH_DISTANCE: usize = 24;
+use super::undo::{CHUNK_LENGTH, Target, UndoLog, get_significant_bits};
+
 /// The values that are tested for zero together.
 const SCAN_LENGTH: usize = 32;
-
-/// A move between two cells.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(C)]
-pub struct Flux {
-    /// The cell to debit.
-    pub from: u32,
-    /// The cell to credit.
-    pub to: u32,
-    /// The units to move.
-    pub amount: u64,
-}
 
 /// An amount to add to a cell, as a 65-bit signed integer.
 #[derive(Clone, Copy)]
 pub(crate) struct Change {
     /// The amount modulo 2^64.
     pub delta: u64,
-    /// 1 if the amount is negative, and otherwise 0.
-    sign_bit: u64,
+    /// Its highest bit is set if the amount is negative.
+    sign_bits: u64,
 }
 
 impl Change {
     #[inline(always)]
     pub fn from_delta(delta: i64) -> Self {
-        let delta = delta.cast_unsigned();
-        Self {
-            delta,
-            sign_bit: delta >> 63,
-        }
+        let (delta, sign_bits) = (delta.cast_unsigned(), delta.cast_unsigned());
+        Self { delta, sign_bits }
     }
 
     #[inline(always)]
-    pub fn from_credit(delta: u64) -> Self {
-        Self { delta, sign_bit: 0 }
+    pub fn from_credit(amount: u64) -> Self {
+        let (delta, sign_bits) = (amount, 0);
+        Self { delta, sign_bits }
     }
 
     #[inline(always)]
     pub fn from_debit(amount: u64) -> Self {
-        let delta = amount.wrapping_neg();
-        Self {
-            delta,
-            sign_bit: (delta | amount) >> 63,
-        }
+        let (delta, sign_bits) = (amount.wrapping_neg(), amount.wrapping_neg() | amount);
+        Self { delta, sign_bits }
     }
 
     pub fn to_i128(self) -> i128 {
-        i128::from(self.delta) - (i128::from(self.sign_bit) << 64)
+        i128::from(self.delta) - (i128::from(self.sign_bits >> 63) << 64)
     }
 }
 
@@ -97,12 +79,6 @@ pub(super) fn add_values(values: &mut [u64], amounts: &[u64]) -> i128 {
     new_sum.to_i128() - old_sum.to_i128()
 }
 
-pub(super) fn subtract_values(values: &mut [u64], amounts: &[u64]) {
-    for (value, &amount) in values.iter_mut().zip(amounts) {
-        *value = value.wrapping_sub(amount);
-    }
-}
-
 /// Replaces `bases` with `values - bases`, and returns their sum modulo 2^64.
 #[multiversion(targets("x86_64+avx2"))]
 pub(super) fn compute_differences(values: &[u64], bases: &mut [u64]) -> u64 {
@@ -112,26 +88,39 @@ pub(super) fn compute_differences(values: &[u64], bases: &mut [u64]) -> u64 {
     })
 }
 
-/// Adds the changes of `amounts` to `values`, and writes them to `deltas`. Returns their exact sum,
-/// or `None` if a value wrapped.
+/// Adds the changes of `amounts` to `values[first_cell..]`, and appends them to `log`. Returns their
+/// exact sum, or `None` if a value wrapped.
 #[multiversion(targets("x86_64+avx2"))]
-pub(super) fn add_changes<T: Copy, F: Fn(T) -> Change>(
+pub(super) fn add_changes<T: Copy, F: Fn(T) -> Change + Copy>(
     values: &mut [u64],
+    first_cell: usize,
     amounts: &[T],
     to_change: F,
-    deltas: &mut [u64],
+    target: Target,
+    log: &mut UndoLog,
 ) -> Option<i128> {
-    let (mut sum, mut sign_count, mut wrap_bits) = (SplitSum::default(), 0u64, 0);
-    for ((value, &amount), logged_delta) in values.iter_mut().zip(amounts).zip(deltas) {
-        let Change { delta, sign_bit } = to_change(amount);
-        let new_value = value.wrapping_add(delta);
-        let carry = ((*value & delta) | ((*value | delta) & !new_value)) >> 63;
-        wrap_bits |= carry ^ sign_bit;
-        (*value, *logged_delta) = (new_value, delta);
-        sum.add_value(delta);
-        sign_count = sign_count.wrapping_add(sign_bit);
+    let (mut sum, mut wrap_bits) = (0, 0);
+    for (index, amounts) in amounts.chunks(CHUNK_LENGTH).enumerate() {
+        let first_cell = first_cell + index * CHUNK_LENGTH;
+        let (mut low_sum, mut significant_bits) = (0u64, 0);
+        for (value, &amount) in values[first_cell..].iter_mut().zip(amounts) {
+            let Change { delta, sign_bits } = to_change(amount);
+            let new_value = value.wrapping_add(delta);
+            let carry_bits = (*value & delta) | ((*value | delta) & !new_value);
+            wrap_bits |= carry_bits ^ sign_bits;
+            *value = new_value;
+            low_sum = low_sum.wrapping_add(delta);
+            significant_bits |= get_significant_bits(delta) | ((delta ^ sign_bits) & 1 << 63);
+        }
+        let changes = amounts.iter().map(|&amount| to_change(amount));
+        sum += match significant_bits.leading_zeros() >= CHUNK_LENGTH.ilog2() {
+            true => low_sum.cast_signed().into(),
+            false => changes.clone().map(Change::to_i128).sum::<i128>(),
+        };
+        let deltas = changes.map(|change| change.delta);
+        log.push_deltas(target, first_cell, deltas, significant_bits);
     }
-    (wrap_bits == 0).then(|| sum.to_i128() - (i128::from(sign_count) << 64))
+    (wrap_bits >> 63 == 0).then_some(sum)
 }
 
 /// Calls `visit(index, amount)` for each non-zero amount, until it returns false. Returns whether it
@@ -175,39 +164,4 @@ pub(super) fn list_values(values: &[u64]) -> Vec<(u32, u64)> {
         true
     });
     list
-}
-
-/// Applies `fluxes` in order, and returns the index of the first that is impossible.
-#[inline(never)]
-pub(super) fn move_until_failure(
-    values: &mut [u64],
-    fluxes: &[Flux],
-    is_cached: bool,
-) -> Option<usize> {
-    if is_cached {
-        return (fluxes.iter()).position(|&flux| move_units(values, flux).is_none());
-    }
-    (0..fluxes.len()).find(|&index| {
-        if let Some(later_flux) = fluxes.get(index + PREFETCH_DISTANCE) {
-            for cell in [later_flux.from, later_flux.to] {
-                values.get(cell as usize).map(prefetch_item);
-            }
-        }
-        move_units(values, fluxes[index]).is_none()
-    })
-}
-
-/// Applies `flux`, or returns `None` and changes nothing.
-#[inline(always)]
-fn move_units(values: &mut [u64], flux: Flux) -> Option<()> {
-    let (from, to) = (flux.from as usize, flux.to as usize);
-    values.get(to)?;
-    let source_balance = *values.get(from)?;
-    values[from] = source_balance.checked_sub(flux.amount)?;
-    let Some(balance) = values[to].checked_add(flux.amount) else {
-        values[from] = source_balance;
-        return None;
-    };
-    values[to] = balance;
-    Some(())
 }

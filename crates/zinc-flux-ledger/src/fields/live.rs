@@ -6,16 +6,20 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use smallvec::SmallVec;
 use zinc_flux_prefetch::load_values;
 
-use super::Flux;
 use super::column::{Column, get_max_sparse_count};
-use super::kernels::{Change, add_changes, move_until_failure, scan_amounts, subtract_values};
-use super::pending::Pending;
-use super::tick_log::{NO_CELL, Segment, TickLog, Writes};
-use crate::record::Sign;
+use super::flux::{Flux, FluxList, move_until_failure};
+use super::kernels::{Change, add_changes, scan_amounts};
+use super::pending::{Baseline, Pending};
+use super::undo::{Logging, Target, UndoLog};
+use crate::record::{Sign, write_checkpoint_header};
+use crate::state::Link;
 use crate::{Location, QuantityId, Refusal};
 
+/// Up to this many non-zero amounts are listed by cell, however small the region.
+const MIN_LISTED_COUNT: usize = 16;
 /// With one flux per this many cells, loading the whole column is faster than prefetching each cell,
 /// and expanding a sparse column is faster than hashing.
 const MAX_CELLS_PER_DENSE_FLUX: usize = 32;
@@ -29,7 +33,9 @@ pub(crate) struct LiveField {
     /// The units that logged writes have moved since the checkpoint, saturating.
     pub(super) logged_units: u64,
     pub(super) pending: Pending,
-    quantity: QuantityId,
+    /// The deferred sources minus the deferred sinks since the checkpoint, modulo 2^64.
+    deferred_units: u64,
+    quantity: usize,
     /// The dense copy of sparse `values` that a read has made. The next write adopts it.
     expansion: OnceLock<Vec<u64>>,
     /// Whether physics has needed the dense form since the previous review.
@@ -43,7 +49,8 @@ impl LiveField {
             min_debited_balance: u64::MAX,
             logged_units,
             pending: Pending::default(),
-            quantity: QuantityId(quantity as u16),
+            deferred_units: 0,
+            quantity,
             expansion: OnceLock::new(),
             is_dense_in_use: AtomicBool::new(false),
         }
@@ -98,7 +105,7 @@ impl LiveField {
     pub(super) fn review_form(&mut self, was_changed: bool) {
         self.adopt_expansion();
         let keeps_pending = match &mut self.pending {
-            Pending::Baseline(baseline) => std::mem::take(&mut baseline.is_busy),
+            Pending::Baseline(baseline) => baseline.end_interval(),
             Pending::Moves(_) => was_changed,
         };
         if !keeps_pending {
@@ -128,108 +135,176 @@ impl LiveField {
         if cell >= cell_count {
             return Err(Refusal::UnknownCell { cell, cell_count });
         }
-        let balance = self.get_value(cell);
-        (sign.apply_checked(Location::Cell(cell), self.quantity, balance, amount)).map(drop)
+        let (balance, quantity) = (self.get_value(cell), QuantityId(self.quantity as u16));
+        (sign.apply_checked(Location::Cell(cell), quantity, balance, amount)).map(drop)
     }
 
-    fn check_change(&self, cell: usize, change: Change) -> Result<(), Refusal> {
+    pub(super) fn check_change(&self, cell: usize, change: Change) -> Result<(), Refusal> {
         let units = change.to_i128();
         let sign = if units < 0 { Sign::Debit } else { Sign::Credit };
         self.check_write(cell as u32, sign, units.unsigned_abs() as u64)
     }
 
-    /// Prepares for `flux_count` fluxes. Returns whether the whole column is then in the cache.
-    pub(super) fn prepare_fluxes(&mut self, flux_count: usize, is_repeated: bool) -> bool {
-        let cell_count = self.values.get_cell_count();
-        if cell_count > flux_count.saturating_mul(MAX_CELLS_PER_DENSE_FLUX) {
-            return false;
-        }
-        *self.is_dense_in_use.get_mut() = true;
-        let (values, is_cached) = (
-            self.values.make_dense(),
-            cell_count <= MAX_LOADED_CELL_COUNT,
-        );
-        if is_cached && !is_repeated {
-            load_values(values);
-        }
-        is_cached
-    }
-
-    /// Applies `fluxes` in order, and returns the index of the first that is impossible.
+    /// Applies `fluxes` in order and appends them to `log`, or applies none.
     #[inline]
-    pub(super) fn move_until_failure(&mut self, fluxes: &[Flux], is_cached: bool) -> Option<usize> {
-        if let Column::Dense(values) = &mut self.values {
-            return move_until_failure(values, fluxes, is_cached);
+    pub(super) fn apply_fluxes(
+        &mut self,
+        mut fluxes: impl FluxList,
+        links: &[Link],
+        log: &mut UndoLog,
+    ) -> Result<(), Refusal> {
+        let (cell_count, flux_count) = (self.values.get_cell_count(), fluxes.as_ref().len());
+        // The column is then smaller than the fluxes, so its differences are the cheaper undo.
+        let is_saved = 2 * flux_count >= cell_count;
+        let mut is_cached = is_saved;
+        if is_saved {
+            log.save_column(self.use_dense_form());
+        } else if flux_count * MAX_CELLS_PER_DENSE_FLUX >= cell_count {
+            is_cached = cell_count <= MAX_LOADED_CELL_COUNT;
+            let is_repeated = log.get_last_quantity() == Some(self.quantity);
+            let values = self.use_dense_form();
+            if is_cached && !is_repeated {
+ load_values(values);
+}
         }
-        fluxes.iter().position(|&flux| {
-            let is_possible = self.check_flux(flux).is_ok();
-            if is_possible && flux.amount != 0 {
-                Writes::Fluxes(&[flux]).add_to(&mut self.values);
-            }
-            !is_possible
-        })
+        let failure = match &mut self.values {
+            Column::Dense(values) if is_cached => move_until_failure::<false>(values, &mut fluxes),
+            Column::Dense(values) => move_until_failure::<true>(values, &mut fluxes),
+            Column::Sparse { .. } => (0..flux_count).find(|&index| {
+                fluxes.limit_amount(index, self.get_value(fluxes.as_ref()[index].from));
+                let flux = fluxes.as_ref()[index];
+                (self
+                    .check_flux(flux)
+                    .map(|()| self.values.add_moves([flux])))
+                .is_err()
+            }),
+        };
+        let (fluxes, quantity, logging) = (fluxes.as_ref(), self.quantity, Logging::Deferred);
+        if let Some(index) = failure {
+            let refusal = self.check_flux(fluxes[index]).expect_err("the flux failed");
+            (self.values).add_moves(fluxes[..index].iter().map(|flux| flux.invert()));
+            return Err(refusal);
+        }
+        let target = Target { quantity, logging };
+        match is_saved {
+            true => log.push_differences(target, self.values.make_dense()),
+            false => log.push_fluxes(target, fluxes),
+        }
+        self.track_moves(fluxes, logging, links);
+        Ok(())
     }
 
-    pub(super) fn check_flux(&self, flux: Flux) -> Result<(), Refusal> {
+    fn check_flux(&self, flux: Flux) -> Result<(), Refusal> {
         self.check_write(flux.from, Sign::Debit, flux.amount)?;
         let amount = if flux.from == flux.to { 0 } else { flux.amount };
         self.check_write(flux.to, Sign::Credit, amount)
     }
 
-    /// Adds the changes of `amounts` to the cells from `first_cell` on, which exist. Returns their
-    /// sum, and the segment that describes them in `log`.
+    fn use_dense_form(&mut self) -> &mut [u64] {
+        *self.is_dense_in_use.get_mut() = true;
+        self.values.make_dense()
+    }
+
+    /// Adds the changes of `amounts` to the cells from `first_cell` on, which exist, and appends them
+    /// to `log`. Returns their sum, or `None` if a value wrapped.
     pub(super) fn add_changes<T: Copy + Default + PartialEq>(
         &mut self,
-        first_cell: usize,
-        amounts: &[T],
+        (first_cell, amounts): (usize, &[T]),
         to_change: impl Fn(T) -> Change + Copy,
-        log: &mut TickLog,
-    ) -> Result<(i128, Segment), Refusal> {
-        let start = log.fluxes.len();
+        target: Target,
+        links: &[Link],
+        log: &mut UndoLog,
+    ) -> Option<i128> {
         let max_count = get_max_sparse_count(self.values.get_cell_count()).max(MIN_LISTED_COUNT);
-        let is_listed = matches!(self.pending, Pending::Moves(_))
+        let mut moves = SmallVec::<[Flux; MIN_LISTED_COUNT]>::new();
+        if matches!(self.pending, Pending::Moves(_))
             && scan_amounts(amounts, |index, amount| {
-                let (to, amount) = ((first_cell + index) as u32, to_change(amount).delta);
-                log.fluxes.push(Flux {
-                    from: NO_CELL,
-                    to,
-                    amount,
-                });
-                log.fluxes.len() - start <= max_count
-            });
-        let (sum, first_cell, range) = if is_listed {
-            let (fluxes, mut sum) = (&log.fluxes[start..], 0);
-            for cell in fluxes.iter().map(|flux| flux.to as usize) {
-                let change = to_change(amounts[cell - first_cell]);
-                self.check_change(cell, change)?;
-                sum += change.to_i128();
+                let cell = (first_cell + index) as u32;
+                moves.push(Flux::from_addition(cell, to_change(amount).delta));
+                moves.len() <= max_count
+            })
+        {
+            let (mut sum, mut has_wrapped) = (0, false);
+            for flux in &moves {
+                let units = to_change(amounts[flux.to as usize - first_cell]).to_i128();
+                has_wrapped |= self.values.add_and_measure(flux.to, flux.amount) != units;
+                sum += units;
             }
-            Writes::Fluxes(fluxes).add_to(&mut self.values);
-            (sum, None, start..log.fluxes.len())
-        } else {
-            log.fluxes.truncate(start);
-            *self.is_dense_in_use.get_mut() = true;
-            let values = &mut self.values.make_dense()[first_cell..];
-            let (deltas, range) = log.allocate_deltas(amounts.len());
-            let Some(sum) = add_changes(values, amounts, to_change, deltas) else {
-                subtract_values(values, deltas);
-                let mut changes = (first_cell..).zip(amounts);
-                let result = changes
-                    .try_for_each(|(cell, &amount)| self.check_change(cell, to_change(amount)));
-                return Err(result.expect_err("a value wrapped"));
-            };
-            (sum, Some(first_cell), range)
-        };
-        let segment = Segment {
-            quantity: self.quantity.0.into(),
-            is_logged: false,
-            created_units: sum as u64,
+            log.push_fluxes(target, &moves);
+            self.track_moves(&moves, target.logging, links);
+            return (!has_wrapped).then_some(sum);
+        }
+        match (target.logging, &mut self.pending) {
+            (Logging::Exact, Pending::Moves(_)) => {}
+            (Logging::Exact, Pending::Baseline(baseline)) => {
+                let values = &mut baseline.values.make_dense()[first_cell..];
+                for (value, &amount) in values.iter_mut().zip(amounts) {
+                    *value = value.wrapping_add(to_change(amount).delta);
+                }
+            }
+            (Logging::Deferred, _) => self.use_baseline(links).count_writes(amounts.len()),
+        }
+        add_changes(
+            self.use_dense_form(),
             first_cell,
-            range,
+            amounts,
+            to_change,
+            target,
+            log,
+        )
+    }
+
+    /// Keeps the pending difference exact after `moves` were added to the live values.
+    #[inline]
+    pub(super) fn track_moves(&mut self, moves: &[Flux], logging: Logging, links: &[Link]) {
+        match (logging, &mut self.pending) {
+            (Logging::Exact, _) => self.pending.track_logged_moves(moves),
+            (Logging::Deferred, Pending::Baseline(baseline)) => baseline.count_writes(moves.len()),
+            (Logging::Deferred, Pending::Moves(list)) => {
+                if !list.append_fluxes(moves, self.values.get_cell_count()) {
+                    self.use_baseline(links);
+                }
+            }
+        }
+    }
+
+    /// Notes that writes have created `units`, modulo 2^64.
+    pub(super) fn count_created_units(&mut self, units: u64, logging: Logging) {
+        if logging == Logging::Deferred {
+            self.deferred_units = self.deferred_units.wrapping_add(units);
+        }
+    }
+
+    fn use_baseline(&mut self, links: &[Link]) -> &mut Baseline {
+        if let Pending::Moves(list) = &self.pending {
+            let baseline = Baseline::new(&self.values, &list.moves, links, self.quantity);
+            self.pending = Pending::Baseline(baseline);
+        }
+        match &mut self.pending {
+            Pending::Baseline(baseline) => baseline,
+            Pending::Moves(_) => unreachable!("the field has a baseline"),
+        }
+    }
+
+    /// Appends a checkpoint to `record`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the live values are not conserved, which keeps the record out of the log.
+    pub(super) fn write_checkpoint(&mut self, links: &[Link], record: &mut Vec<u8>) {
+        let quantity = self.quantity;
+        write_checkpoint_header(quantity, record);
+        self.adopt_expansion();
+        let sum = match &mut self.pending {
+            Pending::Moves(list) => list.encode_checkpoint(self.values.get_cell_count(), record),
+            Pending::Baseline(baseline) => {
+                baseline.encode_checkpoint(self.values.make_dense(), links, quantity, record)
+            }
         };
-        Ok((sum, segment))
+        assert_eq!(
+            sum, self.deferred_units,
+            "quantity {quantity} changed without a source or sink"
+        );
+        (self.deferred_units, self.logged_units) = (0, 0);
     }
 }
-
-/// Up to this many non-zero amounts are listed by cell, however small the region.
-const MIN_LISTED_COUNT: usize = 16;

@@ -14,6 +14,7 @@
 mod border;
 mod column;
 mod encoding;
+mod flux;
 mod kernels;
 mod live;
 mod logged;
@@ -22,13 +23,15 @@ mod pending;
 mod repair;
 mod shares;
 mod store;
-mod tick_log;
+mod undo;
 mod view;
 
 pub(crate) use encoding::CellVector;
-pub use kernels::Flux;
+pub use flux::Flux;
+pub(crate) use kernels::Change;
 pub(crate) use live::LiveField;
 pub(crate) use logged::LoggedFields;
 pub(crate) use shares::ProportionalShares;
-pub(crate) use store::{FieldStore, Logging};
+pub(crate) use store::FieldStore;
+pub(crate) use undo::Logging;
 pub use view::LoggedColumn;

@@ -9,11 +9,12 @@ use std::sync::OnceLock;
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, load_values, prefetch_item};
 
 use super::column::Column;
+use super::flux::FluxList;
 use super::kernels::Change;
 use super::parallel::map_columns;
-use super::pending::{Baseline, Pending};
+use super::pending::Pending;
 use super::repair::Repair;
-use super::tick_log::{Segment, TickLog, Writes};
+use super::undo::{Logging, Target, UndoLog};
 use super::{Flux, LiveField, LoggedFields};
 use crate::record::{Sign, write_checkpoint_header};
 use crate::state::Link;
@@ -26,15 +27,6 @@ const MAX_UNSETTLED_UNITS: u64 = 1 << 61;
 const MAX_LOADED_BYTES: usize = 256 << 10;
 const MAX_PREFETCHED_LINE_COUNT: usize = 4096;
 
-/// What the record states about a source or a sink.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Logging {
-    /// The amount of each cell.
-    Exact,
-    /// The total. The cells follow with the next checkpoint.
-    Deferred,
-}
-
 pub(crate) struct FieldStore {
     cell_count: usize,
     /// Indexed by quantity.
@@ -43,7 +35,7 @@ pub(crate) struct FieldStore {
     groups: BTreeMap<u16, Vec<usize>>,
     /// The quantities that may need a checkpoint before the open record ends.
     written_quantities: Vec<usize>,
-    tick_log: TickLog,
+    undo_log: UndoLog,
     /// What physics reads in place of an absent column.
     zeros: OnceLock<Vec<u64>>,
     /// One border cell of each cache line that holds any.
@@ -70,7 +62,7 @@ impl FieldStore {
             fields: Vec::with_capacity(quantities.len()),
             groups: BTreeMap::new(),
             written_quantities: Vec::new(),
-            tick_log: TickLog::default(),
+            undo_log: UndoLog::default(),
             zeros: OnceLock::new(),
             border_line_cells,
             dense_quantities: Vec::new(),
@@ -150,15 +142,14 @@ impl FieldStore {
     pub fn write_cell(&mut self, quantity: usize, cell: u32, sign: Sign, amount: u64) {
         let field = self.get_field_mut(quantity);
         field.write_transfer(cell, sign, amount);
-        if let Pending::Baseline(baseline) = &mut field.pending {
-            baseline.values.add_amount(cell, sign.apply(0, amount).0);
-        }
+        let addition = Flux::from_addition(cell, sign.apply(0, amount).0);
+        field.pending.track_logged_moves(&[addition]);
         self.count_logged_units(quantity, amount.into());
     }
 
     /// Starts a tick, and prefetches the cells that it is likely to write.
     pub fn begin_tick(&mut self) {
-        self.tick_log = TickLog::acquire();
+        self.undo_log = UndoLog::acquire();
         let mut loaded_bytes = 0;
         for field in self
             .dense_quantities
@@ -186,45 +177,20 @@ impl FieldStore {
         }
     }
 
-    /// Applies `fluxes` in order, or none of them. If one exceeds its source's balance, `limit_flux`
-    /// may lower it to that balance, and returns whether it did.
+    /// Applies `fluxes` in order, or none of them.
     #[inline]
-    pub fn apply_fluxes<T: AsRef<[Flux]>>(
+    pub fn apply_fluxes(
         &mut self,
         quantity: usize,
-        mut fluxes: T,
-        limit_flux: impl Fn(&mut T, usize, u64) -> bool,
+        fluxes: impl FluxList,
+        links: &[Link],
     ) -> Result<(), Refusal> {
         if fluxes.as_ref().is_empty() {
             return Ok(());
         }
-        let last_segment = self.tick_log.segments.last();
-        let is_repeated = last_segment.is_some_and(|segment| segment.quantity == quantity);
-        let field = self.get_field_mut(quantity);
-        let is_cached = field.prepare_fluxes(fluxes.as_ref().len(), is_repeated);
-        let mut index = 0;
-        while let Some(offset) = field.move_until_failure(&fluxes.as_ref()[index..], is_cached) {
-            index += offset;
-            let flux = fluxes.as_ref()[index];
-            let refusal = field.check_flux(flux).expect_err("the flux failed");
-            if !matches!(refusal, Refusal::InsufficientBalance { balance, .. }
-                if limit_flux(&mut fluxes, index, balance))
-            {
-                Writes::Fluxes(&fluxes.as_ref()[..index]).subtract_from(&mut field.values);
-                return Err(refusal);
-            }
-        }
-        let log = &mut self.tick_log;
-        let start = log.fluxes.len();
-        log.fluxes.extend_from_slice(fluxes.as_ref());
-        log.segments.push(Segment {
-            quantity,
-            is_logged: false,
-            created_units: 0,
-            first_cell: None,
-            range: start..log.fluxes.len(),
-        });
-        Ok(())
+        let field = &mut self.fields[quantity];
+        field.adopt_expansion();
+        field.apply_fluxes(fluxes, links, &mut self.undo_log)
     }
 
     /// Adds `deltas`, which must sum to zero, to the existing cells from `first_cell` on.
@@ -233,99 +199,78 @@ impl FieldStore {
         quantity: usize,
         first_cell: usize,
         deltas: &[i64],
+        links: &[Link],
     ) -> Result<(), WriteError> {
-        let (field, log) = (&mut self.fields[quantity], &mut self.tick_log);
-        field.adopt_expansion();
-        let (sum, segment) = field.add_changes(first_cell, deltas, Change::from_delta, log)?;
-        if sum != 0 {
-            log.get_writes(&segment).subtract_from(&mut field.values);
-            let quantity = QuantityId(quantity as u16);
-            return Err(WriteError::UnbalancedDeltas { quantity, sum });
+        let (entry_count, amounts) = (self.undo_log.count_entries(), (first_cell, deltas));
+        match self.add_changes(
+            quantity,
+            amounts,
+            Change::from_delta,
+            Logging::Deferred,
+            links,
+        )? {
+            0 => Ok(()),
+            sum => {
+                self.roll_back_to(entry_count, links);
+                let quantity = QuantityId(quantity as u16);
+                Err(WriteError::UnbalancedDeltas { quantity, sum })
+            }
         }
-        log.segments.push(segment);
-        Ok(())
     }
 
-    /// Creates or destroys `amounts` in the existing cells from `first_cell` on. Returns their sum.
-    pub fn apply_sources(
+    /// Adds the changes of `amounts` to the existing cells from `first_cell` on, or none of them.
+    /// Returns their sum, which the caller must log.
+    pub fn add_changes<T: Copy + Default + PartialEq>(
         &mut self,
         quantity: usize,
-        first_cell: usize,
-        amounts: &[u64],
-        sign: Sign,
+        (first_cell, amounts): (usize, &[T]),
+        to_change: impl Fn(T) -> Change + Copy,
         logging: Logging,
-    ) -> Result<u128, Refusal> {
-        let (field, log) = (&mut self.fields[quantity], &mut self.tick_log);
+        links: &[Link],
+    ) -> Result<i128, Refusal> {
+        let (field, log) = (&mut self.fields[quantity], &mut self.undo_log);
         field.adopt_expansion();
-        let (sum, mut segment) = match sign {
-            Sign::Credit => field.add_changes(first_cell, amounts, Change::from_credit, log)?,
-            Sign::Debit => field.add_changes(first_cell, amounts, Change::from_debit, log)?,
-        };
-        segment.is_logged = logging == Logging::Exact;
-        if segment.is_logged && sum < 0 {
+        let (entry_count, target) = (log.count_entries(), Target { quantity, logging });
+        let changes = amounts.iter().map(|&amount| to_change(amount));
+        let result = field.add_changes((first_cell, amounts), to_change, target, links, log);
+        let sum = result.unwrap_or_else(|| changes.clone().map(Change::to_i128).sum());
+        field.count_created_units(sum as u64, logging);
+        if result.is_none() {
+            self.roll_back_to(entry_count, links);
+            let check_change = |(cell, change)| self.fields[quantity].check_change(cell, change);
+            let result = (first_cell..).zip(changes).try_for_each(check_change);
+            return Err(result.expect_err("a value wrapped"));
+        }
+        if logging == Logging::Exact && sum < 0 {
             field.min_debited_balance = 0;
         }
-        log.segments.push(segment);
         self.count_logged_units(quantity, sum.unsigned_abs());
-        Ok(sum.unsigned_abs())
+        Ok(sum)
+    }
+
+    /// Reverts the writes beyond the first `entry_count` of the undo log.
+    fn roll_back_to(&mut self, entry_count: usize, links: &[Link]) {
+        while let Some((target, moves)) = self.undo_log.pop_inverse(entry_count) {
+            let (field, mut sum) = (self.get_field_mut(target.quantity), 0u64);
+            for flux in &moves {
+                flux.for_each_addition(|cell, amount| {
+                    field.values.add_amount(cell, amount);
+                    sum = sum.wrapping_add(amount);
+                });
+            }
+            field.track_moves(&moves, target.logging, links);
+            field.count_created_units(sum, target.logging);
+        }
     }
 
     /// Reverts the tick's fluxes, deltas, sources and sinks.
-    pub fn roll_back_tick(&mut self) {
-        let log = std::mem::take(&mut self.tick_log);
-        for segment in &log.segments {
-            let field = self.get_field_mut(segment.quantity);
-            log.get_writes(segment).subtract_from(&mut field.values);
-        }
-        log.release();
+    pub fn roll_back_tick(&mut self, links: &[Link]) {
+        self.roll_back_to(0, links);
+        self.commit_tick();
     }
 
-    /// Adds the tick's unlogged writes to the pending differences.
-    pub fn commit_tick(&mut self, links: &[Link]) {
-        let mut log = std::mem::take(&mut self.tick_log);
-        log.segments.sort_by_key(|segment| segment.quantity);
-        for segments in log.segments.chunk_by(|a, b| a.quantity == b.quantity) {
-            self.commit_segments(segments, &log, links);
-        }
-        log.release();
-    }
-
-    /// Commits `segments`, which are all that the tick has written to one quantity.
-    fn commit_segments(&mut self, mut segments: &[Segment], log: &TickLog, links: &[Link]) {
-        let quantity = segments[0].quantity;
-        let field = &mut self.fields[quantity];
-        if let Pending::Moves(list) = &mut field.pending {
-            loop {
-                let Some(segment) = segments.first() else {
-                    return;
-                };
-                if !segment.is_logged {
-                    let Writes::Fluxes(fluxes) = log.get_writes(segment) else {
-                        break;
-                    };
-                    if !list.append_fluxes(fluxes, self.cell_count) {
-                        segments = &segments[1..];
-                        break;
-                    }
-                }
-                segments = &segments[1..];
-            }
-            let mut baseline = Baseline::new(&field.values, &list.moves, links, quantity);
-            for segment in segments {
-                log.get_writes(segment).subtract_from(&mut baseline.values);
-            }
-            field.pending = Pending::Baseline(baseline);
-        }
-        if let Pending::Baseline(baseline) = &mut field.pending {
-            for segment in segments {
-                let writes = log.get_writes(segment);
-                if segment.is_logged {
-                    writes.add_to(&mut baseline.values);
-                } else {
-                    baseline.count_writes(writes, segment.created_units);
-                }
-            }
-        }
+    pub fn commit_tick(&mut self) {
+        std::mem::take(&mut self.undo_log).release();
     }
 
     /// Returns whether the live values of `quantity` differ from the logged ones.
@@ -344,7 +289,7 @@ impl FieldStore {
                 Pending::Baseline(_) => false,
             };
             if has_small_overdraft || field.logged_units > MAX_UNSETTLED_UNITS {
-                checkpoint_field(field, quantity, links, record);
+                field.write_checkpoint(links, record);
             }
         }
     }
@@ -358,7 +303,7 @@ impl FieldStore {
     ) {
         for quantity in select_quantities(&self.groups, is_selected) {
             if self.has_changes(quantity) {
-                checkpoint_field(&mut self.fields[quantity], quantity, links, record);
+                self.fields[quantity].write_checkpoint(links, record);
             }
         }
     }
@@ -375,8 +320,9 @@ impl FieldStore {
         for quantity in select_quantities(&self.groups, is_selected) {
             let field = &mut self.fields[quantity];
             let has_changes = field.pending.has_changes();
-            if has_changes {
-                checkpoint_field(field, quantity, links, record);
+            // Even an empty checkpoint lets replicas fold the logged writes into their column.
+            if has_changes || field.logged_units > 0 {
+                field.write_checkpoint(links, record);
             }
             field.review_form(has_changes);
             let is_listed = self.dense_quantities.binary_search(&quantity).is_ok();
@@ -402,16 +348,4 @@ fn select_quantities(
 ) -> impl Iterator<Item = usize> {
     let groups = groups.iter().filter(move |(group, _)| is_selected(**group));
     groups.flat_map(|(_, quantities)| quantities).copied()
-}
-
-fn checkpoint_field(field: &mut LiveField, quantity: usize, links: &[Link], record: &mut Vec<u8>) {
-    write_checkpoint_header(quantity, record);
-    field.adopt_expansion();
-    match &mut field.pending {
-        Pending::Moves(list) => list.encode_checkpoint(field.values.get_cell_count(), record),
-        Pending::Baseline(baseline) => {
-            baseline.encode_checkpoint(field.values.make_dense(), links, quantity, record);
-        }
-    }
-    field.logged_units = 0;
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::OpenTick;
 use crate::codec::encode_vector;
-use crate::fields::Logging;
+use crate::fields::{Change, Logging};
 use crate::limits::MAX_NAME_BYTES;
 use crate::record::{Sign, write_deferred_reason, write_reason_header};
 use crate::state::Undo;
@@ -22,7 +22,7 @@ impl OpenTick {
         fluxes: &[Flux],
     ) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
-        Ok((self.leader.fields).apply_fluxes(quantity, fluxes, |_, _, _| false)?)
+        Ok((self.leader.fields).apply_fluxes(quantity, fluxes, &self.leader.logged.links)?)
     }
 
     /// Like [`apply_fluxes`](Self::apply_fluxes), but first lowers each amount, in place, to the
@@ -33,14 +33,7 @@ impl OpenTick {
         fluxes: &mut [Flux],
     ) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
-        let limit_flux = |fluxes: &mut &mut [Flux], index: usize, balance| {
-            fluxes[index].amount = balance;
-            true
-        };
-        Ok(self
-            .leader
-            .fields
-            .apply_fluxes(quantity, fluxes, limit_flux)?)
+        Ok((self.leader.fields).apply_fluxes(quantity, fluxes, &self.leader.logged.links)?)
     }
 
     /// Adds `deltas`, which must sum to zero, to the cells from `first_cell` on. For a stencil that
@@ -53,9 +46,7 @@ impl OpenTick {
     ) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
         let cells = self.check_cell_range(first_cell, deltas.len())?;
-        self.leader
-            .fields
-            .apply_deltas(quantity, cells.start, deltas)
+        (self.leader.fields).apply_deltas(quantity, cells.start, deltas, &self.leader.logged.links)
     }
 
     /// Creates `amounts` in the cells from `first_cell` on, and logs their sum under `reason`.
@@ -66,14 +57,8 @@ impl OpenTick {
         first_cell: u32,
         amounts: &[u64],
     ) -> Result<(), WriteError> {
-        self.write_with_reason(
-            Sign::Credit,
-            Logging::Exact,
-            quantity,
-            reason,
-            first_cell,
-            amounts,
-        )
+        let kind = (Sign::Credit, Logging::Exact);
+        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
     }
 
     /// Destroys `amounts` in the cells from `first_cell` on, and logs their sum under `reason`.
@@ -84,14 +69,8 @@ impl OpenTick {
         first_cell: u32,
         amounts: &[u64],
     ) -> Result<(), WriteError> {
-        self.write_with_reason(
-            Sign::Debit,
-            Logging::Exact,
-            quantity,
-            reason,
-            first_cell,
-            amounts,
-        )
+        let kind = (Sign::Debit, Logging::Exact);
+        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
     }
 
     /// Like [`apply_sources`](Self::apply_sources), for a field such as sunlight. The sum is logged
@@ -103,14 +82,8 @@ impl OpenTick {
         first_cell: u32,
         amounts: &[u64],
     ) -> Result<(), WriteError> {
-        self.write_with_reason(
-            Sign::Credit,
-            Logging::Deferred,
-            quantity,
-            reason,
-            first_cell,
-            amounts,
-        )
+        let kind = (Sign::Credit, Logging::Deferred);
+        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
     }
 
     /// Like [`apply_sinks`](Self::apply_sinks), for a field such as radiation. The sum is logged
@@ -122,20 +95,13 @@ impl OpenTick {
         first_cell: u32,
         amounts: &[u64],
     ) -> Result<(), WriteError> {
-        self.write_with_reason(
-            Sign::Debit,
-            Logging::Deferred,
-            quantity,
-            reason,
-            first_cell,
-            amounts,
-        )
+        let kind = (Sign::Debit, Logging::Deferred);
+        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
     }
 
     fn write_with_reason(
         &mut self,
-        sign: Sign,
-        logging: Logging,
+        (sign, logging): (Sign, Logging),
         quantity: QuantityId,
         reason: &str,
         first_cell: u32,
@@ -151,7 +117,18 @@ impl OpenTick {
         let leader = &mut *self.leader;
         leader.check_record_size()?;
         leader.logged.check_reason_count(reason)?;
-        let total = (leader.fields).apply_sources(index, cells.start, amounts, sign, logging)?;
+        let (fields, links, range) = (
+            &mut leader.fields,
+            &leader.logged.links,
+            (cells.start, amounts),
+        );
+        let sum = match sign {
+            Sign::Credit => {
+                fields.add_changes(index, range, Change::from_credit, logging, links)?
+            }
+            Sign::Debit => fields.add_changes(index, range, Change::from_debit, logging, links)?,
+        };
+        let total = sum.unsigned_abs();
         if total == 0 {
             return Ok(());
         }

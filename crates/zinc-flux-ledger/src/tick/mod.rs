@@ -125,7 +125,7 @@ impl OpenTick {
     pub fn seal(mut self: Box<Self>) -> SealedTick {
         let output = self.encode_output();
         let mut leader = self.leader;
-        leader.fields.commit_tick(&leader.logged.links);
+        leader.fields.commit_tick();
         leader.set_tick_rate(self.tick_rate);
         leader.checkpoint_due_fields();
         let deferrable_record = leader.get_deferrable_record();
@@ -144,7 +144,7 @@ impl OpenTick {
     #[allow(clippy::boxed_local, reason = "the type is unsized")]
     pub fn roll_back(self: Box<Self>) -> Box<RegionLeader> {
         let mut leader = self.leader;
-        leader.fields.roll_back_tick();
+        leader.fields.roll_back_tick(&leader.logged.links);
         leader.roll_back_to(self.savepoint);
         leader.exempt_record_bytes = 0;
         self.buffers.release(&mut leader);
