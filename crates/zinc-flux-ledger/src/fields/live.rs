@@ -164,8 +164,8 @@ impl LiveField {
             let is_repeated = log.get_last_quantity() == Some(self.quantity);
             let values = self.use_dense_form();
             if is_cached && !is_repeated {
- load_values(values);
-}
+                load_values(values);
+            }
         }
         let failure = match &mut self.values {
             Column::Dense(values) if is_cached => move_until_failure::<false>(values, &mut fluxes),

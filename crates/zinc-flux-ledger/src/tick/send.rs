@@ -55,14 +55,20 @@ impl OpenTick {
         }
 
         accepted_amounts.copy_from_slice(amounts);
+        if is_zero(amounts) {
+            return Ok(SendSummary::default());
+        }
         let capacity = state.get_capacity(quantity);
         if let Some(summary) = self.send_unlimited(link_index, quantity, amounts, capacity) {
             return Ok(summary);
         }
         let refused_total = self.limit_amounts(link_index, quantity, accepted_amounts, capacity);
-        let summary = self
-            .send_unlimited(link_index, quantity, accepted_amounts, capacity)
-            .expect("the amounts are within the balances and the capacity");
+        let summary = match is_zero(accepted_amounts) {
+            true => SendSummary::default(),
+            false => self
+                .send_unlimited(link_index, quantity, accepted_amounts, capacity)
+                .expect("the amounts are within the balances and the capacity"),
+        };
         Ok(SendSummary {
             refused_total,
             ..summary
@@ -118,9 +124,6 @@ impl OpenTick {
         amounts: &[u64],
         capacity: u64,
     ) -> Option<SendSummary> {
-        if amounts.iter().fold(0, |bits, amount| bits | amount) == 0 {
-            return Some(SendSummary::default());
-        }
         let (leader, sends) = (&mut *self.leader, &mut self.buffers.sends);
         let (record, has_sent) = (&mut leader.record, &mut leader.links[link_index].has_sent);
         let (previous_length, step) = (record.len(), u64::from(!*has_sent));
@@ -172,6 +175,10 @@ impl OpenTick {
             refused_total: 0,
         })
     }
+}
+
+fn is_zero(amounts: &[u64]) -> bool {
+    amounts.iter().fold(0, |bits, amount| bits | amount) == 0
 }
 
 #[derive(Default)]
