@@ -12,7 +12,11 @@ const MINIMAL_CONFIG: &str =
 fn load_config(contents: impl AsRef<[u8]>) -> Result<NodeConfig, ConfigError> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, contents).unwrap();
-    NodeConfig::load(&file)
+    let config = NodeConfig::load(&file)?;
+    Ok(NodeConfig {
+        file_path: None,
+        ..config
+    })
 }
 
 #[track_caller]
