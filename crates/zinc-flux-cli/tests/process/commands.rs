@@ -4,7 +4,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use crate::harness::{Cluster, FAST_REGION, SLOW_REGION, build_carry, build_source, wait_until};
+use crate::harness::{
+    Cluster, FAST_REGION, SLOW_REGION, Workspace, build_carry, build_source, wait_until,
+};
 
 #[test]
 fn concurrent_players_never_overdraw_a_cell() {
@@ -98,6 +100,45 @@ fn sources_trace_an_increase_to_its_reason_region_and_account() {
         .map(|line| serde_json::from_str::<Value>(line).unwrap()["sequence"].take())
         .collect();
     assert_eq!(sequences, [3, 4]);
+}
+
+#[test]
+fn a_restore_reuses_no_feed_position_and_no_version() {
+    let put = json!([{ "type": "put", "key": "door", "value": "" }]);
+    let write_entries = |cluster: &Cluster, count: usize| {
+        let api = cluster.connect_api();
+        let write_entry = |_| {
+            api.post_command(FAST_REGION, Uuid::now_v7(), &put).1["outputs"][0]["version"]
+                .as_u64()
+                .unwrap()
+        };
+        Vec::from_iter((0..count).map(write_entry))
+    };
+    let cluster = Cluster::start("world.toml --nodes 3");
+    write_entries(&cluster, 1);
+    cluster.workspace.run_command("backup world.backup");
+    let discarded_versions = write_entries(&cluster, 9);
+
+    let workspace = Workspace::new();
+    std::fs::copy(
+        cluster.workspace.get_path("world.backup"),
+        workspace.get_path("world.backup"),
+    )
+    .unwrap();
+    drop(cluster);
+    let restored = Cluster::start_in(workspace, "--restore world.backup --nodes 3");
+    let versions = write_entries(&restored, 12);
+    assert!(
+        !versions
+            .iter()
+            .any(|version| discarded_versions.contains(version))
+    );
+    let workspace = &restored.workspace;
+    let output = workspace.try_command(&format!("feed {FAST_REGION} --after 10"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("continue with --after 1\n"));
+    assert!(!output.status.success() && output.stdout.is_empty());
+    let feed = workspace.run_command(&format!("feed {FAST_REGION} --after 1"));
+    assert_eq!(feed.lines().count(), 12);
 }
 
 #[test]

@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::future::{join_all, try_join_all};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use zinc_flux::audit::AuditVerdict;
 use zinc_flux_client::ClientError;
@@ -75,7 +76,7 @@ async fn duplicates_take_effect_once_across_a_leader_kill() {
 async fn start_lossy_proxy(node_address: SocketAddr) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let loss = std::sync::Arc::new(std::sync::OnceLock::new());
+    let loss = Arc::new(OnceLock::new());
     tokio::spawn(async move {
         loop {
             let (mut client_reader, mut client_writer) =
@@ -194,4 +195,51 @@ async fn an_audit_is_retried_if_its_node_becomes_silent() {
     });
     let audit = client.run_audit(false).await.unwrap();
     assert_eq!(audit.verdict, AuditVerdict::Balanced);
+}
+
+/// Starts a proxy that drops commands, and nothing else, if it is the first to set `loss`.
+async fn start_discarding_proxy(node_address: SocketAddr, loss: Arc<OnceLock<String>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let own_url = url.clone();
+    tokio::spawn(async move {
+        loop {
+            let (client_reader, mut client_writer) =
+                listener.accept().await.unwrap().0.into_split();
+            let (mut node_reader, mut node_writer) =
+                TcpStream::connect(node_address).await.unwrap().into_split();
+            let (loss, url) = (loss.clone(), own_url.clone());
+            tokio::spawn(
+                async move { tokio::io::copy(&mut node_reader, &mut client_writer).await },
+            );
+            tokio::spawn(async move {
+                let (mut reader, mut line) = (BufReader::new(client_reader), String::new());
+                while reader.read_line(&mut line).await? > 0 {
+                    if !line.contains("operations") || *loss.get_or_init(|| url.clone()) != url {
+                        node_writer.write_all(line.as_bytes()).await?;
+                    }
+                    line.clear();
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_command_is_repeated_elsewhere_if_its_node_answers_only_pings() {
+    let cluster = HttpCluster::start(1);
+    let (address, loss) = (cluster.get_http_config().listen_address, Arc::default());
+    let urls =
+        join_all([&loss; 2].map(|loss| start_discarding_proxy(address, Arc::clone(loss)))).await;
+    let client =
+        cluster.create_client(|config| (config.urls, config.routes_to_leaders) = (urls, false));
+    let command = client.execute_operations(0, parse_operations([build_mine(42, 5)]));
+    tokio::time::timeout(TIMEOUT, command)
+        .await
+        .unwrap()
+        .unwrap();
+    assert!(loss.get().is_some());
+    assert_eq!(cluster.get_ore_balance(0, 42).await, 5);
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod client;
+mod clocks;
 mod commands;
 mod large_snapshots;
 mod limits;
@@ -128,17 +129,21 @@ impl HttpCluster {
 
     /// Stops the leader of region 0 as a crash would.
     fn kill_leader(&mut self) {
+        self.nodes.remove(self.find_leader_index());
+    }
+
+    /// Waits until region 0 has a leader, and returns its index in `nodes`.
+    fn find_leader_index(&self) -> usize {
         let is_leader = |node: &Node| {
             node.inspect_core(|core| core.get_region_status(RegionId(0)))
                 .is_some_and(|status| status.is_leader)
         };
+        let mut index = None;
         wait_until(|| {
-            self.nodes
-                .iter()
-                .position(is_leader)
-                .map(|index| self.nodes.remove(index))
-                .is_some()
+            index = self.nodes.iter().position(is_leader);
+            index.is_some()
         });
+        index.unwrap()
     }
 }
 
