@@ -1,7 +1,7 @@
 """Turns commands into lines of JSON. Pydantic's serializer takes several times as long."""
 
 import functools
-import os
+import random
 import time
 from collections.abc import Callable, Iterable
 from typing import Any, get_type_hints
@@ -16,10 +16,15 @@ MAX_BODY_BYTES = 2 << 20
 MAX_COMMAND_BYTES = MAX_BODY_BYTES - len('{"commands":[]}')
 
 
-def generate_key_text() -> str:
+def generate_key_text(generator: random.Random) -> str:
     """Returns a new UUIDv7 in its text form."""
-    date, bits = f"{time.time_ns() // 1_000_000:012x}", os.urandom(9).hex()
-    return f"{date[:8]}-{date[8:]}-7{bits[:3]}-8{bits[3:6]}-{bits[6:]}"
+    bits = generator.getrandbits(72).to_bytes(9).hex()
+    return f"{_format_key_date(time.time_ns() // 1_000_000)}-7{bits[:3]}-8{bits[3:6]}-{bits[6:]}"
+
+
+@functools.lru_cache(1)
+def _format_key_date(unix_time_ms: int) -> str:
+    return f"{unix_time_ms >> 16:08x}-{unix_time_ms & 0xFFFF:04x}"
 
 
 def encode_command(region: int, key: str, operations: Iterable[Operation]) -> bytes:

@@ -6,7 +6,10 @@ of each caller's event loop.
 
 import asyncio
 import contextlib
+import os
+import random
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable
 from concurrent.futures import Future
@@ -45,7 +48,11 @@ class Worker:
         self._has_capacity = threading.Condition(self._lock)
         self._submissions: list[Submission] = []
         self._pending_count = 0
-        self._is_stopped = False
+        # It is false once the thread is stopping, and in a forked process.
+        self.is_alive = True
+        _WORKERS.add(self)
+        # `os.urandom` releases the GIL, so the thread would wake for every command.
+        self._key_generator = random.Random()
         self._completions: list[_Completion] = []
         self._thread = threading.Thread(target=self._run_thread, name="zinc-flux", daemon=True)
         self._thread.start()
@@ -53,7 +60,7 @@ class Worker:
     def submit_command(
         self, region: int, key: UUID | None, operations: Iterable[Operation], future: AnyFuture
     ) -> None:
-        key_text = str(key) if key else generate_key_text()
+        key_text = str(key) if key else generate_key_text(self._key_generator)
         line = encode_command(region, key_text, operations)
         if len(line) > MAX_COMMAND_BYTES:
             detail = f"the command has {len(line)} bytes; the limit is {MAX_COMMAND_BYTES}"
@@ -64,16 +71,12 @@ class Worker:
         with self._lock:
             while may_block and self._pending_count >= MAX_PENDING_COUNT and not self.is_current():
                 self._has_capacity.wait()
-            if self._is_stopped:
+            if not self.is_alive:
                 raise RuntimeError("the client is closed")
             self._pending_count += 1
             self._submissions.append(command)
             if len(self._submissions) == 1:
                 self._loop.call_soon_threadsafe(self._take_submissions)
-
-    def is_alive(self) -> bool:
-        """Returns false after the thread has ended, and in a forked process."""
-        return self._thread.is_alive()
 
     def is_current(self) -> bool:
         """Returns whether the caller runs on the worker's thread, as a future's callback does."""
@@ -81,7 +84,7 @@ class Worker:
 
     def stop(self) -> None:
         """Fails the unanswered commands and closes the connections."""
-        if self.is_alive():
+        if self.is_alive:
             with contextlib.suppress(RuntimeError):  # The loop is already closed.
                 self._loop.call_soon_threadsafe(self._stop_signal.set)
 
@@ -96,7 +99,7 @@ class Worker:
     async def _serve_until_stopped(self) -> None:
         await self._stop_signal.wait()
         with self._lock:
-            self._is_stopped = True
+            self.is_alive = False
         self._take_submissions()
         self._dispatcher.fail_commands()
         self._deliver_results()
@@ -129,6 +132,16 @@ class Worker:
         for loop in filter(None, by_loop):
             with contextlib.suppress(RuntimeError):  # The caller's loop is closed.
                 loop.call_soon_threadsafe(_resolve_futures, by_loop[loop])
+
+
+def _abandon_workers() -> None:
+    for worker in _WORKERS:
+        worker.is_alive = False
+
+
+_WORKERS: weakref.WeakSet[Worker] = weakref.WeakSet()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_abandon_workers)
 
 
 def _resolve_futures(completions: list[_Completion]) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import threading
 import time
 import weakref
@@ -49,7 +50,7 @@ class _ClusterFile(BaseModel, hide_input_in_errors=True):
 
 def generate_command_key() -> UUID:
     """Returns a new idempotency key: a UUIDv7."""
-    return UUID(generate_key_text())
+    return UUID(generate_key_text(random.SystemRandom()))
 
 
 @dataclass(frozen=True)
@@ -154,8 +155,10 @@ class Client:
 
     def _get_worker(self) -> Worker:
         """Starts the worker at the first command of this process, which may have been forked."""
+        if self._worker and self._worker.is_alive:
+            return self._worker
         with self._worker_lock:
-            if not self._worker or not self._worker.is_alive():
+            if not self._worker or not self._worker.is_alive:
                 if self._transport.http_client.is_closed:
                     raise RuntimeError("the client is closed")
                 self._worker = Worker(self._settings)
