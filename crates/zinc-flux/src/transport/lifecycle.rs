@@ -23,6 +23,10 @@ use crate::poller::SocketEvent;
 
 /// The connections accepted per socket event, after which handshakes and the host make progress.
 const MAX_ACCEPT_COUNT: usize = 16;
+/// Beyond this many connections, the least recently used ones have a short idle timeout. Every node
+/// that joins, or starts on an empty disk, connects to the directory's leader once.
+pub(super) const MAX_IDLE_CONNECTION_COUNT: usize = 64;
+const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -148,10 +152,27 @@ impl Transport {
             .values()
             .map(|connection| connection.get_deadline());
         self.next_sweep_time = deadlines.min().unwrap_or(Duration::MAX);
+        self.retire_surplus_connections(now);
         let waiting_peers = self.peers.iter().filter(|(_, peer)| !peer.queue.is_empty());
         self.dirty_peers
             .extend(waiting_peers.map(|(&peer_id, _)| peer_id));
         self.accept_connections(now);
+    }
+
+    fn retire_surplus_connections(&mut self, now: Duration) {
+        let mut read_times: Vec<_> = (self.connections.iter())
+            .filter(|(_, connection)| connection.phase == Phase::Active)
+            .map(|(&token, connection)| (connection.last_read_time, token))
+            .collect();
+        read_times.sort_unstable();
+        for (read_time, token) in read_times.into_iter().rev().skip(MAX_IDLE_CONNECTION_COUNT) {
+            if now >= read_time + SURPLUS_IDLE_TIMEOUT {
+                self.send_control(token, &Control::Retire);
+                self.retire_connection(now, token);
+            } else {
+                self.schedule_sweep(now + SURPLUS_IDLE_TIMEOUT / 2);
+            }
+        }
     }
 
     fn handle_connection_timeout(&mut self, now: Duration, token: Token) {

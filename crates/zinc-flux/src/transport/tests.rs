@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Instant;
 
 use super::connection::IDLE_TIMEOUT;
+use super::lifecycle::MAX_IDLE_CONNECTION_COUNT;
 use super::peer::MAX_QUEUED_BYTES;
 use super::*;
 use crate::poller::Poller;
@@ -31,8 +32,13 @@ struct Network {
 impl Network {
     /// Starts nodes 0 and 1.
     fn new() -> Self {
+        Self::with_node_count(2)
+    }
+
+    /// Configures one further node without starting it.
+    fn with_node_count(node_count: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let configs = ClusterLayout::for_loopback(3)
+        let configs = ClusterLayout::for_loopback(node_count as usize + 1)
             .unwrap()
             .write(directory.path(), |_| ())
             .unwrap();
@@ -43,7 +49,7 @@ impl Network {
             endpoints: Vec::new(),
             _directory: directory,
         };
-        for index in 0..2 {
+        for index in 0..node_count {
             network.add_endpoint(index, network.load_credentials(index));
         }
         network
@@ -215,6 +221,25 @@ fn idle_connection_closes_unreported_and_reopens() {
         network.get_metrics(0).connection_count + network.get_metrics(1).connection_count == 0
     });
     network.deliver_packet(1, 0, b"second");
+    assert!(!network.has_disconnect());
+}
+
+#[test]
+fn surplus_connections_close_soon_and_least_recently_used_first() {
+    let peer_count = MAX_IDLE_CONNECTION_COUNT as u32 + 1;
+    let mut network = Network::with_node_count(peer_count + 1);
+    for peer in (1..=peer_count).chain([1]) {
+        network.endpoints[0].events.clear();
+        network.deliver_packet(peer, 0, b"report");
+    }
+    network.now += IDLE_TIMEOUT / 10;
+    network.wait_until(|network| network.count_connections(Phase::Retired) == 2);
+    network.now += IDLE_TIMEOUT / 10;
+    network.wait_until(|network| network.get_metrics(2).connection_count == 0);
+    assert_eq!(
+        network.get_metrics(0).connection_count,
+        MAX_IDLE_CONNECTION_COUNT as u64
+    );
     assert!(!network.has_disconnect());
 }
 

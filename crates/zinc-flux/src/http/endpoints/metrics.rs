@@ -132,6 +132,8 @@ fn register_core_metrics(registry: &mut Registry, core: &CoreMetrics) {
         ("retransmitted_frames", "Frames sent again", core.retransmitted_frame_count),
         ("received_frames", "Frames received", core.received_frame_count),
         ("misrouted_frames", "Frames for regions led elsewhere", core.misrouted_frame_count),
+        ("relayed_messages", "Messages forwarded between other nodes", core.relayed_message_count),
+        ("demotions", "Demotions of a failed voter proposed", replication.demotion_count),
         ("elections", "Elections won", replication.election_count),
         ("installed_snapshots", "Snapshots received", replication.installed_snapshot_count),
         ("membership_changes", "Membership entries applied", replication.membership_change_count),
