@@ -156,10 +156,9 @@ export function renderAudits(audits, status, quantities) {
       `${audit.epoch}`,
       formatTime(audit),
       createElement("span", [audit.verdict], verdictClasses[audit.verdict]),
-      ...quantities.map(({ name }) => audit.quantities[name]?.drift ?? UNKNOWN),
+      formatDrift(audit),
     ]);
-  const driftHeadings = quantities.map(({ name }) => `${name} drift`);
-  renderTable("audits", ["Epoch", "Time", "Verdict", ...driftHeadings], rows);
+  renderTable("audits", ["Epoch", "Time", "Verdict", "Drift in units"], rows);
   const audit =
     isCurrent || status?.last_audit?.verdict === "violation" ? status?.last_audit : null;
   const totals = quantities.map((quantity) => {
@@ -170,6 +169,14 @@ export function renderAudits(audits, status, quantities) {
     return [quantity.name, ...[total, escrow].map((units) => createAmount(units, quantity))];
   });
   renderTable("totals", ["Quantity", "World total", "In escrow"], totals);
+}
+
+/** @param {Audit} audit */
+function formatDrift(audit) {
+  const balances = Object.entries(audit.quantities);
+  if (balances.length === 0 || balances.some(([, { drift }]) => drift === null)) return UNKNOWN;
+  const drifts = balances.filter(([, { drift }]) => drift !== "0");
+  return drifts.map(([name, { drift }]) => `${name} ${drift}`).join(", ") || "0";
 }
 
 /**

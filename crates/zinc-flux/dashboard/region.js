@@ -54,9 +54,9 @@ export function renderRegionDetails(world, region, sample) {
       heading.join(" · "),
       ...region.neighbors.map((id) => createRegionButton(id)),
     ]),
-    createElement("p", amounts, "toolbar"),
     createElement("p", [region.blocked_cause ?? ""], "critical"),
     ...links,
+    createElement("p", amounts, "toolbar"),
   ]);
 }
 

@@ -9,7 +9,7 @@ import { BROWSER_NAMES, visitDashboard } from "./page.js";
  * @import {DashboardPage} from "./page.js"
  */
 
-const BALANCED_ROW = ["balanced", "0", "0", "0"];
+const BALANCED_ROW = ["balanced", "0"];
 const LARGE_WORLD = `
 name = "<img src=x> & co"
 grid = { topology = "hexagonal_torus", column_count = 100, row_count = 60, region_width = 4, region_height = 4 }
