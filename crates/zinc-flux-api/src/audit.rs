@@ -62,7 +62,7 @@ pub struct QuantityBalance {
     pub cells: Total,
     /// The units in resident accounts.
     pub accounts: Total,
-    /// The units in escrow, parcels included.
+    /// The units in escrow, with parcels, transfers and open offers.
     pub escrow: Total,
     /// `cells + accounts + escrow - (initial + sources - sinks)`; null if a region is missing.
     pub drift: Option<Drift>,

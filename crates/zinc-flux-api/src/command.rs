@@ -4,7 +4,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountKey, Amount, CommandKey, Problem};
+use crate::{
+    AccountKey, Amount, Amounts, CommandKey, DEFAULT_OFFER_TIMEOUT_S, EntrySelector, NoticeKind,
+    OfferKey, Problem,
+};
 
 /// A cell or an account of the region that executes the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -68,7 +71,8 @@ pub enum Operation {
         amount: Amount,
         reason: String,
     },
-    /// Sends `account`, with its application state, to the neighbor `to_region`.
+    /// Sends `account`, with its application state, to `to_region`. The accounts that one
+    /// command sends to one region arrive together.
     Carry { account: AccountKey, to_region: u32 },
     /// Refuses the command unless the region holds `account`.
     RequireAccount { account: AccountKey },
@@ -97,6 +101,63 @@ pub enum Operation {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         expected_version: Option<u64>,
     },
+    /// Deletes `account` with its application state. It must have no balance and no unsettled offer.
+    CloseAccount { account: AccountKey },
+    /// Sends `amounts` and `entries` to `to_account`, wherever that is. They return if it cannot take them.
+    Transfer {
+        account: AccountKey,
+        to_account: AccountKey,
+        #[serde(default)]
+        amounts: Amounts,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        entries: Vec<EntrySelector>,
+    },
+    /// Takes `give` and `give_entries` from `account`, and offers them to `to_account` for `take`
+    /// and `take_entries`. The offer expires after `timeout_s`, by default 600.
+    Offer {
+        account: AccountKey,
+        offer: OfferKey,
+        to_account: AccountKey,
+        #[serde(default)]
+        give: Amounts,
+        #[serde(default)]
+        take: Amounts,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        give_entries: Vec<EntrySelector>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        take_entries: Vec<EntrySelector>,
+        #[serde(default = "get_default_timeout_s")]
+        timeout_s: u32,
+    },
+    /// Credits an offer that `account` has received, and sends its price to `from_account`.
+    AcceptOffer {
+        account: AccountKey,
+        from_account: AccountKey,
+        offer: OfferKey,
+    },
+    /// Requests the refund of an offer that `account` has made. An earlier acceptance wins.
+    CancelOffer {
+        account: AccountKey,
+        offer: OfferKey,
+    },
+    /// Appears only in the feed: `event` happened to `account`, which was credited `amounts` and `entries`.
+    Notice {
+        /// `account_arrived`, `transfer_arrived`, `transfer_returned`, `offer_arrived`,
+        /// `offer_accepted`, `offer_cancelled`, `offer_expired` or `offer_returned`.
+        #[schema(value_type = String)]
+        event: NoticeKind,
+        account: AccountKey,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        counterparty: Option<AccountKey>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        offer: Option<OfferKey>,
+        amounts: Amounts,
+        entries: Vec<String>,
+    },
+}
+
+fn get_default_timeout_s() -> u32 {
+    DEFAULT_OFFER_TIMEOUT_S
 }
 
 /// The body of one command.

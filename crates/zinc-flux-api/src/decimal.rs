@@ -61,6 +61,11 @@ define_decimal! {
     AccountKey(u64)
 }
 
+define_decimal! {
+    /// The ID of an offer among those of its account: an unsigned 64-bit integer as a decimal string.
+    OfferKey(u64)
+}
+
 struct DecimalVisitor<T>(PhantomData<T>);
 
 impl<T: FromStr> Visitor<'_> for DecimalVisitor<T> {

@@ -63,7 +63,10 @@ impl ClusterStatus {
         problems.extend(self.iter_clock_problems());
         problems.extend(find_group_problem("directory", &self.directory));
         problems.extend(self.iter_region_problems());
-        problems.extend(self.iter_link_problems());
+        problems.extend(
+            self.iter_link_problems()
+                .chain(self.iter_delivery_problems()),
+        );
         problems.extend(self.registry.iter().flat_map(list_shard_problems));
         problems.sort_by_key(|problem| problem.severity);
         problems
@@ -155,6 +158,29 @@ impl ClusterStatus {
                 regions: regions.iter().map(|region| region.id).collect(),
                 ..ClusterProblem::new(severity, message.unwrap_or(summary))
             }
+        })
+    }
+
+    fn iter_delivery_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut regions_by_cause: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for region in self
+            .regions
+            .iter()
+            .filter(|region| region.group.leader.is_some())
+        {
+            let accounts = region.undeliverable_accounts.iter().map(|account| {
+                format!("assets are held for account {account}, which is closed, unreachable or cannot take them; create it or free the balance or key")
+            });
+            let receivers = (region.blocked_receivers.iter()).map(|receiver| {
+                format!("deliveries wait for region {receiver}, which is unreachable or full")
+            });
+            for cause in accounts.chain(receivers) {
+                regions_by_cause.entry(cause).or_default().push(region.id);
+            }
+        }
+        (regions_by_cause.into_iter()).map(|(cause, regions)| ClusterProblem {
+            regions,
+            ..ClusterProblem::new(Severity::Warning, cause)
         })
     }
 

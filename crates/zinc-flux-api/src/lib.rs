@@ -15,6 +15,7 @@ mod read;
 mod registry;
 mod status;
 mod stream;
+mod trade;
 
 pub use admin::*;
 pub use audit::*;
@@ -27,4 +28,5 @@ pub use read::*;
 pub use registry::*;
 pub use status::*;
 pub use stream::*;
+pub use trade::*;
 pub use zinc_flux_ledger::CommandKey;

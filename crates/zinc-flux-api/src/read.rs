@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{AccountKey, Amount, CommandKey, Operation, StateValue};
+use crate::{
+    AccountKey, Amount, Amounts, CommandKey, EntrySelector, OfferKey, Operation, StateValue,
+};
 
 /// One versioned value of application state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -28,6 +30,42 @@ pub struct Account {
     pub balances: BTreeMap<String, Amount>,
     /// The application state that travels with the account.
     pub state: BTreeMap<String, StateEntry>,
+    /// The offers that the account can accept.
+    #[serde(default)]
+    pub offers: Vec<Offer>,
+    /// The offers that the account has made, and whose outcome has not reached it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub made_offers: Vec<MadeOffer>,
+}
+
+/// An offer that an account has received.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Offer {
+    /// The offer's ID.
+    pub offer: OfferKey,
+    /// The account that made it.
+    pub from_account: AccountKey,
+    /// The units that an acceptance credits.
+    pub give: Amounts,
+    /// The units that it costs.
+    pub take: Amounts,
+    /// The entries that an acceptance credits.
+    pub give_entries: BTreeMap<String, StateEntry>,
+    /// The entries that it costs.
+    pub take_entries: Vec<EntrySelector>,
+    /// When the offer expires.
+    pub expiry_unix_ms: u64,
+}
+
+/// An offer that an account has made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MadeOffer {
+    /// The offer's ID.
+    pub offer: OfferKey,
+    /// The account that may accept it.
+    pub to_account: AccountKey,
+    /// Whether its cancellation has been requested.
+    pub is_cancelling: bool,
 }
 
 impl Account {

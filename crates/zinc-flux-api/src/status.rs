@@ -200,6 +200,12 @@ pub struct RegionStatus {
     pub is_paused: bool,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
+    /// Up to 8 accounts for which the region has held a transfer, a price or a refund for seconds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undeliverable_accounts: Vec<crate::AccountKey>,
+    /// Up to 8 regions that refuse this one's deliveries or do not answer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocked_receivers: Vec<u32>,
 }
 
 /// A border whose transfers are limited or stopped.

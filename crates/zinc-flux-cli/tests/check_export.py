@@ -16,6 +16,7 @@ from typing import Any
 
 Amounts = Counter[str]
 JsonObject = dict[str, Any]
+DELIVERY_KEYS = ("sent", "received", "pending")
 
 
 @dataclass
@@ -29,6 +30,9 @@ class Cut:
     initial: Amounts = field(default_factory=Counter)
     sources: Amounts = field(default_factory=Counter)
     sinks: Amounts = field(default_factory=Counter)
+    delivery_totals: dict[str, Amounts] = field(
+        default_factory=lambda: {key: Counter() for key in DELIVERY_KEYS}
+    )
     cumulative_counters: dict[str, Amounts] = field(default_factory=dict)
 
 
@@ -48,8 +52,8 @@ def parse_amounts(amounts: dict[str, str]) -> Amounts:
 
 
 def sum_balances(region: JsonObject) -> Amounts:
-    """Sums the cells and accounts of `region`."""
-    total: Amounts = Counter()
+    """Sums the cells, the accounts and the held units of `region`."""
+    total = parse_amounts(region.get("held", {}))
     for quantity, column in region["cells"].items():
         values = list(map(int, column))
         check_condition(
@@ -75,6 +79,16 @@ def check_region(cut: Cut, region: JsonObject) -> None:
         (parse_amounts(link["totals"]) for link in region["inbound"]), initial + sources
     )
     outflow = sum((parse_amounts(link["totals"]) for link in region["outbound"]), sinks)
+    deliveries = {
+        key: parse_amounts(region.get("deliveries", {}).get(key, {}))
+        for key in DELIVERY_KEYS
+    }
+    inflow += deliveries["received"]
+    outflow = outflow + deliveries["sent"]
+    for key, amounts in deliveries.items():
+        cut.delivery_totals[key] += amounts
+        if key != "pending":
+            cut.cumulative_counters[f"{name} deliveries {key}"] = amounts
     check_condition(
         inflow == held + outflow,
         f"{name}: inflow {inflow}, outflow {outflow}, held {held}",
@@ -137,6 +151,12 @@ def check_export(path: Path) -> Cut:
     )
     for key, link in outbound.items():
         check_link(cut, link, inbound[key])
+    sent, received, pending = (cut.delivery_totals[key] for key in DELIVERY_KEYS)
+    check_condition(
+        received <= sent <= received + pending,
+        f"deliveries: sent {sent}, received {received}, pending {pending}",
+    )
+    cut.escrow += sent - received
     check_condition(
         cut.held + cut.escrow + cut.sinks == cut.initial + cut.sources,
         "the world's sum drifted",

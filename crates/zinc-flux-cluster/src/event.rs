@@ -62,6 +62,9 @@ pub enum HostEventKind {
         account: AccountId,
         from_region: RegionId,
     },
+    /// A transfer, an offer or an outcome of one has changed `account`. The feed's entry at
+    /// `sequence` has the [`Notice`](zinc_flux_ledger::Notice).
+    AccountNotified { account: AccountId, sequence: u64 },
     /// The tick `commit_id` has its final `outcome`.
     CommitResolved {
         commit_id: CommitId,

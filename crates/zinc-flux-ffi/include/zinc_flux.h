@@ -36,7 +36,7 @@
 // Destroys `amount` of `quantity` at `location`, logged under `reason`.
 #define ZF_OPERATION_SINK 3
 
-// Sends the account `location`, with its application state, to the neighbor `to_region`.
+// Sends the account `location`, with its application state, to `to_region`.
 #define ZF_OPERATION_CARRY 4
 
 // Refuses the command unless the region holds the account `location`.
@@ -50,6 +50,21 @@
 
 // Removes the entry `key` of the account or region `location`.
 #define ZF_OPERATION_DELETE 8
+
+// Deletes the account `location`, which must have no balance and no unsettled offer.
+#define ZF_OPERATION_CLOSE_ACCOUNT 9
+
+// Sends the trade's `give` from the account `location` to the account `destination`, wherever that is.
+#define ZF_OPERATION_TRANSFER 10
+
+// Offers the trade from the account `location` to the account `destination`.
+#define ZF_OPERATION_OFFER 11
+
+// Accepts, for the account `location`, the trade's `offer` of the account `destination`.
+#define ZF_OPERATION_ACCEPT_OFFER 12
+
+// Requests the refund of the trade's `offer` of the account `location`.
+#define ZF_OPERATION_CANCEL_OFFER 13
 
 // The largest `element_count` of a quantizer.
 #define ZF_MAX_QUANTIZER_ELEMENT_COUNT (1 << 28)
@@ -155,6 +170,8 @@ enum ZfEventKind
   ZF_EVENT_KIND_TICK_OUTCOME_UNKNOWN = 8,
   // The leader holds the transfers of `from_region` up to `sequence`. It needs `link_events`.
   ZF_EVENT_KIND_INBOUND_SEQUENCE_HELD = 9,
+  // A transfer, an offer or an outcome of one has changed `account`. It is in the feed at `sequence`.
+  ZF_EVENT_KIND_ACCOUNT_NOTIFIED = 10,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -182,6 +199,13 @@ enum ZfOutcome
   ZF_OUTCOME_LINK_HALTED = 9,
   ZF_OUTCOME_VERSION_MISMATCH = 10,
   ZF_OUTCOME_LIMIT_EXCEEDED = 11,
+  ZF_OUTCOME_UNKNOWN_REGION = 12,
+  ZF_OUTCOME_RECIPIENT_NOT_FOUND = 13,
+  ZF_OUTCOME_ENTRY_NOT_FOUND = 14,
+  ZF_OUTCOME_ENTRY_EXISTS = 15,
+  ZF_OUTCOME_OFFER_NOT_FOUND = 16,
+  ZF_OUTCOME_OFFER_EXISTS = 17,
+  ZF_OUTCOME_ACCOUNT_NOT_EMPTY = 18,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -335,6 +359,30 @@ typedef struct ZfEvent {
   uint64_t sequence;
   uint32_t from_region;
 } ZfEvent;
+
+// An offer that an account can accept.
+typedef struct ZfOffer {
+  // The offer's ID.
+  uint64_t id;
+  // The account that made it.
+  uint64_t from_account;
+  // When it expires.
+  uint64_t expiry_unix_ms;
+  // The number of entries that an acceptance credits.
+  size_t give_entry_count;
+  // The number of entries that it costs.
+  size_t take_entry_count;
+} ZfOffer;
+
+// An entry of application state in an offer. It borrows from the reply that returned it.
+typedef struct ZfOfferEntry {
+  // The key in UTF-8, without a terminator.
+  const uint8_t *key;
+  // The number of bytes in `key`.
+  size_t key_length;
+  // The offered entry. For one of the price, only the required `version`, or 0 for any.
+  struct ZfStateView view;
+} ZfOfferEntry;
 
 // Whether a region may create an account.
 typedef struct ZfClaim {
@@ -556,6 +604,28 @@ ZfStatus zf_node_resign_region(const struct ZfNode *node, uint32_t region);
 
 // Reads the node's certificate files again. On an error the previous certificates stay in use.
 ZfStatus zf_node_reload_certificates(const struct ZfNode *node);
+
+// Copies `account` into a complete `reply` like that of `zf_node_read_account`, or returns
+// `ZF_STATUS_NOT_FOUND`.
+ZfStatus zf_tick_read_account(const struct ZfTick *tick, uint64_t account, struct ZfReply **reply);
+
+// Reads the offer at `offer_index` from the reply to an account read. It returns
+// `ZF_STATUS_NOT_FOUND` after the last one.
+ZfStatus zf_reply_get_offer(const struct ZfReply *reply, size_t offer_index, struct ZfOffer *offer);
+
+// Writes the offered `amounts` of the first `quantity_count` quantities, or with `is_price` those
+// that the offer costs.
+ZfStatus zf_reply_get_offer_amounts(const struct ZfReply *reply,
+                                    size_t offer_index,
+                                    bool is_price,
+                                    uint64_t *amounts,
+                                    size_t quantity_count);
+
+// Borrows the entry at `entry_index` of an offer. The offered entries precede those of the price.
+ZfStatus zf_reply_get_offer_entry(const struct ZfReply *reply,
+                                  size_t offer_index,
+                                  size_t entry_index,
+                                  struct ZfOfferEntry *entry);
 
 // Creates a quantizer for `element_count` fluxes, with `unit_scale` integer units per 1.0.
 ZfStatus zf_quantizer_create(size_t element_count,

@@ -1,9 +1,10 @@
 //! Reads accounts and application state during a tick.
 
+use std::collections::BTreeMap;
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
-use zinc_flux::{Account, AccountId, OpenTick, Refusal, StateEntry};
+use zinc_flux::{Account, AccountId, OpenTick, QuantityId, Refusal, StateEntry};
 
 use crate::arguments::{borrow_array_mut, borrow_text};
 use crate::status::{CallResult, Failure, ZfStatus};
@@ -31,20 +32,20 @@ impl From<Option<&StateEntry>> for ZfStateView {
     }
 }
 
-fn find_account(tick: &OpenTick, account: AccountId) -> CallResult<&Account> {
+pub(crate) fn find_account(tick: &OpenTick, account: AccountId) -> CallResult<&Account> {
     (tick.get_accounts().get(&account))
         .ok_or_else(|| Failure::new(ZfStatus::NotFound, Refusal::AccountNotFound { account }))
 }
 
 pub(crate) unsafe fn copy_balances(
-    account: &Account,
+    amounts: &BTreeMap<QuantityId, u64>,
     balances: *mut MaybeUninit<u64>,
     quantity_count: usize,
 ) -> CallResult {
     // SAFETY: the crate's pointer contract.
     let balances = unsafe { borrow_array_mut("balances", balances, quantity_count) }?;
     balances.fill(MaybeUninit::new(0));
-    for (quantity, &balance) in &account.balances {
+    for (quantity, &balance) in amounts {
         if let Some(output) = balances.get_mut(usize::from(quantity.0)) {
             output.write(balance);
         }
@@ -87,7 +88,7 @@ pub unsafe extern "C" fn zf_tick_get_balances(
     call_tick(tick, |tick| {
         let account = find_account(tick, AccountId(account))?;
         // SAFETY: the crate's pointer contract.
-        unsafe { copy_balances(account, balances, quantity_count) }
+        unsafe { copy_balances(&account.balances, balances, quantity_count) }
     })
 }
 

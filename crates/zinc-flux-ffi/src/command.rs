@@ -6,8 +6,8 @@ use std::ffi::c_char;
 use std::mem::MaybeUninit;
 
 use zinc_flux::{
-    AccountId, Command, CommandKey, Location, Operation, QuantityId, RegionId, RegionRequest,
-    RegionResponse,
+    AccountId, Command, CommandKey, Location, OfferId, Operation, QuantityId, RegionId,
+    RegionRequest, RegionResponse,
 };
 
 use crate::arguments::{borrow_array, borrow_text, require_pointer};
@@ -15,6 +15,7 @@ use crate::node::{ZfNode, call_node};
 use crate::reply::ZfReply;
 use crate::status::{CallResult, Failure, ZfStatus};
 use crate::tick::{ZfTick, write_tick};
+use crate::trade::{ZfTrade, convert_assets, convert_terms};
 
 /// The region itself, as the owner of application state.
 pub const ZF_LOCATION_REGION: u32 = 0;
@@ -29,7 +30,7 @@ pub const ZF_OPERATION_MOVE: u32 = 1;
 pub const ZF_OPERATION_SOURCE: u32 = 2;
 /// Destroys `amount` of `quantity` at `location`, logged under `reason`.
 pub const ZF_OPERATION_SINK: u32 = 3;
-/// Sends the account `location`, with its application state, to the neighbor `to_region`.
+/// Sends the account `location`, with its application state, to `to_region`.
 pub const ZF_OPERATION_CARRY: u32 = 4;
 /// Refuses the command unless the region holds the account `location`.
 pub const ZF_OPERATION_REQUIRE_ACCOUNT: u32 = 5;
@@ -39,6 +40,16 @@ pub const ZF_OPERATION_GET: u32 = 6;
 pub const ZF_OPERATION_PUT: u32 = 7;
 /// Removes the entry `key` of the account or region `location`.
 pub const ZF_OPERATION_DELETE: u32 = 8;
+/// Deletes the account `location`, which must have no balance and no unsettled offer.
+pub const ZF_OPERATION_CLOSE_ACCOUNT: u32 = 9;
+/// Sends the trade's `give` from the account `location` to the account `destination`, wherever that is.
+pub const ZF_OPERATION_TRANSFER: u32 = 10;
+/// Offers the trade from the account `location` to the account `destination`.
+pub const ZF_OPERATION_OFFER: u32 = 11;
+/// Accepts, for the account `location`, the trade's `offer` of the account `destination`.
+pub const ZF_OPERATION_ACCEPT_OFFER: u32 = 12;
+/// Requests the refund of the trade's `offer` of the account `location`.
+pub const ZF_OPERATION_CANCEL_OFFER: u32 = 13;
 
 /// A cell, an account, or the region that executes the command.
 #[repr(C)]
@@ -107,9 +118,13 @@ impl ZfLocation {
     }
 
     fn to_account(self) -> CallResult<AccountId> {
+        self.to_named_account("location")
+    }
+
+    fn to_named_account(self, parameter: &str) -> CallResult<AccountId> {
         match self.kind {
             ZF_LOCATION_ACCOUNT => Ok(AccountId(self.id)),
-            _ => Err(self.describe_mismatch("location", "an account")),
+            _ => Err(self.describe_mismatch(parameter, "an account")),
         }
     }
 
@@ -134,6 +149,17 @@ unsafe fn convert_operation(operation: &ZfOperation) -> CallResult<Operation> {
     let copy_text = |parameter, text| unsafe { borrow_text(parameter, text) }.map(str::to_owned);
     // SAFETY: the crate's pointer contract.
     let copy_value = || unsafe { borrow_array("value", value, value_length) }.map(<[u8]>::to_vec);
+    let borrow_trade = || {
+        let trade = value.cast::<ZfTrade>();
+        if value_length != size_of::<ZfTrade>() || !trade.is_aligned() {
+            return Err(Failure::from_invalid(format!(
+                "value with value_length {value_length} is not a ZfTrade"
+            )));
+        }
+        // SAFETY: the crate's pointer contract.
+        require_pointer("trade", unsafe { trade.as_ref() })
+    };
+    let get_counterparty = || operation.destination.to_named_account("destination");
     Ok(match operation.kind {
         ZF_OPERATION_MOVE => Operation::Move {
             from: location.to_holder("location")?,
@@ -175,6 +201,31 @@ unsafe fn convert_operation(operation: &ZfOperation) -> CallResult<Operation> {
             account: location.to_state_owner()?,
             key: copy_text("key", operation.key)?,
             expected_version,
+        },
+        ZF_OPERATION_CLOSE_ACCOUNT => Operation::CloseAccount {
+            account: location.to_account()?,
+        },
+        ZF_OPERATION_TRANSFER => Operation::Transfer {
+            account: location.to_account()?,
+            to_account: get_counterparty()?,
+            // SAFETY: the crate's pointer contract.
+            assets: unsafe { convert_assets(&borrow_trade()?.give) }?,
+        },
+        ZF_OPERATION_OFFER => Operation::Offer {
+            account: location.to_account()?,
+            offer: OfferId(borrow_trade()?.offer),
+            to_account: get_counterparty()?,
+            // SAFETY: the crate's pointer contract.
+            terms: unsafe { convert_terms(borrow_trade()?) }?.into(),
+        },
+        ZF_OPERATION_ACCEPT_OFFER => Operation::AcceptOffer {
+            account: location.to_account()?,
+            from_account: get_counterparty()?,
+            offer: OfferId(borrow_trade()?.offer),
+        },
+        ZF_OPERATION_CANCEL_OFFER => Operation::CancelOffer {
+            account: location.to_account()?,
+            offer: OfferId(borrow_trade()?.offer),
         },
         kind => {
             return Err(Failure::from_invalid(format!(

@@ -52,6 +52,8 @@ pub enum ZfEventKind {
     TickOutcomeUnknown = 8,
     /// The leader holds the transfers of `from_region` up to `sequence`. It needs `link_events`.
     InboundSequenceHeld = 9,
+    /// A transfer, an offer or an outcome of one has changed `account`. It is in the feed at `sequence`.
+    AccountNotified = 10,
 }
 
 /// Something that happened to a region on this node.
@@ -98,6 +100,10 @@ impl From<HostEvent> for ZfEvent {
             } => {
                 (event.account, event.from_region) = (account.0, from_region.0);
                 ZfEventKind::AccountArrived
+            }
+            HostEventKind::AccountNotified { account, sequence } => {
+                (event.account, event.sequence) = (account.0, sequence);
+                ZfEventKind::AccountNotified
             }
             HostEventKind::CommitResolved { commit_id, outcome } => {
                 event.commit_id = commit_id.into();

@@ -19,12 +19,14 @@ pub mod audit;
 pub mod command;
 pub mod event;
 pub mod node;
+pub mod offer;
 pub mod quantizer;
 pub mod reply;
 pub mod status;
 pub mod tick;
 pub mod tick_reads;
 pub mod tick_writes;
+pub mod trade;
 pub mod world;
 
 /// The ABI version of this header. It increases with every incompatible change.

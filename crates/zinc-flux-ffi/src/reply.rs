@@ -42,6 +42,13 @@ pub enum ZfOutcome {
     LinkHalted = 9,
     VersionMismatch = 10,
     LimitExceeded = 11,
+    UnknownRegion = 12,
+    RecipientNotFound = 13,
+    EntryNotFound = 14,
+    EntryExists = 15,
+    OfferNotFound = 16,
+    OfferExists = 17,
+    AccountNotEmpty = 18,
 }
 
 /// The stored result of a command. A retry returns it again.
@@ -103,6 +110,13 @@ impl From<&Refusal> for ZfOutcome {
             Refusal::LinkHalted { .. } => Self::LinkHalted,
             Refusal::VersionMismatch { .. } => Self::VersionMismatch,
             Refusal::LimitExceeded { .. } => Self::LimitExceeded,
+            Refusal::UnknownRegion { .. } => Self::UnknownRegion,
+            Refusal::RecipientNotFound { .. } => Self::RecipientNotFound,
+            Refusal::EntryNotFound { .. } => Self::EntryNotFound,
+            Refusal::EntryExists { .. } => Self::EntryExists,
+            Refusal::OfferNotFound { .. } => Self::OfferNotFound,
+            Refusal::OfferExists { .. } => Self::OfferExists,
+            Refusal::AccountNotEmpty { .. } => Self::AccountNotEmpty,
         }
     }
 }
@@ -151,6 +165,15 @@ impl ZfReply {
         match &self.0 {
             ReplyState::Pending(_) => Err(Failure::new(ZfStatus::Pending, "reply is pending")),
             ReplyState::Complete(result) => Ok((**result).as_ref().map_err(Clone::clone)?),
+        }
+    }
+
+    pub(crate) fn get_lookup(&self) -> CallResult<&AccountLookup> {
+        match self.get_response()? {
+            Response::Region(RegionResponse::Account(lookup)) => Ok(lookup),
+            _ => Err(Failure::from_invalid(
+                "reply does not answer an account read",
+            )),
         }
     }
 
@@ -333,12 +356,7 @@ pub unsafe extern "C" fn zf_reply_get_account(
     lookup: Option<&mut MaybeUninit<ZfAccountLookup>>,
 ) -> ZfStatus {
     run_call(|| {
-        let response = require_pointer("reply", reply)?.get_response()?;
-        let Response::Region(RegionResponse::Account(result)) = response else {
-            return Err(Failure::from_invalid(
-                "reply does not answer an account read",
-            ));
-        };
+        let result = require_pointer("reply", reply)?.get_lookup()?;
         let (presence, to_region, account) = match result {
             AccountLookup::Unknown => (ZfPresence::Unknown, 0, &Account::default()),
             AccountLookup::Present(account) => (ZfPresence::Present, 0, account),
@@ -354,7 +372,7 @@ pub unsafe extern "C" fn zf_reply_get_account(
             to_region,
         });
         // SAFETY: the crate's pointer contract.
-        unsafe { copy_balances(account, balances, quantity_count) }
+        unsafe { copy_balances(&account.balances, balances, quantity_count) }
     })
 }
 

@@ -107,9 +107,9 @@ impl From<CommandError> for Failure {
             CommandError::KeyTableFull { .. } | CommandError::AccountUnresolved { .. } => {
                 ZfStatus::Unavailable
             }
-            CommandError::InvalidSize { .. } | CommandError::KeyInFuture { .. } => {
-                ZfStatus::InvalidArgument
-            }
+            CommandError::InvalidSize { .. }
+            | CommandError::InvalidOperation { .. }
+            | CommandError::KeyInFuture { .. } => ZfStatus::InvalidArgument,
         };
         Self::new(status, error)
     }

@@ -6,10 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    MAX_COMMAND_STATE_BYTES, MAX_NAME_BYTES, MAX_OPERATION_COUNT, MAX_STATE_KEY_BYTES,
-    MAX_STATE_VALUE_BYTES,
+    MAX_ASSET_ENTRY_COUNT, MAX_COMMAND_STATE_BYTES, MAX_NAME_BYTES, MAX_OFFER_TIMEOUT_S,
+    MAX_OPERATION_COUNT, MAX_QUANTITY_COUNT, MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES,
 };
-use crate::{Account, AccountId, CommandKey, QuantityId, RegionId, StateEntry};
+use crate::{
+    Account, AccountId, AssetSelection, CommandKey, Notice, OfferId, OfferTerms, QuantityId,
+    RegionId, StateEntry,
+};
 
 /// A cell or an account of the region that executes the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,7 +60,8 @@ pub enum Operation {
         amount: u64,
         reason: String,
     },
-    /// Sends `account`, with its application state, to the neighbor `to_region`.
+    /// Sends `account`, with its application state, to `to_region`. The accounts that one
+    /// command sends to one region arrive in one record.
     Carry {
         account: AccountId,
         to_region: RegionId,
@@ -83,6 +87,31 @@ pub enum Operation {
         key: String,
         expected_version: Option<u64>,
     },
+    /// Deletes `account` with its application state. It must have no balance and no unsettled offer.
+    CloseAccount { account: AccountId },
+    /// Sends `assets` to `to_account`, wherever that is. They return if it cannot take them.
+    Transfer {
+        account: AccountId,
+        to_account: AccountId,
+        assets: AssetSelection,
+    },
+    /// Takes `terms.give` from `account`, and holds it for `to_account` until the offer is settled.
+    Offer {
+        account: AccountId,
+        offer: OfferId,
+        to_account: AccountId,
+        terms: Box<OfferTerms>,
+    },
+    /// Credits an offer that `account` has received, and sends its price to `from_account`.
+    AcceptOffer {
+        account: AccountId,
+        from_account: AccountId,
+        offer: OfferId,
+    },
+    /// Requests the refund of an offer that `account` has made. An earlier acceptance wins.
+    CancelOffer { account: AccountId, offer: OfferId },
+    /// Appears only in the feed, as an entry's single operation. A command with it is invalid.
+    Notice(Box<Notice>),
 }
 
 /// An atomic list of operations with an idempotency key.
@@ -125,6 +154,39 @@ impl Command {
                 | Operation::Delete { key, .. } => {
                     check_size("key length", key.len(), 1, MAX_STATE_KEY_BYTES)?;
                 }
+                Operation::Transfer {
+                    account,
+                    to_account,
+                    assets,
+                } => {
+                    check_recipient(*account, *to_account)?;
+                    check_size(
+                        "the count of amounts and entries",
+                        check_assets(assets)?,
+                        1,
+                        MAX_QUANTITY_COUNT + MAX_ASSET_ENTRY_COUNT,
+                    )?;
+                }
+                Operation::Offer {
+                    account,
+                    to_account,
+                    terms,
+                    ..
+                } => {
+                    check_recipient(*account, *to_account)?;
+                    check_assets(&terms.give)?;
+                    check_assets(&terms.take)?;
+                    check_size(
+                        "timeout_s",
+                        terms.timeout_s as usize,
+                        1,
+                        MAX_OFFER_TIMEOUT_S as usize,
+                    )?;
+                }
+                Operation::Notice(_) => {
+                    let cause = "a notice appears only in the feed".to_owned();
+                    return Err(CommandError::InvalidOperation { cause });
+                }
                 _ => {}
             }
             if let Operation::Put { value, .. } = operation {
@@ -139,6 +201,25 @@ impl Command {
             MAX_COMMAND_STATE_BYTES,
         )
     }
+}
+
+fn check_recipient(account: AccountId, to_account: AccountId) -> Result<(), CommandError> {
+    if account != to_account {
+        return Ok(());
+    }
+    let cause = format!("to_account {to_account} equals account");
+    Err(CommandError::InvalidOperation { cause })
+}
+
+/// Returns the number of amounts and entries.
+fn check_assets(assets: &AssetSelection) -> Result<usize, CommandError> {
+    let AssetSelection { amounts, entries } = assets;
+    check_size("amount count", amounts.len(), 0, MAX_QUANTITY_COUNT)?;
+    check_size("entry count", entries.len(), 0, MAX_ASSET_ENTRY_COUNT)?;
+    for key in entries.keys() {
+        check_size("key length", key.len(), 1, MAX_STATE_KEY_BYTES)?;
+    }
+    Ok(amounts.len() + entries.len())
 }
 
 fn check_size(
@@ -242,6 +323,34 @@ pub enum Refusal {
         size: usize,
         maximum: usize,
     },
+    #[error("to_region {to_region} is not a region of this world")]
+    UnknownRegion { to_region: RegionId },
+    #[error("to_account {account} does not exist")]
+    RecipientNotFound { account: AccountId },
+    #[error("account {account} has no entry with key {key:?}")]
+    EntryNotFound { account: AccountId, key: String },
+    #[error("account {account} already has an entry with key {key:?}")]
+    EntryExists { account: AccountId, key: String },
+    #[error(
+        "offer {offer} of account {from_account} is not open: it is unknown, settled, expired or still in transit"
+    )]
+    OfferNotFound {
+        from_account: AccountId,
+        offer: OfferId,
+    },
+    #[error("account {from_account} already has an unsettled offer {offer}")]
+    OfferExists {
+        from_account: AccountId,
+        offer: OfferId,
+    },
+    #[error(
+        "account {account} cannot close with balance_count {balance_count} and unsettled offer_count {offer_count}"
+    )]
+    AccountNotEmpty {
+        account: AccountId,
+        balance_count: usize,
+        offer_count: usize,
+    },
 }
 
 /// Why a command was neither executed nor stored.
@@ -276,6 +385,8 @@ pub enum CommandError {
         "the region lacks account {account}, and the account registry has not answered yet; retry with the same key"
     )]
     AccountUnresolved { account: AccountId },
+    #[error("invalid operation: {cause}")]
+    InvalidOperation { cause: String },
 }
 
 /// One committed command in a region's feed.

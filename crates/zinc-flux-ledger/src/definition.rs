@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, QuantityId, RegionId, TickRate};
+use crate::{AccountId, ApplicationState, Offers, QuantityId, RegionId, TickRate};
 
 /// One entry of the quantity registry. Its index is its [`QuantityId`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,18 +64,6 @@ pub struct RegionDefinition {
     pub host_parameters: Bytes,
 }
 
-/// One versioned value of application state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StateEntry {
-    /// At least 1, and increased by every write.
-    pub version: u64,
-    /// The host's bytes.
-    pub value: Bytes,
-}
-
-/// The host's keyed bytes, committed atomically with the integers.
-pub type ApplicationState = BTreeMap<String, StateEntry>;
-
 /// A keyed, sparse cell with its own application state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -83,6 +71,8 @@ pub struct Account {
     pub balances: BTreeMap<QuantityId, u64>,
     /// Application state that travels with the account.
     pub state: ApplicationState,
+    /// Its unsettled offers.
+    pub offers: Offers,
 }
 
 /// What a region holds at creation. Its sums become the region's initial totals.

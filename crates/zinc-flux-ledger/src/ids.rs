@@ -56,6 +56,11 @@ define_id! {
     AccountId(u64)
 }
 
+define_id! {
+    /// An offer, among those of the account that makes it.
+    OfferId(u64)
+}
+
 /// A world. It is drawn at random on creation and on restore, and printed as a UUID.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

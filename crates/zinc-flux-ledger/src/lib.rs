@@ -25,7 +25,9 @@ mod leader;
 pub mod limits;
 mod record;
 mod state;
+mod state_entry;
 mod tick;
+mod trade;
 pub mod world;
 
 pub use codec::{DecodeError, FORMAT_VERSION, mix_bits};
@@ -41,7 +43,10 @@ pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader};
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival, Cut,
-    CutError, CutMarker, Direction, HaltCause, HistoryContext, KnownAccount, LinkCounters,
-    ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionState,
+    CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, HaltCause, HistoryContext,
+    KnownAccount, LinkCounters, ParcelId, ReceiverState, ReconcileError, Reconciliation,
+    RecordError, RegionState, StreamId,
 };
+pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};
+pub use trade::*;

@@ -50,8 +50,23 @@ pub const MAX_REGION_STATE_BYTES: usize = 64 << 20;
 
 /// Unacknowledged parcels on a link.
 pub const MAX_PARCEL_COUNT: usize = 1024;
-/// Bytes of unacknowledged parcels on a link. A single larger parcel travels alone.
-pub const MAX_PARCEL_BYTES: usize = 1 << 20;
+/// Unacknowledged deliveries from one region to another.
+pub const MAX_DELIVERY_COUNT: usize = 1 << 14;
+/// Bytes of unacknowledged parcels on a link, of deliveries to one region, and of the accounts that
+/// one command carries. A single larger account travels alone.
+pub const MAX_PARCEL_BYTES: usize = 32 << 20;
+/// Bytes of all unacknowledged parcels and deliveries, from which a region refuses further ones.
+pub const MAX_OUTBOUND_BYTES: usize = 256 << 20;
+/// Bytes of held messages, from which a region refuses transfers and offers to other regions.
+pub const MAX_HELD_MESSAGE_BYTES: usize = 32 << 20;
+/// Entries of application state in one transfer, or in one side of an offer.
+pub const MAX_ASSET_ENTRY_COUNT: usize = 64;
+/// Unsettled offers that an account has made, and also those that it has received.
+pub const MAX_OFFER_COUNT: usize = 1024;
+/// Bytes of the offers that an account has received.
+pub const MAX_ACCOUNT_OFFER_BYTES: usize = 512 << 10;
+/// The longest `timeout_s` of an offer, which is 30 days.
+pub const MAX_OFFER_TIMEOUT_S: u32 = 30 * 24 * 3600;
 
 /// A region retains each idempotency key for at least this long after its command.
 pub const MIN_KEY_RETENTION_MS: u64 = 10_000;

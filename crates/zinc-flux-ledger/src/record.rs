@@ -11,7 +11,7 @@ use crate::codec::{
     write_value,
 };
 use crate::fields::CellVector;
-use crate::state::{KeyClock, NumberSkip, Parcel};
+use crate::state::{Format1Parcel, KeyClock, NumberSkip, Parcel, StreamId};
 use crate::{
     AccountId, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
     ReceiverState, RegionState, TickRate,
@@ -30,6 +30,7 @@ const TAG_TICK: u8 = 8;
 const TAG_FORMAT_1_COMMAND: u8 = 9;
 const TAG_EVENT: u8 = 10;
 const TAG_COMMAND: u8 = 11;
+const TAG_EFFECTS: u8 = 12;
 const TAG_DEFERRED_SOURCES: u8 = 20;
 const TAG_DEFERRED_SINKS: u8 = 21;
 
@@ -145,6 +146,8 @@ pub(crate) enum Entry<'a> {
     /// Increments the tick number.
     Tick,
     Command(LoggedCommand<'a>),
+    /// Effects without a command.
+    Effects(&'a [u8]),
     /// A command that replicas execute again. `bytes` is the encoding of `feed_entry`.
     Format1Command {
         fingerprint: u64,
@@ -168,9 +171,9 @@ pub(crate) enum Event {
         definition: QuantityDefinition,
         bound: u64,
     },
-    Arrival {
+    Format1Arrival {
         link: LinkId,
-        parcel: Parcel,
+        parcel: Format1Parcel,
     },
     Halt {
         link: LinkId,
@@ -189,6 +192,13 @@ pub(crate) enum Event {
     SkipNumbers(NumberSkip),
     DropDepartures(Vec<AccountId>),
     SetReportedRecoveryCount(u64),
+    Arrival {
+        link: LinkId,
+        parcel: Parcel,
+    },
+    /// Drops the deliveries up to a sequence number.
+    ReleaseDeliveries(StreamId, u64),
+    SettleEpoch(u64),
 }
 
 impl<'a> Entry<'a> {
@@ -269,6 +279,7 @@ impl<'a> Entry<'a> {
             },
             TAG_TICK => Self::Tick,
             TAG_COMMAND => Self::Command(LoggedCommand::read(reader)?),
+            TAG_EFFECTS => Self::Effects(reader.read_value()?),
             TAG_FORMAT_1_COMMAND => {
                 let fingerprint = u64::from_le_bytes(reader.read_value()?);
                 let (feed_entry, bytes) = reader.read_value_with_bytes()?;
@@ -359,6 +370,11 @@ pub(crate) fn write_checkpoint_header(quantity: usize, record: &mut Vec<u8>) {
 
 pub(crate) fn write_tick(record: &mut Vec<u8>) {
     record.push(TAG_TICK);
+}
+
+pub(crate) fn write_effects(effects: &[u8], record: &mut Vec<u8>) {
+    record.push(TAG_EFFECTS);
+    write_bytes(effects, record);
 }
 
 pub(crate) fn write_event(event: &Event, record: &mut Vec<u8>) {

@@ -69,6 +69,16 @@ pub enum FaultPath {
     ParcelLocated,
     /// The account registry discarded its entries while clients used it.
     RegistryRebuilt,
+    /// An offer was accepted after its cancellation had been acknowledged.
+    CancellationLost,
+    /// An offer could no longer be accepted.
+    AcceptanceRefused,
+    /// An account was closed, and its ID was used again.
+    AccountRecreated,
+    /// A transfer returned because its recipient had closed meanwhile.
+    TransferReturned,
+    /// The final balances of the traders were compared with their acknowledged commands.
+    TradesVerified,
     /// A quantity was added to the running world.
     QuantityAdded,
     /// The operator released a blocked group.

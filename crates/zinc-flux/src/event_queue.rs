@@ -34,6 +34,7 @@ impl EventQueue {
             event.kind,
             HostEventKind::CommitResolved { .. }
                 | HostEventKind::AccountArrived { .. }
+                | HostEventKind::AccountNotified { .. }
                 | HostEventKind::InboundSequenceHeld { .. }
         );
         let is_full = self.events.len() >= MAX_EVENT_COUNT;

@@ -73,6 +73,8 @@ public enum EventKind : uint
     TickOutcomeUnknown = 8,
     /// <summary>The leader holds the transfers of <c>from_region</c> up to <c>sequence</c>. It needs <c>link_events</c>.</summary>
     InboundSequenceHeld = 9,
+    /// <summary>A transfer, an offer or an outcome of one has changed <c>account</c>. It is in the feed at <c>sequence</c>.</summary>
+    AccountNotified = 10,
 }
 
 /// <summary>What became of an executed command. Any value but the first is a refusal without effect.</summary>
@@ -90,6 +92,13 @@ public enum Outcome : uint
     LinkHalted = 9,
     VersionMismatch = 10,
     LimitExceeded = 11,
+    UnknownRegion = 12,
+    RecipientNotFound = 13,
+    EntryNotFound = 14,
+    EntryExists = 15,
+    OfferNotFound = 16,
+    OfferExists = 17,
+    AccountNotEmpty = 18,
 }
 
 /// <summary>What a region knows about an account.</summary>
@@ -123,7 +132,7 @@ public enum OperationKind : uint
     Source = 2,
     /// <summary>Destroys <c>amount</c> of <c>quantity</c> at <c>location</c>, logged under <c>reason</c>.</summary>
     Sink = 3,
-    /// <summary>Sends the account <c>location</c>, with its application state, to the neighbor <c>to_region</c>.</summary>
+    /// <summary>Sends the account <c>location</c>, with its application state, to <c>to_region</c>.</summary>
     Carry = 4,
     /// <summary>Refuses the command unless the region holds the account <c>location</c>.</summary>
     RequireAccount = 5,
@@ -133,6 +142,16 @@ public enum OperationKind : uint
     Put = 7,
     /// <summary>Removes the entry <c>key</c> of the account or region <c>location</c>.</summary>
     Delete = 8,
+    /// <summary>Deletes the account <c>location</c>, which must have no balance and no unsettled offer.</summary>
+    CloseAccount = 9,
+    /// <summary>Sends the trade's <c>give</c> from the account <c>location</c> to the account <c>destination</c>, wherever that is.</summary>
+    Transfer = 10,
+    /// <summary>Offers the trade from the account <c>location</c> to the account <c>destination</c>.</summary>
+    Offer = 11,
+    /// <summary>Accepts, for the account <c>location</c>, the trade's <c>offer</c> of the account <c>destination</c>.</summary>
+    AcceptOffer = 12,
+    /// <summary>Requests the refund of the trade's <c>offer</c> of the account <c>location</c>.</summary>
+    CancelOffer = 13,
 }
 
 public enum TopologyKind : uint

@@ -83,6 +83,30 @@ internal unsafe struct ZfCommand : INativeInput<Command, ZfCommand>
     };
 }
 
+/// <summary>An entry of application state in an offer. It borrows from the reply that returned it.</summary>
+public readonly partial record struct OfferEntry
+{
+    /// <summary>The key in UTF-8, without a terminator.</summary>
+    public ReadOnlyMemory<byte> Key { get; init; }
+    /// <summary>The offered entry. For one of the price, only the required <c>version</c>, or 0 for any.</summary>
+    public StateView View { get; init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe struct ZfOfferEntry : INativeInput<OfferEntry, ZfOfferEntry>
+{
+    public byte* key;
+    public nuint key_length;
+    public ZfStateView view;
+
+    public static ZfOfferEntry Convert(in OfferEntry input, ref Arena arena) => new()
+    {
+        key = arena.CopyArray(input.Key.Span),
+        key_length = (nuint)input.Key.Length,
+        view = ZfStateView.Convert(input.View, ref arena),
+    };
+}
+
 /// <summary>A conserved quantity of a new world.</summary>
 public readonly partial record struct Quantity
 {

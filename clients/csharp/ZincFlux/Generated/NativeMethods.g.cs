@@ -58,6 +58,18 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_node_reload_certificates(nint node);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_read_account(nint tick, ulong account, nint* reply);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_reply_get_offer(nint reply, nuint offerIndex, Offer* offer);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_reply_get_offer_amounts(nint reply, nuint offerIndex, bool isPrice, ulong* amounts, nuint quantityCount);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_reply_get_offer_entry(nint reply, nuint offerIndex, nuint entryIndex, ZfOfferEntry* entry);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_quantizer_create(nuint elementCount, double unitScale, nint* quantizer);
 
     [DllImport(LibraryName, ExactSpelling = true)]

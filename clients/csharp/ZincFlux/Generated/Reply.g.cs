@@ -6,6 +6,58 @@ namespace ZincFlux;
 
 unsafe partial struct Reply
 {
+    /// <summary>Reads the offer at <c>offer_index</c> from the reply to an account read. It returns
+    /// <c>ZF_STATUS_NOT_FOUND</c> after the last one.</summary>
+    public Offer GetOffer(int offerIndex)
+    {
+        TryGetOffer(offerIndex, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="GetOffer"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetOffer(int offerIndex, out Offer offer)
+    {
+        using var lease = _handle.Acquire();
+        Offer output;
+        Status status = NativeMethods.zf_reply_get_offer(lease.Pointer, checked((nuint)offerIndex), &output);
+        offer = status == Status.Ok ? output : default!;
+        return status;
+    }
+
+    /// <summary>Writes the offered <c>amounts</c> of the first <c>quantity_count</c> quantities, or with <c>is_price</c> those
+    /// that the offer costs.</summary>
+    public void GetOfferAmounts(int offerIndex, bool isPrice, scoped Span<ulong> amounts)
+    {
+        TryGetOfferAmounts(offerIndex, isPrice, amounts).ThrowIfFailed();
+    }
+
+    /// <summary>Like <see cref="GetOfferAmounts"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetOfferAmounts(int offerIndex, bool isPrice, scoped Span<ulong> amounts)
+    {
+        using var lease = _handle.Acquire();
+        fixed (ulong* amountsPointer = amounts)
+        {
+            return NativeMethods.zf_reply_get_offer_amounts(lease.Pointer, checked((nuint)offerIndex), isPrice, amountsPointer, (nuint)amounts.Length);
+        }
+    }
+
+    /// <summary>Borrows the entry at <c>entry_index</c> of an offer. The offered entries precede those of the price.</summary>
+    public OfferEntry GetOfferEntry(int offerIndex, int entryIndex)
+    {
+        TryGetOfferEntry(offerIndex, entryIndex, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="GetOfferEntry"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetOfferEntry(int offerIndex, int entryIndex, out OfferEntry entry)
+    {
+        using var lease = _handle.Acquire();
+        ZfOfferEntry output;
+        Status status = NativeMethods.zf_reply_get_offer_entry(lease.Pointer, checked((nuint)offerIndex), checked((nuint)entryIndex), &output);
+        entry = status == Status.Ok ? output.ToView() : default!;
+        return status;
+    }
+
     /// <summary>Reads the result for the ID at <c>account_index</c> of <c>zf_node_claim_accounts</c>. It returns
     /// <c>ZF_STATUS_UNAVAILABLE</c> if the account registry did not answer.</summary>
     public Claim GetClaim(int accountIndex)

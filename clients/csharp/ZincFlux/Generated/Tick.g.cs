@@ -82,6 +82,24 @@ unsafe partial struct Tick
         return status;
     }
 
+    /// <summary>Copies <c>account</c> into a complete <c>reply</c> like that of <c>zf_node_read_account</c>, or returns
+    /// <c>ZF_STATUS_NOT_FOUND</c>.</summary>
+    public Reply ReadAccount(ulong account)
+    {
+        TryReadAccount(account, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="ReadAccount"/>, but returns the status instead of throwing it.</summary>
+    public Status TryReadAccount(ulong account, out Reply reply)
+    {
+        using var lease = _handle.Acquire();
+        nint output;
+        Status status = NativeMethods.zf_tick_read_account(lease.Pointer, account, &output);
+        reply = status == Status.Ok ? new Reply(output) : default!;
+        return status;
+    }
+
     /// <summary>Describes the tick's region.</summary>
     public RegionView GetRegion()
     {

@@ -67,6 +67,21 @@ public readonly partial record struct HostEvent
     public uint FromRegion { get; init; }
 }
 
+/// <summary>An offer that an account can accept.</summary>
+public readonly partial record struct Offer
+{
+    /// <summary>The offer's ID.</summary>
+    public ulong Id { get; init; }
+    /// <summary>The account that made it.</summary>
+    public ulong FromAccount { get; init; }
+    /// <summary>When it expires.</summary>
+    public ulong ExpiryUnixMs { get; init; }
+    /// <summary>The number of entries that an acceptance credits.</summary>
+    public nuint GiveEntryCount { get; init; }
+    /// <summary>The number of entries that it costs.</summary>
+    public nuint TakeEntryCount { get; init; }
+}
+
 /// <summary>Whether a region may create an account.</summary>
 public readonly partial record struct Claim
 {

@@ -5,7 +5,7 @@ from uuid import UUID
 
 from pydantic import Base64Bytes, BaseModel
 
-from .operations import Operation
+from .operations import Entry, Operation
 
 
 class Problem(BaseModel):
@@ -58,6 +58,26 @@ class StateEntry(BaseModel):
     value: Base64Bytes
 
 
+class ReceivedOffer(BaseModel):
+    """An offer that an account can accept. It gets `give` and pays `take`."""
+
+    offer: int
+    from_account: int
+    give: dict[str, int]
+    take: dict[str, int]
+    give_entries: dict[str, StateEntry]
+    take_entries: list[Entry]
+    expiry_unix_ms: int
+
+
+class MadeOffer(BaseModel):
+    """An offer whose outcome has not reached the account that made it."""
+
+    offer: int
+    to_account: int
+    is_cancelling: bool
+
+
 class AccountState(BaseModel):
     """An account and its location. `balances` omits zeros."""
 
@@ -65,6 +85,8 @@ class AccountState(BaseModel):
     in_transit_to: int | None = None
     balances: dict[str, int]
     state: dict[str, StateEntry]
+    offers: list[ReceivedOffer] = []
+    made_offers: list[MadeOffer] = []
 
 
 class CellRange(BaseModel):

@@ -57,7 +57,7 @@ class Sink:
 
 @dataclass
 class Carry:
-    """Sends `account`, with its application state, to the neighbor `to_region`."""
+    """Sends `account`, with its application state, to `to_region`."""
 
     account: DecimalInteger
     to_region: int
@@ -106,6 +106,82 @@ class Delete(StateOperation):
     type: Literal["delete"] = field(default="delete", repr=False)
 
 
+@dataclass
+class CloseAccount:
+    """Deletes `account` with its state. It must have no balance and no unsettled offer."""
+
+    account: DecimalInteger
+    type: Literal["close_account"] = field(default="close_account", repr=False)
+
+
+@dataclass
+class Entry:
+    """An entry of application state that moves, if it has `expected_version` or that is None."""
+
+    key: str
+    expected_version: int | None = None
+
+
+@dataclass
+class Transfer:
+    """Sends `amounts` and `entries` to `to_account`. They return if it cannot take them."""
+
+    account: DecimalInteger
+    to_account: DecimalInteger
+    amounts: dict[str, DecimalInteger] = field(default_factory=dict)
+    entries: list[Entry] = field(default_factory=list)
+    type: Literal["transfer"] = field(default="transfer", repr=False)
+
+
+@dataclass
+class Offer:
+    """Takes `give` from `account`, and offers it to `to_account` for `take`."""
+
+    account: DecimalInteger
+    offer: DecimalInteger
+    to_account: DecimalInteger
+    give: dict[str, DecimalInteger] = field(default_factory=dict)
+    take: dict[str, DecimalInteger] = field(default_factory=dict)
+    give_entries: list[Entry] = field(default_factory=list)
+    take_entries: list[Entry] = field(default_factory=list)
+    timeout_s: int = 600
+    type: Literal["offer"] = field(default="offer", repr=False)
+
+
+@dataclass
+class AcceptOffer:
+    """Credits an offer that `account` has received, and sends its price to `from_account`."""
+
+    account: DecimalInteger
+    from_account: DecimalInteger
+    offer: DecimalInteger
+    type: Literal["accept_offer"] = field(default="accept_offer", repr=False)
+
+
+@dataclass
+class CancelOffer:
+    """Requests the refund of an offer that `account` has made. An earlier acceptance wins."""
+
+    account: DecimalInteger
+    offer: DecimalInteger
+    type: Literal["cancel_offer"] = field(default="cancel_offer", repr=False)
+
+
+@dataclass
+class Notice:
+    """Appears only in the feed: `event` happened to `account`, and credited it these assets."""
+
+    event: str
+    account: DecimalInteger
+    amounts: dict[str, DecimalInteger]
+    entries: list[str]
+    counterparty: DecimalInteger | None = None
+    offer: DecimalInteger | None = None
+    type: Literal["notice"] = field(default="notice", repr=False)
+
+
+_LocalOperation = Move | Source | Sink | RequireAccount | Get | Put | Delete | CloseAccount
 Operation = Annotated[
-    Move | Source | Sink | Carry | RequireAccount | Get | Put | Delete, Field(discriminator="type")
+    _LocalOperation | Carry | Transfer | Offer | AcceptOffer | CancelOffer | Notice,
+    Field(discriminator="type"),
 ]

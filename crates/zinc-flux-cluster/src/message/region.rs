@@ -8,9 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, AccountTrace, ClaimStatus, Command, CommandError, CommandReply,
-    CutMarker, FeedPage, KnownAccount, Operation, QuantityDefinition, QuantityId, RegionId,
-    StateEntry, TickRate,
+    AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
+    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount, Operation,
+    QuantityDefinition, QuantityId, RegionId, StateEntry, TickRate,
 };
 
 use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
@@ -126,8 +126,11 @@ pub(crate) enum RegionPeerRequest {
     /// Takes the world's whole registry, each quantity with its default escrow bound, and appends
     /// the quantities that the region lacks. Returns `Committed`.
     AddQuantities(Vec<(QuantityDefinition, u64)>),
-    /// Appends the marker unless the region has reached its epoch. Returns `Cut`.
-    TakeCut(CutMarker),
+    /// Appends the marker unless the region has reached its epoch. Returns `Cut`. All deliveries
+    /// below the given epoch are complete.
+    TakeCut(CutMarker, u64),
+    /// Returns `Receipt`.
+    Deliver(DeliveryBatch),
     /// A step of `ReconcileLink` that reads the border with the given region. Returns
     /// `ReconcileReply`.
     InspectBorder(RegionId, ReconcileStep),
@@ -154,9 +157,18 @@ impl From<RegionPeerRequest> for AnyRegionRequest {
     }
 }
 
+fn estimate_assets(assets: &AssetSelection) -> usize {
+    const MAX_ELEMENT_BYTES: usize = 192;
+    (assets.amounts.len() + assets.entries.len()) * MAX_ELEMENT_BYTES
+}
+
 fn estimate_size(command: &Command) -> usize {
     let value_sizes = command.operations.iter().map(|operation| match operation {
         Operation::Put { value, .. } => value.len(),
+        Operation::Transfer { assets, .. } => estimate_assets(assets),
+        Operation::Offer { terms, .. } => {
+            estimate_assets(&terms.give) + estimate_assets(&terms.take)
+        }
         _ => 0,
     });
     size_of::<Command>() + size_of_val(command.operations.as_slice()) + value_sizes.sum::<usize>()
@@ -201,6 +213,9 @@ pub enum RegionResponse {
     /// A page of accounts for the registry.
     #[doc(hidden)]
     KnownAccounts(Vec<KnownAccount>),
+    /// The answer to a batch of deliveries.
+    #[doc(hidden)]
+    Receipt(DeliveryReceipt),
     /// A range of cells.
     Cells(CellRange),
     /// Evenly spaced cells.

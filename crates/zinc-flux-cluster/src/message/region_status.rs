@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{QuantityId, Refusal, RegionId, TickRate};
+use zinc_flux_ledger::{AccountId, QuantityId, Refusal, RegionId, TickRate};
 
 /// A region is fast if its tick period is at most this.
 pub(crate) const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
@@ -33,6 +33,10 @@ pub struct RegionStatus {
     pub is_paused: bool,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
+    /// Some accounts for which the region has held a transfer, a price or a refund for seconds.
+    pub undeliverable_accounts: Vec<AccountId>,
+    /// Some regions that refuse this one's deliveries or do not answer.
+    pub blocked_receivers: Vec<RegionId>,
 }
 
 /// A border whose transfers are limited or stopped.

@@ -104,7 +104,7 @@ pub(crate) enum ShardRequest {
     Find(Vec<AccountId>),
     /// One answer per claim.
     Claim(Vec<Claim>),
-    /// Stores each pointer, unless the entry has a later one.
+    /// Stores each pointer, unless the entry has a later one. One answer per closure.
     Report(Vec<(AccountId, AccountPointer)>),
     /// Discards all entries and reads the regions again. With an account and its entry, it does so
     /// only if that entry is still current.
@@ -118,7 +118,8 @@ pub(crate) enum ShardRequest {
 pub enum ShardAnswer {
     Absent,
     Entry(RegistryEntry),
-    Granted(LogId),
+    /// With the version above which the account's path must start.
+    Granted(LogId, u64),
     Full,
 }
 
@@ -172,7 +173,8 @@ pub(crate) enum LocatorRequest {
 /// What became of one account of [`LocatorRequest::Resolve`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resolution {
-    Granted(Grant),
+    /// With the version above which the account's path must start.
+    Granted(Grant, u64),
     Absent,
     /// The region holds the account, or is the destination of its parcel.
     Exists(RegionId),

@@ -159,9 +159,9 @@ impl NodeCore {
             Requester::Driver => self.responses.push_back((id, result)),
             Requester::Control => self.control.handle_response(context, id, result),
             Requester::AccountLocator => self.account_locator.handle_response(context, id, result),
-            Requester::AccountGate(region) => {
-                self.regions.handle_account_response(region, id, result)
-            }
+            Requester::RegionLeader(region) => self
+                .regions
+                .handle_leader_response(context, region, id, result),
             Requester::DepartureReporter => {
                 (self.regions.departure_reporter).handle_response(context, id, &result)
             }

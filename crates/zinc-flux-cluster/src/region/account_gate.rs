@@ -11,13 +11,13 @@ use std::time::Duration;
 use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader};
 use zinc_flux_replication::LogId;
 
+use super::account_search::{read_resolutions, request_resolutions};
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, AnyRequest, Destination, Grant, LOCATOR_TIMEOUT, LocatorRequest,
-    RegionPeerRequest, RegionRequest, RegistryResponse, RequestError, RequestId, RequestResult,
-    Resolution, Response, ShardId,
+    AnyRegionRequest, Grant, RegionPeerRequest, RegionRequest, RequestError, RequestId,
+    RequestResult, Resolution, ShardId,
 };
-use crate::request::{ReplyTo, Requester};
+use crate::request::ReplyTo;
 
 /// Further requests that would wait are refused with `Overloaded`.
 const MAX_PARKED_BYTES: usize = 16 << 20;
@@ -25,8 +25,10 @@ const MAX_PARKED_BYTES: usize = 16 << 20;
 const MISSING_ACCOUNT_BYTES: usize = 64;
 /// How long a request waits if all its commands lack an account. It is below the request's timeout.
 const MAX_WAIT: Duration = Duration::from_secs(4);
-/// How long a request waits if it also has other commands, or for a parcel that is on its way here.
+/// How long a request waits if it also has other commands, or for a parcel or an offer in transit.
 const MAX_SHORT_WAIT: Duration = Duration::from_millis(500);
+/// How long a request with several commands waits for an offer. It may be settled and never arrive.
+const MAX_BATCH_OFFER_WAIT: Duration = Duration::from_millis(100);
 /// The delay before a search is repeated, after a revoked grant or for such a parcel.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The host's commands may use the result of a search for this long, and at least for one tick.
@@ -42,6 +44,8 @@ struct ParkedRequest {
     byte_count: usize,
     start_time: Duration,
     deadline: Duration,
+    /// Until when the request waits for an offer that it accepts.
+    offer_deadline: Option<Duration>,
     /// The accounts that the request lacked when it was last reviewed.
     accounts: MissingAccounts,
     /// The final results, which exclude grants.
@@ -71,7 +75,7 @@ pub(super) struct AccountGate {
     parked_bytes: usize,
     /// When the parked requests are next reviewed.
     review_time: Option<Duration>,
-    pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<AccountId>)>,
+    pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<(AccountId, MissingAccount)>)>,
     /// The responses that wait for an open tick to end.
     responses: Vec<(RequestId, RequestResult)>,
     /// By shard, the latest revoked grant. It voids every earlier one that is still on its way.
@@ -102,6 +106,17 @@ fn list_missing_accounts(
         _ => {}
     }
     (accounts, has_ready_command)
+}
+
+/// Returns how long `request` may wait, if it accepts an offer that has not arrived.
+fn find_offer_wait(leader: &mut RegionLeader, request: &AnyRegionRequest) -> Option<Duration> {
+    let AnyRegionRequest::Public(RegionRequest::ExecuteCommands(commands)) = request else {
+        return None;
+    };
+    (commands.iter().any(|command| leader.awaits_offer(command))).then_some(match commands.len() {
+        1 => MAX_SHORT_WAIT,
+        _ => MAX_BATCH_OFFER_WAIT,
+    })
 }
 
 impl AccountGate {
@@ -151,7 +166,8 @@ impl AccountGate {
             }
             _ => {
                 let (accounts, has_ready_command) = list_missing_accounts(leader, &request);
-                if !accounts.is_empty() {
+                let offer_wait = find_offer_wait(leader, &request);
+                if !accounts.is_empty() || offer_wait.is_some() {
                     let wait = if has_ready_command {
                         MAX_SHORT_WAIT
                     } else {
@@ -163,6 +179,7 @@ impl AccountGate {
                         (reply_to, request),
                         accounts,
                         wait,
+                        offer_wait,
                     );
                     return None;
                 }
@@ -184,6 +201,7 @@ impl AccountGate {
         (reply_to, request): (ReplyTo, AnyRegionRequest),
         accounts: MissingAccounts,
         wait: Duration,
+        offer_wait: Option<Duration>,
     ) {
         if self.parked_bytes >= MAX_PARKED_BYTES {
             return context.respond(reply_to, Err(RequestError::Overloaded));
@@ -195,6 +213,7 @@ impl AccountGate {
             request,
             start_time: now,
             deadline: now + wait + context.get_commit_allowance(),
+            offer_deadline: offer_wait.map(|wait| now + wait),
             accounts,
             resolutions: BTreeMap::new(),
             search: SearchState::StartsAt(now),
@@ -227,7 +246,7 @@ impl AccountGate {
                     SearchState::Pending(self.start_search(context, region, origin, accounts));
             }
         }
-        self.schedule_review(parked.deadline);
+        self.schedule_review(parked.offer_deadline.unwrap_or(parked.deadline));
     }
 
     fn start_search(
@@ -237,14 +256,8 @@ impl AccountGate {
         origin: SearchOrigin,
         accounts: Vec<(AccountId, MissingAccount)>,
     ) -> RequestId {
-        let ids = accounts.iter().map(|&(account, _)| account).collect();
-        let id = context.send_request_as(
-            Requester::AccountGate(region),
-            Destination::Local,
-            AnyRequest::Locator(LocatorRequest::Resolve(region, accounts)),
-            LOCATOR_TIMEOUT,
-        );
-        self.pending_searches.insert(id, (origin, ids));
+        let id = request_resolutions(context, region, accounts.clone());
+        self.pending_searches.insert(id, (origin, accounts));
         id
     }
 
@@ -256,9 +269,12 @@ impl AccountGate {
         self.responses.push((id, result));
     }
 
-    /// Reviews the parked requests soon, if one of them lacks `account`, which has arrived.
+    /// Reviews the parked requests soon, if `account` or one of its offers may be what one of them awaits.
     pub fn handle_arrival(&mut self, account: AccountId) {
-        if (self.parked_requests.iter()).any(|parked| parked.accounts.contains_key(&account)) {
+        let is_awaited = |parked: &ParkedRequest| {
+            parked.offer_deadline.is_some() || parked.accounts.contains_key(&account)
+        };
+        if self.parked_requests.iter().any(is_awaited) {
             self.schedule_review(Duration::ZERO);
         }
     }
@@ -304,14 +320,17 @@ impl AccountGate {
         let Some((origin, accounts)) = self.pending_searches.remove(&id) else {
             return;
         };
-        let resolutions = match result {
-            Ok(Response::Registry(RegistryResponse::Resolutions(resolutions))) => resolutions,
-            _ => vec![Resolution::Unavailable; accounts.len()],
-        };
+        let resolutions = read_resolutions(result, accounts.len());
         let mut parked = (self.parked_requests.iter_mut())
             .find(|parked| parked.search == SearchState::Pending(id));
-        for (account, resolution) in accounts.into_iter().zip(resolutions) {
-            if let Resolution::Granted(grant) = resolution {
+        for ((account, missing), resolution) in accounts.into_iter().zip(resolutions) {
+            if let (Some(departure), Resolution::Granted(..) | Resolution::Absent) =
+                (missing.departure, resolution)
+            {
+                leader.drop_departures(vec![(account, departure.version)]);
+            }
+            if let Resolution::Granted(grant, version) = resolution {
+                leader.raise_creation_version(version);
                 if self.revoked_grants.get(&grant.shard) < Some(&grant.id) {
                     leader.add_claim(account, origin != SearchOrigin::Commands);
                 }
@@ -346,7 +365,11 @@ impl AccountGate {
             if parked.accounts.is_empty() || parked.accounts.iter().any(is_stale) {
                 parked.accounts = list_missing_accounts(leader, &parked.request).0;
             }
-            let is_ready = parked.list_unresolved_accounts().next().is_none()
+            (parked.offer_deadline).take_if(|time| {
+                *time <= context.now.monotonic || find_offer_wait(leader, &parked.request).is_none()
+            });
+            let is_ready = parked.offer_deadline.is_none()
+                && parked.list_unresolved_accounts().next().is_none()
                 && !(parked.accounts.keys()).any(|account| awaited_accounts.contains(account));
             if is_ready || context.now.monotonic >= parked.deadline {
                 self.released_requests.push_back(parked);
@@ -407,6 +430,6 @@ fn set_location(leader: &mut RegionLeader, account: AccountId, resolution: Resol
     match resolution {
         Resolution::Exists(region) => leader.set_account_location(account, Some(region)),
         Resolution::Absent => leader.set_account_location(account, None),
-        Resolution::Granted(_) | Resolution::Unavailable => leader.clear_account_location(account),
+        Resolution::Granted(..) | Resolution::Unavailable => leader.clear_account_location(account),
     }
 }

@@ -295,7 +295,7 @@ impl RegionHost {
         // An audit reaches all regions at once. Its cut is read only after the marker is applied.
         if !matches!(
             request,
-            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(_))
+            AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(..))
         ) {
             self.apply_backlog(context, region)?;
         }
@@ -306,15 +306,18 @@ impl RegionHost {
         Ok(())
     }
 
-    /// Passes the result of a search for accounts to the leader of `region`.
-    pub fn handle_account_response(
+    /// Passes the result of its request to the leader of `region`.
+    pub fn handle_leader_response(
         &mut self,
+        context: &Context,
         region: RegionId,
         id: RequestId,
         result: RequestResult,
     ) {
         if let Some(leadership) = self.mark_leader_dirty(region) {
-            leadership.writes.account_gate.handle_response(id, result);
+            leadership
+                .writes
+                .handle_response(context.now.monotonic, id, result);
         }
     }
 

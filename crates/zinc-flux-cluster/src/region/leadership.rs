@@ -128,6 +128,7 @@ impl Leadership {
             // A host that ticks back to back must not starve the queued commands.
             let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
             (self.writes).execute_writes(context, &mut leader, state, queue, tick_time);
+            self.writes.delivery_sender.log_receipts(&mut leader);
             leader.collect_input(&mut self.exchange);
         }
         Ok((leader, self.schedule.record_start(context, tick_rate)))
@@ -208,9 +209,17 @@ impl Leadership {
             };
             context.emit_event(self.region, event);
             self.writes.account_gate.handle_arrival(account);
+            self.writes.message_router.handle_arrival(account);
             if let Some(tracker) = &mut self.change_tracker {
                 tracker.record_arrival(index, account);
             }
+        }
+        for &(account, sequence) in &applied.notices {
+            context.emit_event(
+                self.region,
+                HostEventKind::AccountNotified { account, sequence },
+            );
+            self.writes.account_gate.handle_arrival(account);
         }
     }
 
@@ -240,6 +249,7 @@ impl Leadership {
         (self.marker_gate).observe_marker(self.exchange.get_received_marker());
         self.marker_gate.request_admission(now, state, pacer);
         self.advance_writes(context, state);
+        self.writes.delivery_sender.send_batches(context, state);
         (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
     }
 
@@ -279,13 +289,20 @@ impl Leadership {
         request: AnyRegionRequest,
     ) {
         use AnyRegionRequest::{Peer, Public};
+        if let Peer(RegionPeerRequest::TakeCut(_, settled_epoch)) = request {
+            self.writes.settled_epoch = Some(settled_epoch);
+        }
         let result = match request {
-            Peer(RegionPeerRequest::TakeCut(marker)) if marker.epoch > state.get_epoch() => {
+            Peer(RegionPeerRequest::Deliver(ref batch)) => {
+                self.marker_gate.observe_marker(batch.marker);
+                self.writes.queue.push(reply_to, request)
+            }
+            Peer(RegionPeerRequest::TakeCut(marker, _)) if marker.epoch > state.get_epoch() => {
                 self.marker_gate.observe_marker(marker);
                 self.writes.queue.push(reply_to, request)
             }
             // A committed cut never changes, so even a deposed leader may report it.
-            Peer(RegionPeerRequest::TakeCut(_))
+            Peer(RegionPeerRequest::TakeCut(..))
             | Public(
                 RegionRequest::ReadCutSnapshot { .. }
                 | RegionRequest::ReadCutSnapshotPart { .. }
@@ -414,6 +431,7 @@ impl Leadership {
             self.leader.as_deref(),
             &self.exchange,
             &self.schedule,
+            &self.writes,
         )
     }
 
@@ -454,6 +472,8 @@ impl Leadership {
             self.batch_deadline,
             self.writes.cell_reads.get_next_timeout(now),
             self.writes.account_gate.get_next_timeout(now),
+            self.writes.message_router.get_next_timeout(now),
+            self.writes.delivery_sender.get_next_timeout(now),
             self.schedule.pause_deadline,
             self.marker_gate.retry_time,
             self.handover.get_deadline(),

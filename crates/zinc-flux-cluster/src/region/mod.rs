@@ -4,6 +4,7 @@
 //! other module owns one part of these three, and imports none of them, apart from `prefetch`.
 
 mod account_gate;
+mod account_search;
 mod backlog;
 mod cell_reads;
 mod changes;
@@ -11,6 +12,7 @@ mod commit_latency;
 mod commit_queue;
 mod cut_pacing;
 mod cuts;
+mod delivery_sender;
 mod departures;
 mod failure;
 mod frame_clock;
@@ -18,6 +20,7 @@ mod frames;
 mod handover;
 mod host;
 mod leadership;
+mod message_router;
 mod prefetch;
 mod reads;
 mod reconcile;

@@ -67,7 +67,7 @@ pub(super) fn evaluate_read(
 ) -> Result<RegionResponse, RequestError> {
     let request = match request {
         AnyRegionRequest::Public(request) => request,
-        AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker)) => {
+        AnyRegionRequest::Peer(RegionPeerRequest::TakeCut(marker, _)) => {
             return read_cut(state, marker.epoch);
         }
         AnyRegionRequest::Peer(RegionPeerRequest::InspectBorder(peer, step)) => {

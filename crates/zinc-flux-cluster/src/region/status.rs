@@ -5,7 +5,11 @@ use std::time::Duration;
 use zinc_flux_ledger::{LinkExchange, LinkStatus, Location, Refusal, RegionLeader, RegionState};
 
 use super::tick::TickSchedule;
+use super::writes::WriteExecutor;
 use crate::message::{DegradedLink, RegionStatus};
+
+/// The most accounts, and the most receivers, that a status names.
+const MAX_SAMPLE_COUNT: usize = 8;
 
 impl RegionStatus {
     pub(super) fn from_follower(state: &RegionState) -> Self {
@@ -21,6 +25,8 @@ impl RegionStatus {
             escrow_fraction: 0.0,
             is_paused: false,
             degraded_links: Vec::new(),
+            undeliverable_accounts: Vec::new(),
+            blocked_receivers: Vec::new(),
         }
     }
 
@@ -29,6 +35,7 @@ impl RegionStatus {
         leader: Option<&RegionLeader>,
         exchange: &LinkExchange,
         schedule: &TickSchedule,
+        writes: &WriteExecutor,
     ) -> Self {
         let degraded_links = exchange.list_degraded_links(state);
         Self {
@@ -38,6 +45,16 @@ impl RegionStatus {
             escrow_fraction: exchange.compute_escrow_fraction(state, leader),
             is_paused: schedule.pause_deadline.is_some(),
             degraded_links: degraded_links.map(DegradedLink::from_status).collect(),
+            undeliverable_accounts: (writes
+                .message_router
+                .list_undeliverable_accounts()
+                .take(MAX_SAMPLE_COUNT))
+            .collect(),
+            blocked_receivers: (writes
+                .delivery_sender
+                .list_blocked_receivers()
+                .take(MAX_SAMPLE_COUNT))
+            .collect(),
             ..Self::from_follower(state)
         }
     }

@@ -11,12 +11,14 @@ use zinc_flux_ledger::{RegionLeader, RegionState};
 use super::account_gate::AccountGate;
 use super::cell_reads::CellReads;
 use super::commit_queue::{CommitQueue, DeferredResponse};
+use super::delivery_sender::DeliverySender;
+use super::message_router::MessageRouter;
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
     AnyRegionRequest, MAX_BATCH_COMMAND_COUNT, RegionPeerRequest, RegionRequest, RegionResponse,
-    RequestError,
+    RequestError, RequestId, RequestResult,
 };
 use crate::request::ReplyTo;
 
@@ -85,6 +87,10 @@ impl WriteQueue {
 pub(super) struct WriteExecutor {
     pub queue: WriteQueue,
     pub account_gate: AccountGate,
+    pub message_router: MessageRouter,
+    pub delivery_sender: DeliverySender,
+    /// The epoch below which all deliveries are complete, until the leader has seen it.
+    pub settled_epoch: Option<u64>,
     /// These reads add a field checkpoint to the record.
     pub cell_reads: CellReads,
     clock: GroupClock,
@@ -95,6 +101,9 @@ impl WriteExecutor {
         Self {
             queue: WriteQueue::default(),
             account_gate: AccountGate::default(),
+            message_router: MessageRouter::default(),
+            delivery_sender: DeliverySender::default(),
+            settled_epoch: None,
             cell_reads: CellReads::default(),
             clock,
         }
@@ -112,6 +121,7 @@ impl WriteExecutor {
         let unix_time_ms =
             (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
         leader.set_time(context.now.monotonic, unix_time_ms);
+        leader.set_region_count(context.routes.get_view().regions.len() as u32);
         let gate = &mut self.account_gate;
         gate.advance(context, leader);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
@@ -127,9 +137,22 @@ impl WriteExecutor {
             let response = response.unwrap_or_else(DeferredResponse::Failed);
             commit_queue.defer_response(reply_to, response);
         }
+        self.message_router.advance(context, leader);
+        if let Some(epoch) = self.settled_epoch.take() {
+            leader.settle_epoch(epoch);
+        }
+        (self.delivery_sender).log_due_receipts(context.now.monotonic, leader);
         for (reply_to, range) in (self.cell_reads).checkpoint_reads(leader, context.now.monotonic) {
             let cells = DeferredResponse::Ready(RegionResponse::Cells(range));
             commit_queue.defer_response(reply_to, cells);
+        }
+    }
+
+    pub fn handle_response(&mut self, now: Duration, id: RequestId, result: RequestResult) {
+        if self.message_router.is_awaiting(id) {
+            self.message_router.handle_response(id, result);
+        } else if !self.delivery_sender.handle_response(now, id, &result) {
+            self.account_gate.handle_response(id, result);
         }
     }
 
@@ -178,7 +201,11 @@ fn execute_write(
                 results.collect(),
             )));
         }
-        Peer(RegionPeerRequest::TakeCut(marker)) => {
+        Peer(RegionPeerRequest::Deliver(batch)) => {
+            let receipt = leader.receive_deliveries(&batch);
+            return Ok(DeferredResponse::Ready(RegionResponse::Receipt(receipt)));
+        }
+        Peer(RegionPeerRequest::TakeCut(marker, _)) => {
             leader.append_marker(marker);
             return Ok(DeferredResponse::Read(request));
         }

@@ -130,6 +130,14 @@ impl ShardLeader {
             Some(id) => _ = self.writers.insert(id, reply_to),
             None => self.defer_request(context, reply_to),
         }
+        // The closure of one copy removes the entry of all, so the others must be found again.
+        if let ShardCommand::Report(pointers) = command
+            && (pointers.iter()).any(|&(account, pointer)| {
+                pointer.is_closure() && self.detector.is_duplicate(account)
+            })
+        {
+            self.propose_command(context, &ShardCommand::Reset(None));
+        }
     }
 
     fn begin_read(&mut self, context: &mut Context, reply_to: ReplyTo, accounts: Vec<AccountId>) {

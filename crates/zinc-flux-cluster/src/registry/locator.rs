@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, AccountLookup, MissingAccount, RegionId};
+use zinc_flux_ledger::{AccountId, AccountLookup, AccountPointer, MissingAccount, RegionId};
 
 use super::search::{Search, SearchResult, Step};
 use crate::context::Context;
@@ -50,6 +50,7 @@ enum PendingRequest {
 struct ShardQueue {
     finds: Vec<(AccountId, Task)>,
     claims: Vec<(Claim, Task)>,
+    closures: Vec<((AccountId, AccountPointer), Task)>,
 }
 
 #[derive(Default)]
@@ -127,6 +128,7 @@ impl AccountLocator {
         for (index, (account, missing)) in accounts.into_iter().enumerate() {
             let mut search = Search::new(account, missing.needs_claim.then_some(region), false);
             let step = match missing.departure {
+                Some(pointer) if pointer.is_closure() => search.follow_hint(region),
                 Some(pointer) => search.follow_pointer(pointer),
                 None => search.ask_registry(),
             };
@@ -171,6 +173,10 @@ impl AccountLocator {
             (Step::Find, Some(shard)) => {
                 (self.shard_queues.entry(shard).or_default().finds).push((account, task));
             }
+            (Step::Report(closure), Some(shard)) => {
+                (self.shard_queues.entry(shard).or_default().closures)
+                    .push(((account, closure), task));
+            }
             (Step::Claim(claim), Some(shard)) => {
                 (self.shard_queues.entry(shard).or_default().claims).push((claim, task));
             }
@@ -204,6 +210,7 @@ impl AccountLocator {
         }
         while let Some((shard, queue)) = self.shard_queues.pop_first() {
             has_progress = true;
+            self.send_batches(context, shard, queue.closures, ShardRequest::Report);
             self.send_batches(context, shard, queue.claims, ShardRequest::Claim);
             self.send_batches(context, shard, queue.finds, ShardRequest::Find);
         }
@@ -316,7 +323,7 @@ impl AccountLocator {
                 (Resolution::Exists(region), Some(location))
             }
             SearchResult::Absent => (Resolution::Absent, None),
-            SearchResult::Granted(grant) => (Resolution::Granted(grant), None),
+            SearchResult::Granted(grant, version) => (Resolution::Granted(grant, version), None),
             SearchResult::Dangling(entry) => {
                 let account = search.account;
                 tracing::warn!(%account, region = %entry.pointer.region, "the registry names a region that lacks the account; rebuilding its shard");

@@ -105,6 +105,12 @@ impl Scan {
             self.queued_pages.push_back((region, AccountId(next_id)));
         }
         let record_account = |known: KnownAccount| {
+            if known.presence == AccountPresence::Closed {
+                return (
+                    known.account,
+                    AccountPointer::for_closure(known.version.saturating_add(1)),
+                );
+            }
             if known.presence != AccountPresence::Delivered {
                 let is_held = known.presence == AccountPresence::Held;
                 (self.holders.entry(known.account).or_default()).push((region, is_held));
@@ -123,9 +129,15 @@ pub(super) struct DuplicateDetector {
     /// The suspects of the previous scan, if there was one.
     suspects: Option<Holders>,
     pub duplicates: Vec<DuplicateAccount>,
+    /// Includes earlier scans, because a copy disappears before its closure is reported.
+    duplicate_ids: BTreeSet<AccountId>,
 }
 
 impl DuplicateDetector {
+    pub fn is_duplicate(&self, account: AccountId) -> bool {
+        self.duplicate_ids.contains(&account)
+    }
+
     /// Returns whether another scan is needed, to confirm or to update the duplicates.
     pub fn record_scan(&mut self, scan: Scan) -> bool {
         let mut suspects = scan.holders;
@@ -143,6 +155,7 @@ impl DuplicateDetector {
             (regions.len() > 1).then_some(DuplicateAccount { account, regions })
         });
         self.duplicates = duplicates.collect();
+        (self.duplicate_ids).extend(self.duplicates.iter().map(|duplicate| duplicate.account));
         let needs_scan = (suspects.keys())
             .any(|account| previous_suspects.is_none() || find_previous(account).is_some());
         self.suspects = needs_scan.then_some(suspects);

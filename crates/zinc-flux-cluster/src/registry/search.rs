@@ -18,6 +18,8 @@ const MAX_REGISTRY_READ_COUNT: u32 = 16;
 pub(super) enum Step {
     Find,
     Claim(Claim),
+    /// Tells the registry of a closure, which only it may turn into "absent".
+    Report(AccountPointer),
     Trace(RegionId, TraceRequest),
     /// The first read of a search that began in one region.
     Read(RegionId),
@@ -27,8 +29,9 @@ pub(super) enum Step {
 pub(super) enum SearchResult {
     Found(AccountLocation),
     Absent,
-    Granted(Grant),
-    /// The entry names a region that does not know the account. A lossy recovery causes that.
+    Granted(Grant, u64),
+    /// The entry leads to a region that does not know the account. A lossy recovery causes that, or a
+    /// rebuild soon after a closure.
     Dangling(RegistryEntry),
     Failed,
 }
@@ -38,7 +41,7 @@ pub(super) struct Search {
     /// The region that creates the account if it is absent.
     claimant: Option<RegionId>,
     includes_contents: bool,
-    /// The registry's entry, while no forwarding record has led beyond its region.
+    /// The registry's entry, unless it is a grant that a forwarding record has shown to be used.
     entry: Option<RegistryEntry>,
     /// The parcel whose receiver is being asked.
     parcel: Option<AccountLocation>,
@@ -61,10 +64,6 @@ impl Search {
     }
 
     pub fn ask_registry(&mut self) -> Step {
-        self.registry_read_count += 1;
-        if self.registry_read_count > MAX_REGISTRY_READ_COUNT {
-            return Step::Finish(SearchResult::Failed);
-        }
         self.claimant.map_or(Step::Find, |region| {
             Step::Claim(Claim {
                 account: self.account,
@@ -108,13 +107,18 @@ impl Search {
 
     pub fn handle_answer(&mut self, shard: ShardId, answer: ShardAnswer) -> Step {
         let entry = match answer {
+            ShardAnswer::Absent if self.claimant.is_some() => return self.ask_registry(),
             ShardAnswer::Absent => return Step::Finish(SearchResult::Absent),
             ShardAnswer::Full => return Step::Finish(SearchResult::Failed),
-            ShardAnswer::Granted(id) => {
-                return Step::Finish(SearchResult::Granted(Grant { shard, id }));
+            ShardAnswer::Granted(id, version) => {
+                return Step::Finish(SearchResult::Granted(Grant { shard, id }, version));
             }
             ShardAnswer::Entry(entry) => entry,
         };
+        self.registry_read_count += 1;
+        if self.registry_read_count > MAX_REGISTRY_READ_COUNT {
+            return Step::Finish(SearchResult::Failed);
+        }
         let is_unchanged = self.entry.replace(entry) == Some(entry);
         match entry.grant {
             Some(_) if is_unchanged => Step::Finish(SearchResult::Absent),
@@ -146,12 +150,17 @@ impl Search {
             (AccountTrace::Departed { pointer, parcel }, _) => {
                 let (parcel, contents) = parcel.unzip();
                 self.parcel = contents.map(|account| locate(Some(pointer.region), account));
-                (self.entry, self.last_region) = (None, Some(pointer.region));
+                self.entry.take_if(|entry| entry.grant.is_some());
+                self.last_region = Some(pointer.region);
                 let request = TraceRequest {
                     parcel,
                     ..self.build_trace(pointer.version)
                 };
                 Step::Trace(pointer.region, request)
+            }
+            (AccountTrace::Closed(closure), _) => {
+                (self.entry, self.last_region) = (None, None);
+                Step::Report(closure)
             }
             (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.ask_registry(),
         }

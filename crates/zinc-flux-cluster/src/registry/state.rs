@@ -2,7 +2,7 @@
 //!
 //! Invariant: an ID has at most one grant that a region may still use, and none once its account
 //! exists. A grant is replaced only by a claim that names it as revoked, and a pointer only by one
-//! with a greater version.
+//! with a greater version. A closure removes its entry, and later grants start above its version.
 
 use std::collections::BTreeMap;
 
@@ -25,12 +25,15 @@ pub(super) struct ShardState {
     /// Whether the latest scan found IDs that several regions may hold.
     pub has_suspects: bool,
     entries: BTreeMap<AccountId, RegistryEntry>,
+    /// The greatest version of any closure. A reset keeps it.
+    closure_version: u64,
 }
 
 /// One entry of a shard's log.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ShardCommand {
-    /// With an account and its entry, it has an effect only if that entry is current.
+    /// With an account and its dangling entry, it has an effect only if that entry is current. If a
+    /// closure explains the entry, it removes only that.
     Reset(Option<(AccountId, RegistryEntry)>),
     Claim(Vec<Claim>),
     Report(Vec<(AccountId, AccountPointer)>),
@@ -69,23 +72,27 @@ impl ShardState {
     /// shard is complete.
     pub fn apply_command(&mut self, id: LogId, command: ShardCommand) -> Option<Vec<ShardAnswer>> {
         match command {
-            ShardCommand::Reset(condition) => {
-                if condition.is_none_or(|(account, entry)| {
-                    self.is_complete && self.entries.get(&account) == Some(&entry)
-                }) {
-                    *self = Self::new(self.shard_count);
-                    self.reset_id = Some(id);
-                }
+            ShardCommand::Reset(Some((account, entry)))
+                if !self.is_complete || self.entries.get(&account) != Some(&entry) => {}
+            // A rebuild has read a forwarding record that outlived its account.
+            ShardCommand::Reset(Some((account, entry)))
+                if entry.pointer.version < self.closure_version =>
+            {
+                self.entries.remove(&account);
+            }
+            ShardCommand::Reset(_) => {
+                self.entries.clear();
+                (self.reset_id, self.is_complete, self.has_suspects) = (Some(id), false, false);
             }
             ShardCommand::Claim(claims) => {
                 let answers = claims.into_iter();
                 return (self.is_complete)
                     .then(|| answers.map(|claim| self.apply_claim(id, claim)).collect());
             }
-            ShardCommand::Report(pointers) => self.merge_pointers(pointers),
+            ShardCommand::Report(pointers) => return self.apply_report(&pointers),
             ShardCommand::Merge { reset_id, pointers } => {
                 if self.reset_id == Some(reset_id) {
-                    self.merge_pointers(pointers);
+                    self.merge_pointers(&pointers);
                 }
             }
             ShardCommand::FinishScan {
@@ -110,22 +117,38 @@ impl ShardState {
         }
         let pointer = AccountPointer {
             region: claim.region,
-            version: 0,
+            version: self.closure_version,
         };
         let grant = Some(id);
         (self.entries).insert(claim.account, RegistryEntry { pointer, grant });
-        ShardAnswer::Granted(id)
+        ShardAnswer::Granted(id, pointer.version)
     }
 
-    fn merge_pointers(&mut self, pointers: Vec<(AccountId, AccountPointer)>) {
-        for (account, pointer) in pointers {
-            let reported_entry = RegistryEntry {
-                pointer,
-                grant: None,
-            };
-            let entry = self.entries.entry(account).or_insert(reported_entry);
-            if pointer.version > entry.pointer.version {
-                *entry = reported_entry;
+    /// A closure waits for the end of a rebuild, which could otherwise insert the account again.
+    fn apply_report(
+        &mut self,
+        pointers: &[(AccountId, AccountPointer)],
+    ) -> Option<Vec<ShardAnswer>> {
+        self.merge_pointers(pointers);
+        let closures = pointers.iter().filter(|(_, pointer)| pointer.is_closure());
+        (closures.map(|&(account, _)| self.is_complete.then(|| self.find_account(account))))
+            .collect()
+    }
+
+    fn merge_pointers(&mut self, pointers: &[(AccountId, AccountPointer)]) {
+        for &(account, pointer) in pointers {
+            // A complete shard lacks only the entries of closed accounts.
+            let is_later = (self.entries.get(&account)).map_or(!self.is_complete, |entry| {
+                pointer.version > entry.pointer.version
+            });
+            if pointer.is_closure() {
+                self.closure_version = self.closure_version.max(pointer.version);
+                if is_later && self.is_complete {
+                    self.entries.remove(&account);
+                }
+            } else if is_later {
+                let grant = None;
+                (self.entries).insert(account, RegistryEntry { pointer, grant });
             }
         }
     }

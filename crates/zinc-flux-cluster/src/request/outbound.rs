@@ -44,7 +44,7 @@ pub(crate) enum Requester {
     Driver,
     Control,
     AccountLocator,
-    AccountGate(RegionId),
+    RegionLeader(RegionId),
     DepartureReporter,
     Shard(ShardId),
     Reconciler,

@@ -25,7 +25,7 @@ const LAST_REGION: RegionId = RegionId(8);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Starts nine nodes, of which node `i` leads region `i` of a row.
-fn start_cluster_from(edit_snapshots: impl FnOnce(&mut Vec<Bytes>)) -> TestCluster {
+pub fn start_cluster_from(edit_snapshots: impl FnOnce(&mut Vec<Bytes>)) -> TestCluster {
     let mut cluster =
         TestCluster::new(9, |config| config.tuning.location_report_interval_ms = 2000);
     let mut plan = build_plan(9, 9, 1.0);
@@ -37,22 +37,22 @@ fn start_cluster_from(edit_snapshots: impl FnOnce(&mut Vec<Bytes>)) -> TestClust
     cluster
 }
 
-fn start_cluster() -> TestCluster {
+pub fn start_cluster() -> TestCluster {
     start_cluster_from(|_| ())
 }
 
 /// Iterates over the IDs that `shard` holds in a world of two shards.
-fn list_shard_accounts(shard: u32) -> impl Iterator<Item = AccountId> {
+pub fn list_shard_accounts(shard: u32) -> impl Iterator<Item = AccountId> {
     (100..)
         .map(AccountId)
         .filter(move |&account| ShardId::for_account(account, 2) == ShardId(shard))
 }
 
-fn find_shard_account(shard: u32) -> AccountId {
+pub fn find_shard_account(shard: u32) -> AccountId {
     list_shard_accounts(shard).next().unwrap()
 }
 
-fn pay_account(account: AccountId) -> Operation {
+pub fn pay_account(account: AccountId) -> Operation {
     Operation::Source {
         to: Location::Account(account),
         quantity: ORE,
@@ -61,7 +61,7 @@ fn pay_account(account: AccountId) -> Operation {
     }
 }
 
-fn to_refusal(reply: CommandReply) -> Option<Refusal> {
+pub fn to_refusal(reply: CommandReply) -> Option<Refusal> {
     match reply.outcome {
         CommandOutcome::Applied { .. } => None,
         CommandOutcome::Refused { refusal, .. } => Some(refusal),
@@ -69,18 +69,18 @@ fn to_refusal(reply: CommandReply) -> Option<Refusal> {
 }
 
 /// The refusal of a command, or `None` if it was applied.
-type Outcome = Result<Option<Refusal>, CommandError>;
+pub type Outcome = Result<Option<Refusal>, CommandError>;
 
-fn expect_moved(account: AccountId, to_region: RegionId) -> Outcome {
+pub fn expect_moved(account: AccountId, to_region: RegionId) -> Outcome {
     Ok(Some(Refusal::AccountMoved { account, to_region }))
 }
 
-fn expect_unresolved(account: AccountId) -> Outcome {
+pub fn expect_unresolved(account: AccountId) -> Outcome {
     Err(CommandError::AccountUnresolved { account })
 }
 
 impl TestCluster {
-    fn execute_batch(&mut self, region: RegionId, operations: Vec<Operation>) -> Vec<Outcome> {
+    pub fn execute_batch(&mut self, region: RegionId, operations: Vec<Operation>) -> Vec<Outcome> {
         let commands = (0..)
             .zip(operations)
             .map(|(index, operation)| self.build_command(index, operation));
@@ -93,12 +93,12 @@ impl TestCluster {
             .collect()
     }
 
-    fn pay_account(&mut self, region: RegionId, account: AccountId) -> Outcome {
+    pub fn pay_account(&mut self, region: RegionId, account: AccountId) -> Outcome {
         self.execute_batch(region, vec![pay_account(account)])
             .remove(0)
     }
 
-    fn carry_account(&mut self, account: AccountId, from: u32, to: u32) {
+    pub fn carry_account(&mut self, account: AccountId, from: u32, to: u32) {
         let carry = Operation::Carry {
             account,
             to_region: RegionId(to),
@@ -113,7 +113,7 @@ impl TestCluster {
     }
 
     /// Returns the account's region, or the destination of its parcel, and its balance.
-    fn locate_account(
+    pub fn locate_account(
         &mut self,
         account: AccountId,
         region_hint: Option<RegionId>,
@@ -130,7 +130,7 @@ impl TestCluster {
         Some((region.0, location.account.get_balance(ORE)))
     }
 
-    fn execute_in_tick(&mut self, region: RegionId, command: &Command) -> Outcome {
+    pub fn execute_in_tick(&mut self, region: RegionId, command: &Command) -> Outcome {
         let (leader, now) = (self.wait_for_leader(region), self.get_now());
         let core = self.get_core(leader);
         let mut tick = core.begin_tick(now, region).unwrap();
@@ -140,13 +140,13 @@ impl TestCluster {
         result.map(to_refusal)
     }
 
-    fn count_departures(&mut self, region: u32) -> usize {
+    pub fn count_departures(&mut self, region: u32) -> usize {
         let leader = self.wait_for_leader(RegionId(region));
         let state = self.get_core(leader).get_region_state(RegionId(region));
         state.unwrap().count_departed_accounts()
     }
 
-    fn set_partition(&mut self, nodes: impl IntoIterator<Item = usize>, partition_index: u32) {
+    pub fn set_partition(&mut self, nodes: impl IntoIterator<Item = usize>, partition_index: u32) {
         nodes
             .into_iter()
             .for_each(|node| self.nodes[node].partition_index = partition_index);
@@ -163,7 +163,12 @@ impl TestCluster {
 
     /// Cuts `survivor` off from its two partners while `write` runs, then destroys their disks and
     /// restarts `groups` from it.
-    fn lose_commits(&mut self, survivor: usize, groups: &[GroupId], write: impl FnOnce(&mut Self)) {
+    pub fn lose_commits(
+        &mut self,
+        survivor: usize,
+        groups: &[GroupId],
+        write: impl FnOnce(&mut Self),
+    ) {
         self.set_partition([survivor], 1);
         self.run_for(SECOND);
         write(self);
@@ -183,7 +188,7 @@ impl TestCluster {
     }
 }
 
-fn list_groups(regions: [u32; 3], shard: u32) -> Vec<GroupId> {
+pub fn list_groups(regions: [u32; 3], shard: u32) -> Vec<GroupId> {
     let shard = ShardId(shard).find_group();
     regions.map(GroupId).into_iter().chain(shard).collect()
 }
@@ -613,4 +618,66 @@ fn shards_heal_and_leave_a_drained_node() {
     for account in accounts {
         assert_eq!(cluster.locate_account(account, None), Some((0, 1)));
     }
+}
+
+#[test]
+fn closing_one_copy_of_a_duplicate_id_keeps_the_other_registered() {
+    let mut cluster = start_cluster_from(|snapshots| {
+        import_accounts(&mut snapshots[0], [PLAYER]);
+        import_accounts(&mut snapshots[1], [PLAYER]);
+    });
+    cluster.wait_until(10, |cluster| !cluster.list_duplicates().is_empty());
+    let close = Operation::CloseAccount { account: PLAYER };
+    assert_eq!(cluster.execute_batch(REGION_0, vec![close]), [Ok(None)]);
+    cluster.wait_until(10, |cluster| cluster.count_departures(0) == 0);
+    assert_eq!(
+        cluster.pay_account(LAST_REGION, PLAYER),
+        expect_moved(PLAYER, REGION_1)
+    );
+}
+
+#[test]
+fn a_closed_id_leaves_no_record_and_can_be_created_anywhere_at_once() {
+    let mut cluster = start_cluster();
+    let close = Operation::CloseAccount { account: PLAYER };
+    let absent = Ok(Some(Refusal::AccountNotFound { account: PLAYER }));
+    // Each region keeps a forwarding record or a closure from an earlier round.
+    for (round, (from, to)) in [(0, 8), (8, 4), (0, 1), (4, 0), (8, 1), (2, 3)]
+        .into_iter()
+        .enumerate()
+    {
+        assert_eq!(cluster.pay_account(RegionId(from), PLAYER), Ok(None));
+        assert_eq!(
+            cluster.pay_account(RegionId(6), PLAYER),
+            expect_moved(PLAYER, RegionId(from))
+        );
+        cluster.carry_account(PLAYER, from, to);
+        let refusal = Refusal::AccountNotEmpty {
+            account: PLAYER,
+            balance_count: 1,
+            offer_count: 0,
+        };
+        let sink = Operation::Sink {
+            from: Location::Account(PLAYER),
+            quantity: ORE,
+            amount: 1,
+            reason: "fee".to_owned(),
+        };
+        let outcomes =
+            cluster.execute_batch(RegionId(to), vec![close.clone(), sink, close.clone()]);
+        assert_eq!(outcomes, [Ok(Some(refusal)), Ok(None), Ok(None)]);
+        if round % 2 == 1 {
+            assert_eq!(cluster.locate_account(PLAYER, None), None);
+            assert_eq!(
+                cluster.execute_batch(RegionId(to), vec![close.clone()]),
+                std::slice::from_ref(&absent)
+            );
+        }
+        cluster.run_for(Duration::from_millis(20));
+    }
+    cluster.wait_until(20, |cluster| {
+        let status = cluster.get_status(0);
+        (0..9).all(|region| cluster.count_departures(region) == 0)
+            && (status.shards.iter()).all(|shard| shard.status.as_ref().unwrap().entry_count == 0)
+    });
 }

@@ -23,3 +23,4 @@ mod restarts;
 mod slow_nodes;
 mod status;
 mod timers;
+mod trades;

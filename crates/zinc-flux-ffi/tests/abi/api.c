@@ -304,6 +304,68 @@ static void test_audit(const ZfNode* node) {
   CHECK(ore.cells.low == 1028 && ore.accounts.low == 9 && ore.escrow.low == 0);
 }
 
+static void apply_operations(const ZfNode* node, ZfTick* tick, const ZfOperation* operations,
+                             size_t operation_count) {
+  ZfCommand command = {
+      .caller = "test", .operations = operations, .operation_count = operation_count};
+  ZfReply* reply = NULL;
+  CHECK_OK(zf_node_generate_command_key(node, &command.key));
+  CHECK_OK(zf_tick_execute_commands(tick, &command, 1, &reply));
+  CHECK_OK(zf_reply_check_applied(reply, 0));
+  zf_reply_free(reply);
+}
+
+static void check_offer(const ZfTick* tick, uint64_t account) {
+  ZfReply* reply = NULL;
+  ZfOffer offer;
+  ZfOfferEntry entry;
+  uint64_t price = 0;
+  CHECK_OK(zf_tick_read_account(tick, account, &reply));
+  CHECK_OK(zf_reply_get_offer(reply, 0, &offer));
+  CHECK(offer.id == 9 && offer.from_account == kAccount && offer.give_entry_count == 1);
+  CHECK_OK(zf_reply_get_offer_amounts(reply, 0, true, &price, 1));
+  CHECK_OK(zf_reply_get_offer_entry(reply, 0, 0, &entry));
+  CHECK(price == 4 && entry.key_length == 4 && entry.view.value_length == 5);
+  CHECK_FAILURE(zf_reply_get_offer(reply, 1, &offer), NOT_FOUND, "offer_index 1");
+  zf_reply_free(reply);
+}
+
+static void test_trade(const ZfNode* node) {
+  const ZfLocation seller = {ZF_LOCATION_ACCOUNT, kAccount};
+  const ZfLocation buyer = {ZF_LOCATION_ACCOUNT, 7};
+  ZfReply* reply = NULL;
+  CHECK_OK(zf_node_claim_accounts(node, 1, &buyer.id, 1, &reply));
+  CHECK_OK(zf_reply_wait(reply, kTimeoutMs));
+  zf_reply_free(reply);
+
+  const ZfAssets ore = {.amounts = (uint64_t[]){4}, .amount_count = 1};
+  const ZfAssets item = {.entries = &(ZfEntrySelector){.key = "item"}, .entry_count = 1};
+  const ZfTrade gift = {.give = ore};
+  const ZfTrade sale = {.offer = 9, .give = item, .take = ore, .timeout_s = 600};
+  ZfOperation operations[] = {
+      {.kind = ZF_OPERATION_PUT, .location = buyer, .key = "name"},
+      {.kind = ZF_OPERATION_TRANSFER, .location = seller, .destination = buyer},
+      {.kind = ZF_OPERATION_OFFER, .location = seller, .destination = buyer},
+      {.kind = ZF_OPERATION_CANCEL_OFFER, .location = seller},
+      {.kind = ZF_OPERATION_OFFER, .location = seller, .destination = buyer},
+      {.kind = ZF_OPERATION_ACCEPT_OFFER, .location = buyer, .destination = seller},
+      {.kind = ZF_OPERATION_CLOSE_ACCOUNT, .location = buyer}};
+  for (size_t index = 1; index < 6; ++index) {
+    operations[index].value = (const uint8_t*)(index == 1 ? &gift : &sale);
+    operations[index].value_length = sizeof(ZfTrade);
+  }
+  ZfTick* tick = begin_tick(node, 1);
+  apply_operations(node, tick, operations, 5);
+  check_offer(tick, buyer.id);
+  apply_operations(node, tick, &operations[5], 2);
+  uint64_t balance = 0;
+  CHECK_OK(zf_tick_get_balances(tick, kAccount, &balance, 1));
+  CHECK(balance == 9);
+  CHECK_FAILURE(zf_tick_read_account(tick, buyer.id, &reply), NOT_FOUND, "account 7");
+  CHECK_OK(zf_tick_commit(tick, NULL));
+  CHECK(wait_for_event(node, ZF_EVENT_KIND_ACCOUNT_NOTIFIED).account == buyer.id);
+}
+
 static void test_quantizer(void) {
   ZfQuantizer* quantizer = NULL;
   CHECK_FAILURE(zf_quantizer_create(1, 0, &quantizer), INVALID_ARGUMENT, "unit_scale 0");
@@ -332,6 +394,7 @@ int main(int argument_count, char** arguments) {
   wait_for_regions(node);
   test_account_reads(node);
   test_audit(node);
+  test_trade(node);
   test_quantizer();
 
   ZfBatch* batch = NULL;

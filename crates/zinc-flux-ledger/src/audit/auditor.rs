@@ -42,6 +42,9 @@ pub struct CutAuditor {
     reason_totals: BTreeMap<(QuantityId, String), ReasonTotal>,
     violations: Vec<Violation>,
     violation_count: u64,
+    /// By quantity, the units of deliveries that were sent and not received, and those unacknowledged.
+    delivery_totals: Vec<(u128, u128)>,
+    settled_epoch: u64,
 }
 
 impl CutAuditor {
@@ -56,6 +59,8 @@ impl CutAuditor {
             reason_totals: BTreeMap::new(),
             violations: Vec::new(),
             violation_count: 0,
+            delivery_totals: Vec::new(),
+            settled_epoch: epoch,
         }
     }
 
@@ -69,6 +74,9 @@ impl CutAuditor {
         let quantity_count = self.quantities.len().max(report.count_quantities());
         self.quantities
             .resize(quantity_count, QuantityBalance::default());
+        self.delivery_totals.resize(quantity_count, (0, 0));
+        self.settled_epoch =
+            (self.settled_epoch).min(report.deliveries.min_pending_epoch.unwrap_or(u64::MAX));
         self.check_region(&report);
         if let Some(previous) = previous
             && let Some(counter) = find_regressed_counter(previous, &report)
@@ -91,12 +99,18 @@ impl CutAuditor {
         }
     }
 
+    /// Once every region has reported, returns the epoch below which all deliveries are complete.
+    pub fn find_settled_epoch(&self) -> Option<u64> {
+        (!self.has_reported.contains(&false)).then_some(self.settled_epoch)
+    }
+
     /// Runs the checks that need every report. Regions that were not added count as missing.
     pub fn finish(mut self) -> AuditResult {
         self.check_unpaired_links();
         let regions = (0..self.has_reported.len() as u32).map(RegionId);
         let missing_regions: Vec<_> = regions.filter(|&region| !self.has_report(region)).collect();
         if missing_regions.is_empty() {
+            self.check_deliveries();
             self.check_world_totals();
         }
         let verdict = match (self.violation_count, missing_regions.len()) {
@@ -127,7 +141,7 @@ impl CutAuditor {
         }
     }
 
-    /// Checks `cells + accounts + sinks + sent = initial + sources + applied`.
+    /// Checks `cells + accounts + held + sinks + sent = initial + sources + applied`.
     fn check_region(&mut self, report: &CutReport) {
         let (sources, sinks) = report.sum_reason_totals(self.quantities.len());
         for index in 0..self.quantities.len() {
@@ -140,6 +154,18 @@ impl CutAuditor {
             add_total(&mut world.sink_total, sinks[index]);
             add_total(&mut world.cell_total, cells);
             add_total(&mut world.account_total, accounts);
+            let held = get_total(&report.held_totals, index);
+            add_total(&mut world.escrow_total, held);
+            let deliveries = &report.deliveries;
+            let [dispatched, received, pending] = [
+                &deliveries.sent_totals,
+                &deliveries.received_totals,
+                &deliveries.pending_totals,
+            ]
+            .map(|totals| get_total(totals, index));
+            let (transit_total, pending_total) = &mut self.delivery_totals[index];
+            add_total(transit_total, dispatched.wrapping_sub(received));
+            add_total(pending_total, pending);
 
             let sent = report
                 .outbound
@@ -150,8 +176,8 @@ impl CutAuditor {
                 .iter()
                 .map(|link| get_total(&link.totals, index));
             let drift = subtract_sums(
-                sent.chain([cells, accounts, sinks[index]]),
-                applied.chain([initial, sources[index]]),
+                sent.chain([cells, accounts, held, dispatched, sinks[index]]),
+                applied.chain([initial, received, sources[index]]),
             );
             if drift != 0 {
                 let (region, quantity) = (report.region, QuantityId(index as u16));
@@ -253,6 +279,24 @@ impl CutAuditor {
                     quantity,
                     escrow,
                     bound,
+                });
+            }
+        }
+    }
+
+    /// Checks that the units in transit are between zero and the unacknowledged ones.
+    fn check_deliveries(&mut self) {
+        for (index, (transit_total, pending_total)) in std::mem::take(&mut self.delivery_totals)
+            .into_iter()
+            .enumerate()
+        {
+            let escrow = (transit_total.cast_signed().max(0).cast_unsigned()).min(pending_total);
+            add_total(&mut self.quantities[index].escrow_total, escrow);
+            if escrow != transit_total {
+                let surplus = subtract_sums([escrow], [transit_total]);
+                self.record_violation(Violation::DeliveryMismatch {
+                    quantity: QuantityId(index as u16),
+                    surplus,
                 });
             }
         }

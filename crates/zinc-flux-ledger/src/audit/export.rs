@@ -25,6 +25,12 @@ pub struct ExportLine<Cell = String> {
     pub cells: BTreeMap<String, Vec<Cell>>,
     /// The balances of each resident account, by account key.
     pub accounts: BTreeMap<String, NamedAmounts>,
+    /// The units in the offers of resident accounts, and in messages that await their account.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub held: NamedAmounts,
+    /// The units that crossed no link, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deliveries: Option<DeliveryExport>,
     /// The region's totals when the world was created.
     pub initial: NamedAmounts,
     /// Cumulative units created.
@@ -35,6 +41,17 @@ pub struct ExportLine<Cell = String> {
     pub outbound: Vec<OutboundExport>,
     /// The receiving end of each link.
     pub inbound: Vec<InboundExport>,
+}
+
+/// A region's deliveries to and from all others, in an [`ExportLine`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryExport {
+    /// Cumulative units sent.
+    pub sent: NamedAmounts,
+    /// Cumulative units received.
+    pub received: NamedAmounts,
+    /// The share of `sent` that no receiver has acknowledged.
+    pub pending: NamedAmounts,
 }
 
 /// The sending end of a link in an [`ExportLine`].
@@ -158,12 +175,19 @@ impl<Cell> ExportLine<Cell> {
             totals: name_amounts(quantity_names, &link.totals),
             parcel_totals: name_amounts(quantity_names, &link.parcel_totals),
         });
+        let deliveries = DeliveryExport {
+            sent: name_amounts(quantity_names, &report.deliveries.sent_totals),
+            received: name_amounts(quantity_names, &report.deliveries.received_totals),
+            pending: name_amounts(quantity_names, &report.deliveries.pending_totals),
+        };
         Self {
             region: report.region.0,
             epoch,
             tick: report.tick,
             cells: quantity_names.iter().cloned().zip(columns).collect(),
             accounts: accounts.collect(),
+            held: name_amounts(quantity_names, &report.held_totals),
+            deliveries: (deliveries != DeliveryExport::default()).then_some(deliveries),
             initial: name_amounts(quantity_names, &report.initial_totals),
             sources: name_amounts(quantity_names, &sources),
             sinks: name_amounts(quantity_names, &sinks),

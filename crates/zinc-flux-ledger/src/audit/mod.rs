@@ -12,8 +12,8 @@ mod result;
 mod tests;
 
 pub use auditor::{CutAuditor, audit_cut};
-pub use export::{ExportLine, InboundExport, OutboundExport, build_export_line};
-pub use report::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
+pub use export::{DeliveryExport, ExportLine, InboundExport, OutboundExport, build_export_line};
+pub use report::{CutContents, CutReport, DeliveryCut, InboundCut, OutboundCut, ReasonTotal};
 pub use result::{
     AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
 };

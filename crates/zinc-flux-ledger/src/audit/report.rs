@@ -21,6 +21,10 @@ pub struct CutReport {
     pub cell_totals: Vec<u128>,
     /// The sums of the resident accounts, recomputed at the marker. Parcels are excluded.
     pub account_totals: Vec<u128>,
+    /// The units in the offers of resident accounts, and in held messages.
+    pub held_totals: Vec<u128>,
+    /// The deliveries to and from all other regions.
+    pub deliveries: DeliveryCut,
     /// The sums of cells and accounts when the world was created.
     pub initial_totals: Vec<u128>,
     /// Cumulative sources and sinks.
@@ -29,6 +33,19 @@ pub struct CutReport {
     pub outbound: Vec<OutboundCut>,
     /// The receiving end of each link.
     pub inbound: Vec<InboundCut>,
+}
+
+/// A region's deliveries at a cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryCut {
+    /// Cumulative units sent.
+    pub sent_totals: Vec<u128>,
+    /// Cumulative units received.
+    pub received_totals: Vec<u128>,
+    /// The share of `sent_totals` that no receiver has acknowledged.
+    pub pending_totals: Vec<u128>,
+    /// The earliest epoch in which an unacknowledged delivery was created.
+    pub min_pending_epoch: Option<u64>,
 }
 
 /// The cumulative sources and sinks of one quantity with one reason.
@@ -104,6 +121,9 @@ impl CutReport {
         let region_lengths = [
             &self.cell_totals,
             &self.account_totals,
+            &self.held_totals,
+            &self.deliveries.sent_totals,
+            &self.deliveries.received_totals,
             &self.initial_totals,
         ]
         .map(Vec::len);

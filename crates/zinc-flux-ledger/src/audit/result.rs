@@ -69,7 +69,7 @@ pub struct QuantityBalance {
     pub cell_total: u128,
     /// The units in resident accounts.
     pub account_total: u128,
-    /// The units in escrow, parcels included. A link with negative escrow holds nothing.
+    /// The units in escrow, with parcels, deliveries and held units. A link with negative escrow holds nothing.
     pub escrow_total: u128,
     /// `cells + accounts + escrow - (initial + sources - sinks)`, or `None` if a region is missing.
     pub drift: Option<i128>,
@@ -126,4 +126,8 @@ pub enum Violation {
         counter: String,
         previous_epoch: u64,
     },
+    #[error(
+        "quantity {quantity}: deliveries are {surplus} units above what was sent; `zinc-flux link reconcile-deliveries` logs that"
+    )]
+    DeliveryMismatch { quantity: QuantityId, surplus: i128 },
 }

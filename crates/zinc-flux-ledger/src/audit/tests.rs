@@ -13,6 +13,8 @@ fn build_balanced_cut() -> [CutReport; 2] {
         tick: 10,
         cell_totals: vec![66],
         account_totals: vec![3],
+        held_totals: Vec::new(),
+        deliveries: Default::default(),
         initial_totals: vec![100],
         reason_totals: vec![ReasonTotal {
             quantity: ORE,
@@ -34,6 +36,8 @@ fn build_balanced_cut() -> [CutReport; 2] {
         region: RECEIVER,
         cell_totals: vec![124],
         account_totals: Vec::new(),
+        held_totals: Vec::new(),
+        deliveries: Default::default(),
         outbound: Vec::new(),
         inbound: vec![InboundCut {
             from: SENDER,

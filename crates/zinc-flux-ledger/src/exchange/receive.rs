@@ -147,7 +147,7 @@ fn read_payload(
             parcels.len() + 1,
         )?;
         previous_sequence = parcel.sequence;
-        if let Some((quantity, _)) = parcel.account.balances.last_key_value() {
+        for (quantity, _) in parcel.account.list_units() {
             quantity_count = quantity_count.max(usize::from(quantity.0) + 1);
         }
         if parcel.sequence > held_sequence {

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use super::RegionLeader;
 use crate::limits::MAX_CLAIM_COUNT;
 use crate::record::Event;
-use crate::state::Claims;
+
 use crate::{
     AccountId, AccountPointer, ClaimStatus, Command, CommandError, Location, Operation, Refusal,
-    RegionId,
+    RegionId, RegionState,
 };
 
 /// An account that a command names, and that the region neither holds nor has claimed.
@@ -22,17 +22,8 @@ use crate::{
 pub struct MissingAccount {
     /// Whether a command would create the account.
     pub needs_claim: bool,
-    /// The region's forwarding record, which proves that the account exists.
+    /// The region's forwarding record. It is obsolete if the registry grants the ID or lacks it.
     pub departure: Option<AccountPointer>,
-}
-
-#[derive(Default)]
-pub(super) struct AccountClaims {
-    pub claims: Claims,
-    /// By missing account, its region, or `None` if it does not exist.
-    locations: BTreeMap<AccountId, Option<RegionId>>,
-    /// The accounts for which the host's ticks await the registry.
-    tick_misses: BTreeMap<AccountId, MissingAccount>,
 }
 
 impl Operation {
@@ -46,7 +37,26 @@ impl Operation {
             Self::Move { from, to, .. } => (select_account(from), select_account(to)),
             Self::Source { to, .. } => (None, select_account(to)),
             Self::Sink { from, .. } => (select_account(from), None),
-            Self::Carry { account, .. } | Self::RequireAccount { account } => (Some(account), None),
+            Self::Transfer {
+                account,
+                to_account,
+                ..
+            }
+            | Self::Offer {
+                account,
+                to_account,
+                ..
+            } => {
+                return Some((account, false))
+                    .into_iter()
+                    .chain(Some((to_account, false)));
+            }
+            Self::Notice(_) => (None, None),
+            Self::Carry { account, .. }
+            | Self::RequireAccount { account }
+            | Self::CloseAccount { account }
+            | Self::AcceptOffer { account, .. }
+            | Self::CancelOffer { account, .. } => (Some(account), None),
             Self::Get { account, .. } | Self::Delete { account, .. } => (account, None),
             Self::Put { account, .. } => (None, account),
         };
@@ -66,13 +76,38 @@ impl Command {
     }
 }
 
+impl RegionState {
+    /// Returns whether the region holds every account that `command` names.
+    pub fn holds_accounts(&self, command: &Command) -> bool {
+        (command.operations.iter().flat_map(Operation::list_accounts))
+            .all(|(account, _)| self.accounts.contains_key(&account))
+    }
+
+    /// Returns whether `command` accepts an offer that has not reached its resident account.
+    pub fn lacks_offer(&self, command: &Command) -> bool {
+        command.operations.iter().any(|operation| match *operation {
+            Operation::AcceptOffer {
+                account,
+                from_account,
+                offer,
+            } => (self.accounts.get(&account)).is_some_and(|contents| {
+                !contents
+                    .offers
+                    .get_received()
+                    .contains_key(&(from_account, offer))
+            }),
+            _ => false,
+        })
+    }
+}
+
 impl RegionLeader {
     /// Returns whether the region holds `account`, uncommitted changes included.
-    fn holds_account(&self, account: AccountId) -> bool {
+    pub fn holds_account(&self, account: AccountId) -> bool {
         self.logged.accounts.contains_key(&account)
     }
 
-    /// Returns `None` if the region holds `account`, has claimed it or retains its parcel. A command
+    /// Returns `None` if the region holds `account`, has claimed it or has its parcel on a link. A command
     /// then needs nothing from the registry.
     pub fn find_missing_account(
         &self,
@@ -84,13 +119,41 @@ impl RegionLeader {
         }
         let departure = self.logged.departures.get(&account);
         let is_known = match departure {
-            Some(pointer) => self.logged.find_parcel(account, pointer.region).is_some(),
-            None => self.account_claims.claims.contains_key(&account),
+            // A delivery is retained long after its arrival.
+            Some(pointer) => {
+                self.logged.find_link(pointer.region).is_some()
+                    && self.logged.find_parcel(account, pointer.region).is_some()
+            }
+            None => self.registry_facts.claims.contains_key(&account),
         };
         (!is_known).then_some(MissingAccount {
-            needs_claim: is_created && departure.is_none(),
+            needs_claim: is_created,
             departure: departure.copied(),
         })
+    }
+
+    /// Returns where the search for the addressee of a held message starts.
+    pub fn describe_recipient(&self, account: AccountId) -> MissingAccount {
+        // This region's own record also names the parcel, which may not have arrived.
+        let own_region = AccountPointer {
+            region: self.logged.id,
+            version: 0,
+        };
+        MissingAccount {
+            needs_claim: false,
+            departure: (self.logged.departures.contains_key(&account)).then_some(own_region),
+        }
+    }
+
+    /// Returns whether `command` is new, and accepts an offer that has not reached its account.
+    pub fn awaits_offer(&mut self, command: &Command) -> bool {
+        self.logged.lacks_offer(command) && self.logged.keys.find_reply(command.key, 0) == Ok(None)
+    }
+
+    /// Makes new accounts start above `version`, which the registry has stated with a grant.
+    pub fn raise_creation_version(&mut self, version: u64) {
+        let min_version = &mut self.registry_facts.min_creation_version;
+        *min_version = version.max(*min_version);
     }
 
     /// Adds the accounts that `command` lacks to `accounts`. Returns whether it lacks any. An invalid
@@ -101,9 +164,7 @@ impl RegionLeader {
         accounts: &mut BTreeMap<AccountId, MissingAccount>,
     ) -> bool {
         let named_accounts = command.operations.iter().flat_map(Operation::list_accounts);
-        if named_accounts
-            .clone()
-            .all(|(account, _)| self.holds_account(account))
+        if self.logged.holds_accounts(command)
             || command.validate().is_err()
             || self.logged.keys.find_reply(command.key, 0) != Ok(None)
         {
@@ -122,7 +183,7 @@ impl RegionLeader {
     /// A claim for the host is not revoked before the end of the next tick, which can thus use it.
     /// While more than [`MAX_CLAIM_COUNT`] claims are unused, any of them may be dropped.
     pub fn add_claim(&mut self, account: AccountId, is_for_host: bool) {
-        let claims = &mut self.account_claims.claims;
+        let claims = &mut self.registry_facts.claims;
         if claims.len() >= 2 * MAX_CLAIM_COUNT {
             claims.retain(|account, _| !self.logged.accounts.contains_key(account));
             while claims.len() > MAX_CLAIM_COUNT {
@@ -136,56 +197,55 @@ impl RegionLeader {
     pub fn get_claim_status(&self, account: AccountId) -> ClaimStatus {
         let held_region = self.holds_account(account).then_some(self.logged.id);
         let known_region = self
-            .account_claims
+            .registry_facts
             .locations
             .get(&account)
             .copied()
             .flatten();
-        let departure = self.logged.departures.get(&account);
         match held_region
             .or(known_region)
-            .or(departure.map(|pointer| pointer.region))
+            .or(self.logged.find_departure_region(account))
         {
             Some(region) => ClaimStatus::Exists { region },
-            None if self.account_claims.claims.contains_key(&account) => ClaimStatus::Claimed,
+            None if self.registry_facts.claims.contains_key(&account) => ClaimStatus::Claimed,
             None => ClaimStatus::Unresolved,
         }
     }
 
     /// Returns whether the claim of `account` is unused and awaits the host's next tick.
     pub fn is_claim_reserved(&self, account: AccountId) -> bool {
-        let last_tick = self.account_claims.claims.get(&account).copied().flatten();
+        let last_tick = self.registry_facts.claims.get(&account).copied().flatten();
         last_tick.is_some_and(|tick| self.logged.tick < tick) && !self.holds_account(account)
     }
 
     /// Removes the claim of `account`.
     pub fn revoke_claim(&mut self, account: AccountId) {
-        self.account_claims.claims.remove(&account);
+        self.registry_facts.claims.remove(&account);
     }
 
     /// Removes the claims that `is_selected` accepts.
     pub fn revoke_claims(&mut self, is_selected: impl Fn(AccountId) -> bool) {
-        (self.account_claims.claims).retain(|&account, _| !is_selected(account));
+        (self.registry_facts.claims).retain(|&account, _| !is_selected(account));
     }
 
     /// Makes commands that lack `account` name `region`, or with `None` report that it does not exist.
     pub fn set_account_location(&mut self, account: AccountId, region: Option<RegionId>) {
-        self.account_claims.locations.insert(account, region);
+        self.registry_facts.locations.insert(account, region);
     }
 
     /// Reverts [`set_account_location`](Self::set_account_location).
     pub fn clear_account_location(&mut self, account: AccountId) {
-        self.account_claims.locations.remove(&account);
+        self.registry_facts.locations.remove(&account);
     }
 
     /// Removes the accounts for which commands have failed with `AccountUnresolved` inside ticks.
     pub fn take_tick_misses(&mut self) -> BTreeMap<AccountId, MissingAccount> {
-        std::mem::take(&mut self.account_claims.tick_misses)
+        std::mem::take(&mut self.tick_misses)
     }
 
     /// Returns whether [`take_tick_misses`](Self::take_tick_misses) has any.
     pub fn has_tick_misses(&self) -> bool {
-        !self.account_claims.tick_misses.is_empty()
+        !self.tick_misses.is_empty()
     }
 
     pub(crate) fn record_tick_miss(&mut self, command: &Command) {
@@ -193,7 +253,7 @@ impl RegionLeader {
         if misses.len() < MAX_CLAIM_COUNT {
             self.collect_missing_accounts(command, &mut misses);
         }
-        self.account_claims.tick_misses = misses;
+        self.tick_misses = misses;
     }
 
     /// Completes a `refusal` of `command` that reflects only this region's accounts with what the
@@ -201,21 +261,28 @@ impl RegionLeader {
     pub(super) fn resolve_refusal(
         &self,
         command: &Command,
+        operation_index: u16,
         refusal: Refusal,
     ) -> Result<Refusal, CommandError> {
-        let (Refusal::AccountNotFound { account } | Refusal::AccountMoved { account, .. }) =
-            refusal
+        let (Refusal::AccountNotFound { account }
+        | Refusal::RecipientNotFound { account }
+        | Refusal::AccountMoved { account, .. }) = refusal
         else {
             return Ok(refusal);
         };
+        if command.operations[..operation_index.into()]
+            .contains(&Operation::CloseAccount { account })
+        {
+            return Ok(refusal);
+        }
         let Some(missing) = self.find_missing_account(account, command.creates_account(account))
         else {
             return Ok(refusal);
         };
-        match self.account_claims.locations.get(&account) {
+        match self.registry_facts.locations.get(&account) {
             Some(&Some(to_region)) => Ok(Refusal::AccountMoved { account, to_region }),
             Some(None) if !missing.needs_claim => Ok(refusal),
-            _ if missing.departure.is_some() => Ok(refusal),
+            _ if self.logged.find_departure_region(account).is_some() => Ok(refusal),
             _ => Err(CommandError::AccountUnresolved { account }),
         }
     }

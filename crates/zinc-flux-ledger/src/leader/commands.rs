@@ -15,13 +15,12 @@ use crate::{Command, CommandError, CommandOutcome, CommandReply};
 #[derive(Default)]
 pub(super) struct CommandBuffers {
     operations: Vec<u8>,
-    effects: Vec<u8>,
+    pub effects: Vec<u8>,
     feed_entry: Vec<u8>,
 }
 
 impl CommandBuffers {
-    /// Starts `command`, and returns the hash of its operations.
-    fn begin_command(&mut self, command: &Command) -> u64 {
+    pub fn clear(&mut self) {
         for buffer in [
             &mut self.operations,
             &mut self.effects,
@@ -30,6 +29,11 @@ impl CommandBuffers {
             buffer.clear();
             buffer.shrink_to(IDLE_RECORD_BYTES);
         }
+    }
+
+    /// Starts `command`, and returns the hash of its operations.
+    fn begin_command(&mut self, command: &Command) -> u64 {
+        self.clear();
         write_value(&command.operations, &mut self.operations);
         xxh3_64(&self.operations)
     }
@@ -66,6 +70,18 @@ impl RegionLeader {
         result
     }
 
+    pub(super) fn begin_execution(&mut self, unix_time_ms: u64) -> Execution<'_> {
+        let parts = LeaderParts {
+            fields: &mut self.fields,
+            undo_log: &mut self.undo_log,
+            effects: &mut self.command_buffers.effects,
+            registry_facts: &self.registry_facts,
+            unrouted_accounts: &mut self.unrouted_accounts,
+            unix_time_ms,
+        };
+        Execution::new(&mut self.logged, Some(parts))
+    }
+
     fn execute_and_log(
         &mut self,
         command: &Command,
@@ -100,38 +116,28 @@ impl RegionLeader {
         }
 
         let savepoint = self.create_savepoint();
-        let parts = LeaderParts {
-            fields: &mut self.fields,
-            undo_log: &mut self.undo_log,
-            effects: &mut self.command_buffers.effects,
-            claims: &self.account_claims.claims,
-        };
-        let mut execution = Execution::new(&mut self.logged, Some(parts));
+        // The command's notices follow it in the feed.
+        self.logged.command_count += 1;
+        let sequence = self.logged.command_count;
+        let mut execution = self.begin_execution(present_ms);
         let outcome = match execution.execute_operations(&command.operations) {
             Ok(outputs) => CommandOutcome::Applied { outputs },
             Err((operation_index, refusal)) => {
-                let refusal = self.resolve_refusal(command, refusal);
+                let refusal = self.resolve_refusal(command, operation_index, refusal);
                 self.roll_back_to(savepoint);
                 self.command_buffers.effects.clear();
                 CommandOutcome::Refused {
                     operation_index,
-                    refusal: refusal?,
+                    refusal: refusal.inspect_err(|_| self.logged.command_count -= 1)?,
                 }
             }
         };
         let tick = self.logged.tick;
         let undo = self.logged.keys.insert(key, fingerprint, tick, &outcome);
-        self.logged.command_count += 1;
         self.undo_log.push(Undo::Command(undo));
         let buffers = &mut self.command_buffers;
         // These are the fields of a `FeedEntry`.
-        let header = (
-            self.logged.command_count,
-            unix_time_ms,
-            tick,
-            key,
-            &command.caller,
-        );
+        let header = (sequence, unix_time_ms, tick, key, &command.caller);
         write_value(&header, &mut buffers.feed_entry);
         buffers.feed_entry.extend_from_slice(&buffers.operations);
         write_value(&outcome, &mut buffers.feed_entry);

@@ -178,7 +178,8 @@ impl RegionLeader {
             &mut self.fields,
         )?;
         for parcel in &received.parcels {
-            self.undo_log.push(self.logged.credit_parcel(link, parcel)?);
+            self.undo_log
+                .push(self.logged.credit_parcel(link, parcel.clone())?);
             self.write_event(&Event::Arrival {
                 link: LinkId(link as u16),
                 parcel: parcel.clone(),

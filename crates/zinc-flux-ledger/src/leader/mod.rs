@@ -11,8 +11,10 @@ mod commands;
 mod escrow;
 mod inbound;
 mod key_clock;
+mod messages;
 
-use accounts::AccountClaims;
+use std::collections::BTreeMap;
+
 pub use accounts::MissingAccount;
 use bytes::Bytes;
 use zinc_flux_prefetch::RecordArena;
@@ -23,10 +25,10 @@ use crate::fields::FieldStore;
 use crate::halo::{HaloEncoder, HaloView};
 use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, write_event};
-use crate::state::{Link, Undo};
+use crate::state::{Link, RegistryFacts, Undo};
 use crate::{
-    DeferrableRecord, LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState, TickRate,
-    WriteError,
+    AccountId, DeferrableRecord, LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState,
+    TickRate, WriteError,
 };
 
 /// The capacity that the open record retains between ticks.
@@ -95,7 +97,11 @@ pub struct RegionLeader {
     pub(crate) spare_output: Vec<u8>,
     sealed_records: RecordArena,
     pub(crate) undo_log: Vec<Undo>,
-    account_claims: AccountClaims,
+    registry_facts: RegistryFacts,
+    /// The accounts for which the host's ticks await the registry.
+    tick_misses: BTreeMap<AccountId, MissingAccount>,
+    /// The addressees of newly held messages.
+    unrouted_accounts: Vec<AccountId>,
     command_buffers: commands::CommandBuffers,
     /// `None` until the first [`set_time`](Self::set_time).
     clock: Option<key_clock::LeaderClock>,
@@ -129,7 +135,14 @@ impl RegionLeader {
             spare_output: Vec::new(),
             sealed_records: RecordArena::default(),
             undo_log: Vec::new(),
-            account_claims: AccountClaims::default(),
+            registry_facts: RegistryFacts::default(),
+            tick_misses: BTreeMap::new(),
+            unrouted_accounts: (state
+                .held_messages
+                .get_messages()
+                .keys()
+                .map(|&(account, _)| account))
+            .collect(),
             command_buffers: Default::default(),
             clock: None,
         }

@@ -4,22 +4,14 @@
 
 use std::collections::btree_map::Entry;
 
+use super::offers::list_expiries;
+use super::sizes::{measure_account, measure_entry};
 use super::{RegionState, Undo};
-use crate::limits::{MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, STATE_ENTRY_OVERHEAD_BYTES};
+use crate::limits::{MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT};
 use crate::record::Sign;
-use crate::{Account, AccountId, ApplicationState, Location, QuantityId, Refusal, StateEntry};
-
-/// Returns the bytes that `state` counts against the application state limits.
-pub(super) fn measure_state(state: &ApplicationState) -> usize {
-    state
-        .iter()
-        .map(|(key, entry)| measure_entry(key, &entry.value))
-        .sum()
-}
-
-pub(super) fn measure_entry(key: &str, value: &[u8]) -> usize {
-    STATE_ENTRY_OVERHEAD_BYTES + key.len() + value.len()
-}
+use crate::{
+    Account, AccountId, AccountPointer, Assets, Location, QuantityId, Refusal, StateEntry,
+};
 
 pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
     if size <= maximum {
@@ -59,7 +51,26 @@ impl Sign {
     }
 }
 
+impl Assets {
+    pub(crate) fn list_units(&self) -> impl Iterator<Item = (QuantityId, u64)> {
+        (self.amounts.iter()).map(|(&quantity, &amount)| (quantity, amount))
+    }
+}
+
 impl Account {
+    pub(crate) fn list_offered_units(&self) -> impl Iterator<Item = (QuantityId, u64)> {
+        (self.offers.get_received().values()).flat_map(|offer| offer.give.list_units())
+    }
+
+    /// Iterates over all units that travel with the account: its balances and its received offers.
+    pub(crate) fn list_units(&self) -> impl Iterator<Item = (QuantityId, u64)> {
+        (self
+            .balances
+            .iter()
+            .map(|(&quantity, &balance)| (quantity, balance)))
+        .chain(self.list_offered_units())
+    }
+
     /// Returns the balance of `quantity`.
     pub fn get_balance(&self, quantity: QuantityId) -> u64 {
         self.balances.get(&quantity).copied().unwrap_or(0)
@@ -82,11 +93,8 @@ impl RegionState {
     }
 
     fn explain_missing_account(&self, account: AccountId) -> Refusal {
-        match self.departures.get(&account) {
-            Some(pointer) => Refusal::AccountMoved {
-                account,
-                to_region: pointer.region,
-            },
+        match self.find_departure_region(account) {
+            Some(to_region) => Refusal::AccountMoved { account, to_region },
             None => Refusal::AccountNotFound { account },
         }
     }
@@ -114,7 +122,11 @@ impl RegionState {
         }
     }
 
-    pub(super) fn create_account(&mut self, account: AccountId) -> Result<Undo, Refusal> {
+    pub(super) fn create_account(
+        &mut self,
+        account: AccountId,
+        min_version: u64,
+    ) -> Result<Undo, Refusal> {
         check_limit(
             "the account count",
             self.accounts.len() + 1,
@@ -124,8 +136,45 @@ impl RegionState {
             let to_region = self.id;
             return Err(Refusal::AccountMoved { account, to_region });
         }
-        self.replace_account(account, Some(Account::default()));
-        Ok(Undo::AccountCreation(account))
+        let undo = self.move_account(account, Some(Account::default()), None);
+        self.state_version = self.state_version.max(min_version);
+        Ok(undo)
+    }
+
+    /// Closing is the last step of an account's path, so it leaves a record like a carry.
+    pub(super) fn close_account(&mut self, account: AccountId) -> Result<Undo, Refusal> {
+        let contents = self.require_account(account)?;
+        let (balance_count, offer_count) =
+            (contents.balances.len(), contents.offers.count_offers());
+        if balance_count + offer_count > 0 {
+            return Err(Refusal::AccountNotEmpty {
+                account,
+                balance_count,
+                offer_count,
+            });
+        }
+        let closure = AccountPointer::for_closure(self.get_pointer_version().saturating_add(1));
+        let undo = self.move_account(account, None, Some(closure));
+        self.state_version = self.state_version.saturating_add(1);
+        Ok(undo)
+    }
+
+    /// Sets the contents and the forwarding record of `id`. The undo also restores the state version.
+    pub(super) fn move_account(
+        &mut self,
+        id: AccountId,
+        account: Option<Account>,
+        departure: Option<AccountPointer>,
+    ) -> Undo {
+        Undo::Account {
+            id,
+            account: self.replace_account(id, account).map(Box::new),
+            departure: match departure {
+                Some(pointer) => self.departures.insert(id, pointer),
+                None => self.departures.remove(&id),
+            },
+            state_version: self.state_version,
+        }
     }
 
     /// Inserts `account`, or with `None` removes the one with `account_id`. Returns the previous one.
@@ -135,13 +184,18 @@ impl RegionState {
         account: Option<Account>,
     ) -> Option<Account> {
         if let Some(account) = &account {
-            self.state_bytes += measure_state(&account.state);
+            self.state_bytes += measure_account(account);
+            self.offer_expiries
+                .extend(list_expiries(account_id, account));
             self.balance_count += account.balances.len();
         }
         self.accounts
             .replace(account_id, account)
             .inspect(|previous| {
-                self.state_bytes -= measure_state(&previous.state);
+                for expiry in list_expiries(account_id, previous) {
+                    self.offer_expiries.remove(&expiry);
+                }
+                self.state_bytes -= measure_account(previous);
                 self.balance_count -= previous.balances.len();
             })
     }

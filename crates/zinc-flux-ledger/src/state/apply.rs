@@ -37,7 +37,9 @@ pub struct AppliedRecord {
     pub marker: Option<CutMarker>,
     /// The accounts that arrived, in order.
     pub arrivals: Vec<Arrival>,
-    /// The number of commands, refused ones included. They are the newest entries of the feed.
+    /// The account and the feed's sequence number of each notice about a transfer or an offer.
+    pub notices: Vec<(AccountId, u64)>,
+    /// The number of commands, refused ones included.
     pub command_count: usize,
     /// Whether the tick rate, a bound, the quantity registry or a link's halt state changed.
     pub has_configuration_change: bool,
@@ -115,9 +117,10 @@ fn apply_entries(
                 summary.tick = Some(state.tick);
             }
             Entry::Command(command) => {
-                state.apply_command(&command)?;
+                state.apply_command(&command, summary)?;
                 summary.command_count += 1;
             }
+            Entry::Effects(effects) => state.apply_effects(effects, &[], summary)?,
             Entry::Format1Command {
                 fingerprint,
                 feed_entry,
@@ -242,6 +245,9 @@ impl RegionState {
             event,
             Event::Marker(_)
                 | Event::Arrival { .. }
+                | Event::Format1Arrival { .. }
+                | Event::ReleaseDeliveries(..)
+                | Event::SettleEpoch(_)
                 | Event::KeyClock(_)
                 | Event::SkipNumbers(_)
                 | Event::DropDepartures(_)
@@ -281,14 +287,21 @@ impl RegionState {
                     .for_each(|link| link.add_quantity(bound));
                 (self.fields).push_field(self.cell_count as usize, Vec::new(), &self.links);
             }
+            Event::ReleaseDeliveries(stream, sequence) => {
+                self.deliveries.release_deliveries(stream, sequence)
+            }
+            Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch),
+            Event::Format1Arrival { link, parcel } => {
+                let parcel = parcel.into();
+                self.apply_event(Event::Arrival { link, parcel }, summary)?;
+            }
             Event::Arrival { link, parcel } => {
                 let link = check_link(link)?;
-                self.credit_parcel(link, &parcel)?;
-                let from_region = self.links[link].peer;
                 summary.arrivals.push(Arrival {
                     account: parcel.account_id,
-                    from_region,
+                    from_region: self.links[link].peer,
                 });
+                self.credit_parcel(link, parcel)?;
             }
             Event::Halt {
                 link,

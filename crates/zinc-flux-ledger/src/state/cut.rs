@@ -6,10 +6,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::link::add_to_totals;
 use super::{RecordError, RegionState};
 use crate::QuantityId;
 use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
+use crate::record::Sign;
 
 /// The request for a cut. It travels with every frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +135,8 @@ impl RegionState {
             tick: self.tick,
             cell_totals: self.fields.sum_cells(&self.links),
             account_totals: self.sum_accounts(),
+            held_totals: self.sum_held_units(),
+            deliveries: self.deliveries.build_cut(),
             initial_totals: self.initial_totals.clone(),
             reason_totals: reason_totals.collect(),
             outbound: outbound.collect(),
@@ -167,6 +171,18 @@ impl RegionState {
             .epoch;
         self.cuts
             .retain(|cut| cut.snapshot.is_some() || cut.report.epoch >= first_recent_epoch);
+    }
+
+    fn sum_held_units(&self) -> Vec<u128> {
+        let messages = self.held_messages.get_messages().values();
+        let units = (self
+            .accounts
+            .values()
+            .flat_map(|account| account.list_offered_units()))
+        .chain(messages.flat_map(|message| message.assets.list_units()));
+        let mut totals = Vec::new();
+        add_to_totals(&mut totals, Sign::Credit, units);
+        totals
     }
 
     pub(super) fn sum_accounts(&self) -> Vec<u128> {

@@ -1,12 +1,10 @@
 //! A link with a counter for every quantity, as format 1 and the steps of a reconciliation store it.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
 
 use super::lanes::LaneTable;
 use super::link::LinkEnd;
-use super::{HaltCause, Link, LinkCounters, Parcel};
+use super::{Format1Parcel, HaltCause, Link, LinkCounters};
 use crate::RegionId;
 use crate::codec::{DecodeError, check_field};
 use crate::limits::MAX_QUANTITY_COUNT;
@@ -78,7 +76,7 @@ pub(super) struct DenseLink {
     acknowledged_sequence: u64,
     /// The low 64 bits of the receiver's lane totals.
     acknowledged_totals: Vec<u64>,
-    parcels: VecDeque<Parcel>,
+    parcels: Vec<Format1Parcel>,
 }
 
 impl TryFrom<DenseLink> for Link {
@@ -115,7 +113,7 @@ impl TryFrom<DenseLink> for Link {
             bounds: link.bounds,
             bounds_at_send: link.bounds_at_send,
             acknowledged_sequence: link.acknowledged_sequence,
-            parcels: link.parcels,
+            parcels: link.parcels.into_iter().map(Into::into).collect(),
             parcel_bytes: 0,
         })
     }

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Parcel, RegionState};
+use super::RegionState;
+use super::deliveries::{DeliveryId, Payload, StreamId};
 use crate::codec::{DecodeError, Reader};
 use crate::{Account, AccountId, AccountLookup, RegionId};
 
@@ -39,12 +40,35 @@ pub struct AccountPointer {
     pub version: u64,
 }
 
-/// The identity of a parcel, as its receiver sees it.
+impl AccountPointer {
+    /// No region has this ID.
+    const CLOSURE_REGION: RegionId = RegionId(u32::MAX);
+
+    /// Returns the end of the path of an account that was closed at `version`.
+    pub fn for_closure(version: u64) -> Self {
+        Self {
+            region: Self::CLOSURE_REGION,
+            version,
+        }
+    }
+
+    /// Returns whether the account's path ends here, because it was closed.
+    pub fn is_closure(self) -> bool {
+        self.region == Self::CLOSURE_REGION
+    }
+}
+
+/// The identity of an account in transit, as its receiver sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ParcelId {
-    /// The sender.
-    pub from_region: RegionId,
-    sequence: u64,
+pub struct ParcelId(ParcelRoute);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum ParcelRoute {
+    Link {
+        from_region: RegionId,
+        sequence: u64,
+    },
+    Delivery(StreamId, DeliveryId),
 }
 
 /// One region's step in the search for an account.
@@ -58,6 +82,8 @@ pub enum AccountTrace {
         pointer: AccountPointer,
         parcel: Option<(ParcelId, Account)>,
     },
+    /// The account was closed here. The pointer tells the registry so.
+    Closed(AccountPointer),
     /// The region has not applied the parcel that the search follows.
     ParcelPending,
     /// The region has neither the account nor a later forwarding record.
@@ -73,6 +99,8 @@ pub enum AccountPresence {
     InParcel,
     /// The region has only a forwarding record.
     Delivered,
+    /// The region has closed it.
+    Closed,
 }
 
 /// One element of [`RegionState::list_known_accounts`].
@@ -92,15 +120,60 @@ impl RegionState {
         self.state_version.saturating_add(FORMAT_1_VERSION + 1)
     }
 
-    /// Returns the unacknowledged parcel of `account` on the link to `to_region`.
-    pub(crate) fn find_parcel(&self, account: AccountId, to_region: RegionId) -> Option<&Parcel> {
-        let link = self.links.iter().find(|link| link.peer == to_region)?;
-        (link.parcels.iter()).rfind(|parcel| parcel.account_id == account)
+    /// Returns the region to which the forwarding record of `account` leads.
+    pub(crate) fn find_departure_region(&self, account: AccountId) -> Option<RegionId> {
+        let pointer = self.departures.get(&account)?;
+        (!pointer.is_closure()).then_some(pointer.region)
+    }
+
+    /// Returns the parcel of `account` that `to_region` has not acknowledged.
+    pub(crate) fn find_parcel(
+        &self,
+        account: AccountId,
+        to_region: RegionId,
+    ) -> Option<(ParcelId, &Account)> {
+        let link = self.links.iter().find(|link| link.peer == to_region);
+        if let Some(parcel) =
+            link.and_then(|link| (link.parcels.iter()).rfind(|parcel| parcel.account_id == account))
+        {
+            let route = ParcelRoute::Link {
+                from_region: self.id,
+                sequence: parcel.sequence,
+            };
+            return Some((ParcelId(route), &parcel.account));
+        }
+        let stream = self.get_stream_to(to_region);
+        (self.deliveries.list_queue(stream).rev()).find_map(|delivery| match &delivery.payload {
+            Payload::Account(id, contents) if *id == account => Some((
+                ParcelId(ParcelRoute::Delivery(stream, delivery.id)),
+                contents,
+            )),
+            _ => None,
+        })
+    }
+
+    fn is_parcel_pending(&self, parcel: ParcelId) -> bool {
+        match parcel.0 {
+            ParcelRoute::Link {
+                from_region,
+                sequence,
+            } => (self.links.iter())
+                .any(|link| link.peer == from_region && link.inbound.counters.sequence < sequence),
+            ParcelRoute::Delivery(stream, id) => !self.deliveries.has_applied(stream, id),
+        }
     }
 
     fn list_parcel_accounts(&self) -> BTreeSet<AccountId> {
         let parcels = self.links.iter().flat_map(|link| &link.parcels);
-        parcels.map(|parcel| parcel.account_id).collect()
+        let delivered_accounts =
+            (self.deliveries.list_pending()).filter_map(|delivery| match delivery.payload {
+                Payload::Account(id, _) => Some(id),
+                Payload::Message(_) => None,
+            });
+        (parcels
+            .map(|parcel| parcel.account_id)
+            .chain(delivered_accounts))
+        .collect()
     }
 
     /// Returns the number of forwarding records.
@@ -118,7 +191,7 @@ impl RegionState {
                     AccountLookup::InTransit { to_region, account }
                 })
             }
-            AccountTrace::ParcelPending | AccountTrace::Unknown => AccountLookup::Unknown,
+            _ => AccountLookup::Unknown,
         }
     }
 
@@ -133,22 +206,16 @@ impl RegionState {
         if let Some(contents) = self.accounts.get(&account) {
             return AccountTrace::Present(contents.clone());
         }
-        if let Some(parcel) = parcel
-            && self.links.iter().any(|link| {
-                link.peer == parcel.from_region && link.inbound.counters.sequence < parcel.sequence
-            })
-        {
+        if parcel.is_some_and(|parcel| self.is_parcel_pending(parcel)) {
             return AccountTrace::ParcelPending;
         }
         match self.departures.get(&account) {
+            Some(&pointer) if pointer.version > version && pointer.is_closure() => {
+                AccountTrace::Closed(pointer)
+            }
             Some(&pointer) if pointer.version > version => {
-                let parcel = self.find_parcel(account, pointer.region).map(|parcel| {
-                    let id = ParcelId {
-                        from_region: self.id,
-                        sequence: parcel.sequence,
-                    };
-                    (id, parcel.account.clone())
-                });
+                let parcel = (self.find_parcel(account, pointer.region))
+                    .map(|(id, contents)| (id, contents.clone()));
                 AccountTrace::Departed { pointer, parcel }
             }
             _ => AccountTrace::Unknown,
@@ -182,7 +249,9 @@ impl RegionState {
             (self.departures.range(first_account..)).map(|(&account, pointer)| KnownAccount {
                 account,
                 version: pointer.version.saturating_sub(1),
-                presence: if parcel_accounts.contains(&account) {
+                presence: if pointer.is_closure() {
+                    AccountPresence::Closed
+                } else if parcel_accounts.contains(&account) {
                     AccountPresence::InParcel
                 } else {
                     AccountPresence::Delivered

@@ -7,12 +7,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::check_limit;
+use super::deliveries::{Delivery, Payload, StreamId};
+use super::held_messages::MessageKey;
+use super::message::Message;
+use super::offers::OfferKey;
 use super::{RegionState, Undo};
 use crate::codec::{FORMAT_VERSION, mix_bits};
 use crate::fields::FieldStore;
 use crate::limits::MAX_REASON_COUNT;
 use crate::record::Sign;
-use crate::{AccountId, Location, QuantityId, Refusal, RegionId, StateEntry};
+use crate::{
+    AccountId, Assets, Location, MadeOffer, Notice, Offer, OfferId, QuantityId, Refusal, RegionId,
+    StateEntry,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Effect {
@@ -29,7 +36,12 @@ pub(crate) enum Effect {
         sign: Sign,
         amount: u64,
     },
-    CreateAccount(AccountId),
+    /// Also raises the state version to `min_version`, above every record of a closed account.
+    CreateAccount {
+        account: AccountId,
+        min_version: u64,
+    },
+    CloseAccount(AccountId),
     /// A replica takes `value` from the logged operation, so that a record holds it only once.
     PutEntry {
         account: Option<AccountId>,
@@ -49,6 +61,25 @@ pub(crate) enum Effect {
         account: AccountId,
         to_region: RegionId,
     },
+    /// Moves the account into a delivery.
+    SendAccount {
+        account: AccountId,
+        to_region: RegionId,
+        is_continuation: bool,
+    },
+    SendMessage {
+        to_region: RegionId,
+        message: Box<Message>,
+        is_continuation: bool,
+    },
+    ReceiveDelivery(StreamId, Box<Delivery>),
+    HoldMessage(Box<Message>),
+    ReleaseMessage(MessageKey),
+    SetOffer(OfferKey, Option<Box<Offer>>),
+    /// Also raises the state version to the offer's nonce.
+    SetMadeOffer(AccountId, OfferId, Option<MadeOffer>),
+    /// Adds an entry with this Unix time to the feed.
+    Notice(u64, Box<Notice>),
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -56,6 +87,12 @@ pub(crate) enum Effect {
 pub(super) struct Imbalance(pub u64);
 
 impl Imbalance {
+    fn add_assets(&mut self, sign: Sign, assets: &Assets) {
+        for (quantity, amount) in assets.list_units() {
+            self.add_units(quantity, sign, amount);
+        }
+    }
+
     #[inline]
     pub fn add_units(&mut self, quantity: QuantityId, sign: Sign, amount: u64) {
         let weight = mix_bits(quantity.0.into()) | 1;
@@ -73,24 +110,31 @@ impl RegionState {
         live_fields: Option<&mut FieldStore>,
         imbalance: &mut Imbalance,
     ) -> Result<Undo, Refusal> {
+        let Effect::Balance {
+            location,
+            quantity,
+            sign,
+            amount,
+        } = effect
+        else {
+            return self.apply_rare_effect(effect, live_fields.is_some(), imbalance);
+        };
+        imbalance.add_units(quantity, sign, amount);
+        let column = self.check_quantity(quantity)?;
+        match location {
+            Location::Cell(cell) => self.write_cell(live_fields, column, cell, sign, amount),
+            Location::Account(account) => self.write_balance(account, quantity, sign, amount),
+        }
+    }
+
+    fn apply_rare_effect(
+        &mut self,
+        effect: Effect,
+        is_speculative: bool,
+        imbalance: &mut Imbalance,
+    ) -> Result<Undo, Refusal> {
         Ok(match effect {
-            Effect::Balance {
-                location,
-                quantity,
-                sign,
-                amount,
-            } => {
-                imbalance.add_units(quantity, sign, amount);
-                let column = self.check_quantity(quantity)?;
-                match location {
-                    Location::Cell(cell) => {
-                        self.write_cell(live_fields, column, cell, sign, amount)?
-                    }
-                    Location::Account(account) => {
-                        self.write_balance(account, quantity, sign, amount)?
-                    }
-                }
-            }
+            Effect::Balance { .. } => unreachable!("apply_effect writes balances"),
             Effect::ReasonTotal {
                 reason,
                 quantity,
@@ -107,7 +151,11 @@ impl RegionState {
                     amount: amount.into(),
                 }
             }
-            Effect::CreateAccount(account) => self.create_account(account)?,
+            Effect::CreateAccount {
+                account,
+                min_version,
+            } => self.create_account(account, min_version)?,
+            Effect::CloseAccount(account) => self.close_account(account)?,
             Effect::PutEntry {
                 account,
                 key,
@@ -124,10 +172,65 @@ impl RegionState {
                 key,
                 entry,
             } => self.write_entry(account, key, entry)?,
-            Effect::SendParcel { account, to_region } => Undo::Carry {
-                link: self.send_parcel(account, to_region, FORMAT_VERSION)?,
-            },
+            Effect::SendParcel { account, to_region } => {
+                self.send_parcel(account, to_region, FORMAT_VERSION)?
+            }
+            Effect::SendAccount {
+                account,
+                to_region,
+                is_continuation,
+            } => self.send_account(account, to_region, is_continuation)?,
+            Effect::SendMessage {
+                to_region,
+                message,
+                is_continuation,
+            } => {
+                self.check_quantities(message.assets.list_units())?;
+                imbalance.add_assets(Sign::Credit, &message.assets);
+                self.send_payload(to_region, Payload::Message(*message), is_continuation)?
+            }
+            Effect::ReceiveDelivery(stream, delivery) => {
+                self.receive_delivery(stream, *delivery)?
+            }
+            Effect::HoldMessage(message) => {
+                self.check_quantities(message.assets.list_units())?;
+                imbalance.add_assets(Sign::Credit, &message.assets);
+                self.hold_message(*message)
+            }
+            Effect::ReleaseMessage(key @ (account, _)) => {
+                let message = (self.held_messages.remove(key))
+                    .ok_or(Refusal::RecipientNotFound { account })?;
+                imbalance.add_assets(Sign::Debit, &message.assets);
+                Undo::from_closure(move |state| state.held_messages.insert(key, message))
+            }
+            Effect::SetOffer(key, offer) => {
+                self.require_account(key.account)?;
+                if let Some(offer) = &offer {
+                    self.check_quantities(offer.give.list_units())?;
+                    imbalance.add_assets(Sign::Credit, &offer.give);
+                }
+                let previous = (self.replace_offer(key, offer.map(|offer| *offer)))
+                    .inspect(|offer| imbalance.add_assets(Sign::Debit, &offer.give));
+                Undo::from_closure(move |state| drop(state.replace_offer(key, previous)))
+            }
+            Effect::SetMadeOffer(account, id, offer) => {
+                self.write_made_offer(account, id, offer)?
+            }
+            Effect::Notice(unix_time_ms, notice) => {
+                self.command_count = self.command_count.wrapping_add(1);
+                if !is_speculative {
+                    (self.feed).push_notice(self.command_count, unix_time_ms, self.tick, notice);
+                }
+                Undo::from_closure(|state| state.command_count -= 1)
+            }
         })
+    }
+
+    pub(super) fn check_quantities(
+        &self,
+        mut units: impl Iterator<Item = (QuantityId, u64)>,
+    ) -> Result<(), Refusal> {
+        units.try_for_each(|(quantity, _)| self.check_quantity(quantity).map(drop))
     }
 
     pub(super) fn check_quantity(&self, quantity: QuantityId) -> Result<usize, Refusal> {

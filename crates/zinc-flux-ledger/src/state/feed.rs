@@ -6,8 +6,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::feed_queue::{EncodedEntry, EntryQueue};
-use crate::FeedPage;
+use crate::codec::write_value;
 use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
+use crate::{Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, Notice, Operation};
+
+/// The `caller` of the entries that hold a notice.
+const NOTICE_CALLER: &str = "zinc-flux";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Feed {
@@ -16,7 +20,7 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    /// Appends the [`FeedEntry`](crate::FeedEntry) that is encoded as `bytes`.
+    /// Appends the [`FeedEntry`] that is encoded as `bytes`.
     pub fn push(&mut self, sequence: u64, has_source_or_sink: bool, bytes: &[u8]) {
         self.recent.push_entry(EncodedEntry {
             sequence,
@@ -29,6 +33,33 @@ impl Feed {
             }
         });
         self.archive.evict_entries(MAX_FEED_ARCHIVE_BYTES, |_| ());
+    }
+
+    pub fn push_notice(
+        &mut self,
+        sequence: u64,
+        unix_time_ms: u64,
+        tick: u64,
+        notice: Box<Notice>,
+    ) {
+        let command = Command {
+            key: CommandKey::new(unix_time_ms, sequence.into()),
+            caller: NOTICE_CALLER.to_owned(),
+            operations: vec![Operation::Notice(notice)],
+        };
+        let (outputs, mut bytes) = Default::default();
+        let outcome = CommandOutcome::Applied { outputs };
+        write_value(
+            &FeedEntry {
+                sequence,
+                unix_time_ms,
+                tick,
+                command,
+                outcome,
+            },
+            &mut bytes,
+        );
+        self.push(sequence, false, &bytes);
     }
 
     pub fn read_page(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {

@@ -67,6 +67,7 @@ pub(crate) struct History {
 impl RegionState {
     pub(super) fn skip_numbers(&mut self, skip: NumberSkip) {
         let history = &mut self.history;
+        self.deliveries.is_epoch_stale |= skip.recovery_count > history.recovery_count;
         (history.is_restored, history.recovery_count) = (false, skip.recovery_count);
         self.state_version = self.state_version.max(skip.state_version);
         if skip.last_sequence <= self.command_count {

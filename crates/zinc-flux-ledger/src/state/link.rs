@@ -9,12 +9,12 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 use zinc_flux_prefetch::prefetch_slice;
 
-use super::accounts::measure_state;
 use super::lanes::LaneTable;
+use super::sizes::measure_parcel;
 use crate::codec::{PackedVector, mix_bits};
 use crate::limits::{MAX_LANE_COUNT, MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
 use crate::record::Sign;
-use crate::{Account, AccountId, LinkDefinition, RegionId};
+use crate::{Account, AccountId, LinkDefinition, QuantityId, RegionId};
 
 /// One of the two links of a border, as a region sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,11 +59,11 @@ pub(crate) struct Parcel {
 }
 
 impl Parcel {
-    /// Hashes the account ID and the balances.
+    /// Hashes the account ID and the units.
     pub fn compute_digest(&self) -> u64 {
-        (self.account.balances.iter()).fold(
+        self.account.list_units().fold(
             mix_bits(self.account_id.0),
-            |digest, (quantity, &balance)| {
+            |digest, (quantity, balance)| {
                 mix_bits(mix_bits(digest ^ u64::from(quantity.0)) ^ balance)
             },
         )
@@ -120,13 +120,22 @@ impl LinkCounters {
     /// Counts `parcel`, or with `Sign::Debit` reverts that.
     pub(crate) fn count_parcel(&mut self, parcel: &Parcel, sign: Sign) {
         self.parcel_digest = sign.apply(self.parcel_digest, parcel.compute_digest()).0;
-        for (quantity, &balance) in &parcel.account.balances {
-            adjust_total(
-                get_or_extend(&mut self.parcel_totals, quantity.0.into()),
-                sign,
-                balance.into(),
-            );
-        }
+        add_to_totals(&mut self.parcel_totals, sign, parcel.account.list_units());
+    }
+}
+
+/// Adjusts `totals`, which are indexed by quantity, by `units`.
+pub(super) fn add_to_totals(
+    totals: &mut Vec<u128>,
+    sign: Sign,
+    units: impl IntoIterator<Item = (QuantityId, u64)>,
+) {
+    for (quantity, amount) in units {
+        adjust_total(
+            get_or_extend(totals, quantity.0.into()),
+            sign,
+            amount.into(),
+        );
     }
 }
 
@@ -322,11 +331,4 @@ impl Link {
             self.parcel_bytes -= measure_parcel(&parcel.account);
         }
     }
-}
-
-/// Returns the bytes that a parcel with `account` counts against [`MAX_PARCEL_BYTES`].
-pub(crate) fn measure_parcel(account: &Account) -> usize {
-    const HEADER_BYTES: usize = 32;
-    const BALANCE_BYTES: usize = 12;
-    HEADER_BYTES + account.balances.len() * BALANCE_BYTES + measure_state(&account.state)
 }

@@ -8,30 +8,41 @@ mod account_table;
 mod accounts;
 mod apply;
 mod cut;
+mod deliveries;
 mod dense_link;
 mod departures;
+mod dispatch;
 mod effect;
 mod execution;
 mod feed;
 mod feed_queue;
+mod format_1_account;
+mod held_messages;
 mod history;
 mod keys;
 mod lanes;
 mod link;
+mod message;
+mod offers;
 mod parcel;
 mod reconcile;
 mod replay;
+mod sizes;
 mod snapshot;
 mod undo;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use account_table::AccountTable;
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;
 pub use cut::{Cut, CutError, CutMarker};
+pub use deliveries::StreamId;
+pub(crate) use deliveries::{Delivery, Payload};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
-pub(crate) use execution::{Claims, Execution, LeaderParts};
+pub use dispatch::{DeliveryBatch, DeliveryReceipt};
+pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
+pub(crate) use format_1_account::Format1Parcel;
 pub use history::HistoryContext;
 pub(crate) use history::NumberSkip;
 pub(crate) use keys::KeyClock;
@@ -72,6 +83,10 @@ pub struct RegionState {
     pub(crate) links: Vec<Link>,
     pub(crate) accounts: AccountTable,
     pub(crate) departures: departures::Departures,
+    pub(crate) deliveries: deliveries::Deliveries,
+    pub(crate) held_messages: held_messages::HeldMessages,
+    /// The expiry time of each offer that `accounts` hold.
+    pub(crate) offer_expiries: BTreeSet<(u64, offers::OfferKey)>,
     reported_recovery_count: u64,
     pub(crate) application_state: ApplicationState,
     /// At least the greatest version that any application state entry has had here. It also orders

@@ -2,33 +2,25 @@
 //!
 //! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
 
-use super::accounts::{check_limit, measure_state};
+use super::accounts::check_limit;
 use super::departures::FORMAT_1_VERSION;
+use super::sizes::measure_account;
 use super::{Parcel, RegionState, Undo};
 use crate::limits::{
-    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
-    MAX_STATE_KEY_BYTES,
+    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_OUTBOUND_BYTES,
+    MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES,
 };
 use crate::record::Sign;
 use crate::{Account, AccountId, AccountPointer, ApplicationState, Location, Refusal, RegionId};
 
-/// What an arrival replaced.
-pub(crate) struct ArrivalUndo {
-    link: usize,
-    parcel: Parcel,
-    previous: Option<Account>,
-    departure: Option<AccountPointer>,
-    state_version: u64,
-}
-
 impl RegionState {
-    /// Moves an account into a parcel to `to_region`. Returns the index of the link.
+    /// Moves an account into a parcel to `to_region`.
     pub(super) fn send_parcel(
         &mut self,
         account_id: AccountId,
         to_region: RegionId,
         format_version: u8,
-    ) -> Result<usize, Refusal> {
+    ) -> Result<Undo, Refusal> {
         let account = self.require_account(account_id)?;
         let link = usize::from(
             self.find_link(to_region)
@@ -38,9 +30,10 @@ impl RegionState {
         if self.links[link].outbound.halt_cause.is_some() {
             return Err(Refusal::LinkHalted { to_region });
         }
-        if !self.links[link].has_parcel_capacity(account) {
+        if !self.links[link].has_parcel_capacity(account) || !self.has_outbound_capacity() {
             return Err(Refusal::ParcelEscrowFull { to_region });
         }
+        let state_version = self.state_version;
         let account = self
             .replace_account(account_id, None)
             .expect("the account was found above");
@@ -52,50 +45,56 @@ impl RegionState {
         let region = to_region;
         (self.departures).insert(account_id, AccountPointer { region, version });
         self.links[link].push_parcel(account_id, account, self.state_version);
-        Ok(link)
+        Ok(Undo::from_closure(move |state| {
+            let parcel = state.links[link].pop_parcel();
+            state.move_account(account_id, Some(parcel.account), None);
+            state.state_version = state_version;
+        }))
     }
 
-    pub(super) fn revert_carry(&mut self, link: usize) {
-        let parcel = self.links[link].pop_parcel();
-        self.departures.remove(&parcel.account_id);
-        self.state_version = parcel.state_version - 1;
-        self.replace_account(parcel.account_id, Some(parcel.account));
+    pub(super) fn has_outbound_capacity(&self) -> bool {
+        let parcel_bytes: usize = self.links.iter().map(|link| link.parcel_bytes).sum();
+        parcel_bytes + self.deliveries.measure_outbox() < MAX_OUTBOUND_BYTES
     }
 
     /// Credits `parcel`, which arrived on `link`. A refusal changes nothing.
-    pub(crate) fn credit_parcel(&mut self, link: usize, parcel: &Parcel) -> Result<Undo, Refusal> {
-        self.check_arrival_limits(&parcel.account)?;
-        let account_id = parcel.account_id;
+    pub(crate) fn credit_parcel(&mut self, link: usize, parcel: Parcel) -> Result<Undo, Refusal> {
+        let credit_undo =
+            self.credit_account(parcel.account_id, &parcel.account, parcel.state_version)?;
+        (self.links[link].inbound.counters).count_parcel(&parcel, Sign::Credit);
+        let counter_undo = Undo::from_closure(move |state| {
+            (state.links[link].inbound.counters).count_parcel(&parcel, Sign::Debit);
+        });
+        Ok(Undo::Pair(Box::new([credit_undo, counter_undo])))
+    }
+
+    /// Credits `account`, whose sender had `state_version`. A refusal changes nothing.
+    pub(super) fn credit_account(
+        &mut self,
+        account_id: AccountId,
+        account: &Account,
+        state_version: u64,
+    ) -> Result<Undo, Refusal> {
+        self.check_arrival_limits(account)?;
+        self.check_quantities(account.list_units())?;
         let mut merged = self.accounts.get(&account_id).cloned().unwrap_or_default();
-        for (&quantity, &amount) in &parcel.account.balances {
-            if usize::from(quantity.0) >= self.quantities.len() {
-                return Err(Refusal::UnknownQuantity { quantity });
-            }
+        for (&quantity, &amount) in &account.balances {
             let (location, balance) = (Location::Account(account_id), merged.get_balance(quantity));
             merged.set_balance(
                 quantity,
                 Sign::Credit.apply_checked(location, quantity, balance, amount)?,
             );
         }
-        merge_state(&mut merged.state, &parcel.account.state);
-        self.links[link]
-            .inbound
-            .counters
-            .count_parcel(parcel, Sign::Credit);
-        let undo = ArrivalUndo {
-            link,
-            parcel: parcel.clone(),
-            previous: self.replace_account(account_id, Some(merged)),
-            departure: self.departures.remove(&account_id),
-            state_version: self.state_version,
-        };
-        self.state_version = self.state_version.max(parcel.state_version);
-        Ok(Undo::Arrival(Box::new(undo)))
+        merge_state(&mut merged.state, &account.state);
+        merge_offers(&mut merged, account)?;
+        let undo = self.move_account(account_id, Some(merged), None);
+        self.state_version = self.state_version.max(state_version);
+        Ok(undo)
     }
 
     fn check_arrival_limits(&self, account: &Account) -> Result<(), Refusal> {
         let balance_count = self.balance_count + account.balances.len();
-        let state_bytes = self.state_bytes + measure_state(&account.state);
+        let state_bytes = self.state_bytes + measure_account(account);
         [
             (
                 "the account count",
@@ -118,18 +117,26 @@ impl RegionState {
             check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
         })
     }
+}
 
-    pub(super) fn revert_arrival(&mut self, undo: ArrivalUndo) {
-        self.links[undo.link]
-            .inbound
-            .counters
-            .count_parcel(&undo.parcel, Sign::Debit);
-        self.replace_account(undo.parcel.account_id, undo.previous);
-        if let Some(pointer) = undo.departure {
-            self.departures.insert(undo.parcel.account_id, pointer);
+/// Adds the offers of `arriving`. If both copies hold one offer, the parcel waits for its settlement.
+fn merge_offers(resident: &mut Account, arriving: &Account) -> Result<(), Refusal> {
+    for (&key @ (from_account, offer), terms) in arriving.offers.get_received() {
+        let previous =
+            (resident.offers).update_maps(|maps| maps.received.insert(key, terms.clone()));
+        if previous.is_some() {
+            return Err(Refusal::OfferExists {
+                from_account,
+                offer,
+            });
         }
-        self.state_version = undo.state_version;
     }
+    for (&id, &offer) in arriving.offers.get_made() {
+        resident
+            .offers
+            .update_maps(|maps| maps.made.insert(id, offer));
+    }
+    Ok(())
 }
 
 /// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
@@ -218,12 +225,13 @@ mod tests {
         ] {
             let mut state = create_state();
             credit_account(&mut state, 1).unwrap();
-            let link = state
+            let link = 0;
+            state
                 .send_parcel(AccountId(1), RegionId(1), FORMAT_VERSION)
                 .unwrap();
             let parcel = state.links[link].pop_parcel();
             (state.balance_count, state.state_bytes) = (balance_count, state_bytes);
-            assert_eq!(state.credit_parcel(link, &parcel).is_ok(), is_accepted);
+            assert_eq!(state.credit_parcel(link, parcel).is_ok(), is_accepted);
             assert_eq!(state.accounts.len(), usize::from(is_accepted));
         }
     }

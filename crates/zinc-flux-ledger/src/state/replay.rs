@@ -2,43 +2,49 @@
 //!
 //! Invariant: a command without outputs is not decoded, so applying it allocates nothing.
 
+use super::deliveries::Payload;
 use super::effect::{Effect, Imbalance};
 use super::execution::Execution;
-use super::{RecordError, RegionState};
+use super::{AppliedRecord, Arrival, RecordError, RegionState};
 use crate::codec::{Reader, check_field};
 use crate::record::LoggedCommand;
-use crate::{CommandKey, CommandOutcome, FeedEntry, Operation};
+use crate::{CommandKey, CommandOutcome, FeedEntry, NoticeKind, Operation};
 
 impl RegionState {
-    pub(super) fn apply_command(&mut self, command: &LoggedCommand) -> Result<(), RecordError> {
+    pub(super) fn apply_command(
+        &mut self,
+        command: &LoggedCommand,
+        summary: &mut AppliedRecord,
+    ) -> Result<(), RecordError> {
         let (mut reader, fingerprint) =
             (Reader::new(command.feed_entry), command.fingerprint.into());
-        if command.has_outputs {
+        let operations = if command.has_outputs {
             let entry: FeedEntry = reader.read_value()?;
             (self.keys).apply_result(entry.command.key, fingerprint, entry.tick, &entry.outcome);
-            self.apply_effects(command.effects, &entry.command.operations)?;
             self.command_count = entry.sequence;
+            entry.command.operations
         } else {
             let (sequence, _unix_time_ms, tick, key): (u64, u64, u64, CommandKey) =
                 reader.read_value()?;
             let outputs = Vec::new();
             (self.keys).apply_result(key, fingerprint, tick, &CommandOutcome::Applied { outputs });
-            self.apply_effects(command.effects, &[])?;
             self.command_count = sequence;
-        }
+            Vec::new()
+        };
         (self.feed).push(
             self.command_count,
             command.has_source_or_sink,
             command.feed_entry,
         );
-        Ok(())
+        self.apply_effects(command.effects, &operations, summary)
     }
 
     /// Applies the encoded `effects` of `operations`, and checks that they balance.
-    fn apply_effects(
+    pub(super) fn apply_effects(
         &mut self,
         effects: &[u8],
         operations: &[Operation],
+        summary: &mut AppliedRecord,
     ) -> Result<(), RecordError> {
         let (mut reader, mut imbalance) = (Reader::new(effects), Imbalance::default());
         while !reader.is_empty() {
@@ -57,6 +63,20 @@ impl RegionState {
                     }) => value.clone_from(logged_value),
                     _ => check_field(false, "operation_index", index)?,
                 }
+            }
+            match &effect {
+                Effect::ReceiveDelivery(stream, delivery) => {
+                    if let Payload::Account(account, _) = delivery.payload {
+                        summary.arrivals.push(Arrival {
+                            account,
+                            from_region: stream.from_region,
+                        });
+                    }
+                }
+                Effect::Notice(_, notice) if notice.kind != NoticeKind::AccountArrived => {
+                    (summary.notices).push((notice.account, self.command_count.wrapping_add(1)));
+                }
+                _ => {}
             }
             self.apply_effect(effect, None, &mut imbalance)?;
         }

@@ -4,11 +4,13 @@
 
 use std::collections::BTreeSet;
 
-use super::accounts::measure_state;
 use super::dense_link::DenseLink;
 use super::departures::decode_departures;
+use super::format_1_account::decode_accounts;
 use super::keys::KeyTable;
-use super::link::measure_parcel;
+use super::offers::list_expiries;
+use super::sizes::{measure_account, measure_parcel, measure_state};
+
 use super::{Link, RegionState};
 use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
 use crate::fields::LoggedFields;
@@ -31,6 +33,8 @@ impl RegionState {
         } = contents;
         for account in accounts.values_mut() {
             account.balances.retain(|_, balance| *balance != 0);
+            let offer_count = account.offers.count_offers();
+            check_field(offer_count == 0, "initial offer count", offer_count)?;
         }
         let states = accounts
             .values()
@@ -56,6 +60,9 @@ impl RegionState {
             state_version,
             accounts: Vec::from_iter(accounts).into(),
             departures: Default::default(),
+            deliveries: Default::default(),
+            held_messages: Default::default(),
+            offer_expiries: Default::default(),
             reported_recovery_count: 0,
             application_state,
             state_bytes: 0,
@@ -140,6 +147,8 @@ impl RegionState {
         write_value(&self.command_count, &mut snapshot);
         write_value(&self.feed, &mut snapshot);
         write_value(&self.history, &mut snapshot);
+        write_value(&self.deliveries, &mut snapshot);
+        write_value(&self.held_messages, &mut snapshot);
         self.fields.encode(&self.links, &mut snapshot);
         snapshot.shrink_to_fit();
         snapshot
@@ -160,12 +169,9 @@ impl RegionState {
             tick_rate: reader.read_value()?,
             marker: reader.read_value()?,
             links: read_links(&mut reader)?,
-            accounts: reader.read_value()?,
+            accounts: decode_accounts(&mut reader)?,
             departures: decode_departures(&mut reader)?,
-            reported_recovery_count: match reader.get_version() {
-                1 => 0,
-                _ => reader.read_value()?,
-            },
+            reported_recovery_count: read_format_2_value(&mut reader)?,
             application_state: reader.read_value()?,
             state_version: reader.read_value()?,
             initial_totals: reader.read_value()?,
@@ -173,10 +179,10 @@ impl RegionState {
             keys: KeyTable::begin_decoding(&mut reader)?,
             command_count: reader.read_value()?,
             feed: reader.read_value()?,
-            history: match reader.get_version() {
-                1 => Default::default(),
-                _ => reader.read_value()?,
-            },
+            history: read_format_2_value(&mut reader)?,
+            deliveries: read_format_2_value(&mut reader)?,
+            held_messages: read_format_2_value(&mut reader)?,
+            offer_expiries: Default::default(),
             fields: LoggedFields::default(),
             state_bytes: 0,
             balance_count: 0,
@@ -198,6 +204,7 @@ impl RegionState {
         self.marker = CutMarker::default();
         self.cuts.clear();
         self.history.is_restored = true;
+        self.deliveries.reset_epochs();
         self.reported_recovery_count = 0;
     }
 
@@ -245,8 +252,14 @@ impl RegionState {
             .accounts
             .values()
             .chain(parcels.map(|parcel| &parcel.account));
-        (accounts.flat_map(|account| account.balances.keys()))
-            .chain(self.reasons.values().flat_map(|totals| totals.keys()))
+        let messages = self.held_messages.get_messages().values();
+        (accounts.flat_map(|account| account.list_units()))
+            .chain(messages.flat_map(|message| message.assets.list_units()))
+            .chain(
+                (self.deliveries.list_pending()).flat_map(|delivery| delivery.payload.list_units()),
+            )
+            .map(|(quantity, _)| quantity)
+            .chain((self.reasons.values()).flat_map(|totals| totals.keys().copied()))
             .map(|quantity| usize::from(quantity.0))
             .try_for_each(|quantity| check_field(quantity < quantity_count, "quantity", quantity))
     }
@@ -257,11 +270,15 @@ impl RegionState {
             .values()
             .map(|account| account.balances.len())
             .sum();
-        let states = self.accounts.values().map(|account| &account.state);
-        self.state_bytes = states
-            .chain([&self.application_state])
-            .map(measure_state)
-            .sum();
+        let account_bytes: usize = self.accounts.values().map(measure_account).sum();
+        self.state_bytes = account_bytes + measure_state(&self.application_state);
+        self.offer_expiries = (self
+            .accounts
+            .iter()
+            .flat_map(|(&id, account)| list_expiries(id, account)))
+        .collect();
+        self.deliveries.recount_bytes();
+        self.held_messages.recount_bytes();
         for link in &mut self.links {
             link.parcel_bytes = link
                 .parcels
@@ -269,6 +286,16 @@ impl RegionState {
                 .map(|parcel| measure_parcel(&parcel.account))
                 .sum();
         }
+    }
+}
+
+/// Reads a value that snapshots of format 1 lack.
+fn read_format_2_value<T: Default + serde::de::DeserializeOwned>(
+    reader: &mut Reader,
+) -> Result<T, DecodeError> {
+    match reader.get_version() {
+        1 => Ok(T::default()),
+        _ => reader.read_value(),
     }
 }
 

@@ -7,11 +7,11 @@
 use super::RegionState;
 use super::keys::KeyUndo;
 use super::link::adjust_total;
-use super::parcel::ArrivalUndo;
+
 use crate::codec::{Reader, Update, for_each_section_vector};
 use crate::fields::FieldStore;
 use crate::record::{Entry, Sign};
-use crate::{AccountId, Direction, QuantityId, StateEntry};
+use crate::{Account, AccountId, AccountPointer, Direction, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
@@ -32,17 +32,22 @@ pub(crate) enum Undo {
         quantity: QuantityId,
         balance: u64,
     },
-    AccountCreation(AccountId),
+    Account {
+        id: AccountId,
+        account: Option<Box<Account>>,
+        departure: Option<AccountPointer>,
+        state_version: u64,
+    },
     StateEntry {
         account: Option<AccountId>,
         key: String,
         entry: Option<StateEntry>,
         state_version: u64,
     },
-    Carry {
-        link: usize,
-    },
-    Arrival(Box<ArrivalUndo>),
+    /// A rare write, whose reversal is written beside it.
+    Closure(Box<dyn FnOnce(&mut RegionState) + Send + Sync>),
+    /// Two writes, oldest first.
+    Pair(Box<[Undo; 2]>),
     Command(KeyUndo),
     Bounds {
         link: usize,
@@ -50,6 +55,14 @@ pub(crate) enum Undo {
         bound: u64,
         bound_at_send: u64,
     },
+}
+
+impl Undo {
+    pub(super) fn from_closure(
+        revert: impl FnOnce(&mut RegionState) + Send + Sync + 'static,
+    ) -> Self {
+        Self::Closure(Box::new(revert))
+    }
 }
 
 impl RegionState {
@@ -87,7 +100,15 @@ impl RegionState {
             } => {
                 self.restore_balance(account_id, quantity, balance);
             }
-            Undo::AccountCreation(account_id) => drop(self.replace_account(account_id, None)),
+            Undo::Account {
+                id,
+                account,
+                departure,
+                state_version,
+            } => {
+                self.move_account(id, account.map(|account| *account), departure);
+                self.state_version = state_version;
+            }
             Undo::StateEntry {
                 account,
                 key,
@@ -97,8 +118,12 @@ impl RegionState {
                 (self.write_entry(account, key, entry)).expect("later writes are reverted");
                 self.state_version = state_version;
             }
-            Undo::Carry { link } => self.revert_carry(link),
-            Undo::Arrival(undo) => self.revert_arrival(*undo),
+            Undo::Closure(revert) => revert(self),
+            Undo::Pair(pair) => {
+                let [first, second] = *pair;
+                self.revert_write(second, fields);
+                self.revert_write(first, fields);
+            }
             Undo::Command(undo) => {
                 self.keys.revert_insertion(undo);
                 self.command_count -= 1;
@@ -133,6 +158,7 @@ impl RegionState {
                 Entry::Reason(_)
                 | Entry::DeferredReason { .. }
                 | Entry::Command(_)
+                | Entry::Effects(_)
                 | Entry::Format1Command { .. }
                 | Entry::Event(_) => {}
                 Entry::Acknowledge { .. } | Entry::Checkpoint { .. } | Entry::Lanes { .. } => {

@@ -144,7 +144,7 @@ fn parcel_that_would_overflow_an_account_stays_in_escrow() {
 
 #[test]
 fn parcel_escrow_is_bounded_by_count_and_by_bytes() {
-    for (value_bytes, expected_count) in [(0, MAX_PARCEL_COUNT), (MAX_STATE_VALUE_BYTES, 15)] {
+    for (value_bytes, expected_count) in [(0, MAX_PARCEL_COUNT), (MAX_STATE_VALUE_BYTES, 511)] {
         let mut world = World::create_pair();
         let carry_new_account = |world: &mut World, number: usize| {
             let account = AccountId(number as u64);

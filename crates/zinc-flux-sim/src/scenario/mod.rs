@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use zinc_flux_cluster::Tuning;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
@@ -82,6 +82,8 @@ pub struct Scenario {
     pub creation_actions: Vec<(Duration, Action)>,
     /// Actions by time since the start of the load.
     pub actions: Vec<(Duration, Action)>,
+    /// Whether accounts transfer, trade, teleport and close beside the workload.
+    pub has_traders: bool,
 }
 
 /// The result of a scenario.
@@ -111,6 +113,7 @@ impl Scenario {
             spare_node_count: 0,
             creation_actions: Vec::new(),
             actions: Vec::new(),
+            has_traders: false,
         }
     }
 
@@ -170,9 +173,12 @@ impl Scenario {
             return;
         }
         simulation.spawn_task(tasks::check_register(simulation.clone(), RegionId(0)));
-        let client = simulation.clone();
-        let (players, all_replies) =
-            async move { tasks::run_players(&client, Duration::MAX).await }.remote_handle();
+        let (client, has_traders) = (simulation.clone(), self.has_traders);
+        let (players, all_replies) = async move {
+            let trades = OptionFuture::from(has_traders.then(|| tasks::run_trades(&client)));
+            futures::join!(tasks::run_players(&client, Duration::MAX), trades)
+        }
+        .remote_handle();
         simulation.spawn_task(players);
         futures::join!(
             tasks::inject_faults(simulation, true),

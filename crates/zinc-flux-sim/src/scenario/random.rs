@@ -32,6 +32,7 @@ impl Scenario {
         scenario
             .actions
             .push((Duration::ZERO, Action::ContestAccounts));
+        scenario.has_traders = rng.bool();
         for tuning in &mut scenario.options.tunings {
             tuning.location_report_interval_ms = choose_value(rng, &[10, 100, 500, 20_000]);
         }

@@ -8,13 +8,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Buf;
-use fastrand::Rng;
-use zinc_flux_cluster::{AccountLocation, RegionRequest, Request, Response};
-use zinc_flux_ledger::{
-    AccountId, Command, CommandError, CommandOutcome, Operation, Refusal, RegionId,
-};
 
-use super::keys::{create_command, send_until_answered};
+use zinc_flux_cluster::{AccountLocation, RegionRequest, Request};
+use zinc_flux_ledger::{AccountId, Command, CommandOutcome, Operation, Refusal, RegionId};
+
+use super::account_client::RETRY_TIMEOUT;
 use crate::FaultPath;
 use crate::simulation::Simulation;
 
@@ -26,8 +24,7 @@ const CREATION_KEY: &str = "created";
 const CARRY_COUNT_KEY: &str = "carry_count";
 const MAX_CARRY_COUNT: usize = 6;
 const MAX_ACCOUNT_INTERVAL_MS: u64 = 700;
-const MAX_REQUEST_INTERVAL_MS: u64 = 60;
-const RETRY_TIMEOUT: Duration = Duration::from_millis(400);
+
 /// The IDs that must be usable after the faults, whatever claims those have left behind.
 const FINAL_ACCOUNT_COUNT: u64 = 4;
 
@@ -82,10 +79,15 @@ pub(super) async fn run_contests(simulation: Simulation) {
 pub(super) async fn use_first_accounts(simulation: &Simulation) {
     let use_account = async |id| {
         let contest = Contest::new(simulation, id);
-        let region = contest.choose_region(&mut simulation.fork_rng());
-        let command = contest.build_command(vec![contest.build_creation(0)]);
-        contest.execute_command(region, &command).await;
-        while !matches!(contest.locate_account(None).await, Some(Some(_))) {
+        let region = contest.simulation.choose_region(&mut simulation.fork_rng());
+        let command = contest
+            .simulation
+            .build_command(vec![contest.build_creation(0)]);
+        contest.simulation.execute_command(region, &command).await;
+        while !matches!(
+            simulation.locate_account(contest.account, None).await,
+            Some(Some(_))
+        ) {
             simulation.sleep(RETRY_TIMEOUT).await;
         }
     };
@@ -119,17 +121,6 @@ impl Contest {
         (self.simulation).record_error(format!("account {}: {message}", self.account));
     }
 
-    fn choose_region(&self, rng: &mut Rng) -> RegionId {
-        RegionId(rng.u32(..self.simulation.plan.list_regions().count() as u32))
-    }
-
-    async fn sleep_briefly(&self, rng: &mut Rng) {
-        (self
-            .simulation
-            .sleep(Duration::from_millis(rng.u64(..MAX_REQUEST_INTERVAL_MS))))
-        .await;
-    }
-
     fn build_put(&self, key: &str, value: u64, expected_version: Option<u64>) -> Operation {
         Operation::Put {
             account: Some(self.account),
@@ -144,38 +135,17 @@ impl Contest {
         self.build_put(CREATION_KEY, 0, Some(expected_version))
     }
 
-    fn build_command(&self, mut operations: Vec<Operation>) -> Command {
-        let mut command = create_command(&self.simulation, Duration::ZERO, operations.remove(0));
-        command.operations.append(&mut operations);
-        command
-    }
-
-    /// Returns `None` if the command's key has expired.
-    async fn execute_command(&self, region: RegionId, command: &Command) -> Option<CommandOutcome> {
-        loop {
-            match send_until_answered(&self.simulation, region, command, RETRY_TIMEOUT).await {
-                Ok(reply) => return Some(reply.outcome),
-                Err(CommandError::KeyExpired { .. }) => return None,
-                Err(CommandError::AccountUnresolved { .. }) => {
-                    self.simulation.mark_path(FaultPath::AccountUnresolved)
-                }
-                Err(_) => {}
-            }
-            self.simulation
-                .sleep(Duration::from_millis(MAX_REQUEST_INTERVAL_MS))
-                .await;
-        }
-    }
-
     async fn compete_after(self: Rc<Self>, delay: Duration) {
         let (simulation, mut rng) = (&self.simulation, self.simulation.fork_rng());
         simulation.sleep(delay).await;
-        let region = self.choose_region(&mut rng);
-        let command = self.build_command(vec![self.build_creation(0)]);
+        let region = self.simulation.choose_region(&mut rng);
+        let command = self.simulation.build_command(vec![self.build_creation(0)]);
         match rng.u8(..6) {
             0 => {
-                let refused = self.build_command(vec![self.build_creation(u64::MAX)]);
-                self.execute_command(region, &refused).await;
+                let refused = self
+                    .simulation
+                    .build_command(vec![self.build_creation(u64::MAX)]);
+                self.simulation.execute_command(region, &refused).await;
                 simulation
                     .sleep(Duration::from_millis(rng.u64(..500)))
                     .await;
@@ -208,7 +178,7 @@ impl Contest {
     }
 
     async fn try_creation(self: Rc<Self>, region: RegionId, command: &Command) {
-        match self.execute_command(region, command).await {
+        match self.simulation.execute_command(region, command).await {
             Some(CommandOutcome::Applied { .. }) if self.is_created() => {
                 let first_region = self.path.borrow()[0];
                 self.record_error(format!(
@@ -235,25 +205,30 @@ impl Contest {
         let (account, mut rng) = (self.account, self.simulation.fork_rng());
         for carry_count in 1..=rng.usize(..=MAX_CARRY_COUNT) {
             let region = self.path.borrow()[carry_count - 1];
-            let links = self.simulation.plan.build_region_definition(region).links;
+            let other_regions: Vec<_> = (self
+                .simulation
+                .plan
+                .list_regions()
+                .filter(|&other| other != region))
+            .collect();
             // Returns to an earlier region leave forwarding records in a circle.
             let previous_region = carry_count
                 .checked_sub(2)
                 .map(|index| self.path.borrow()[index]);
             let to_region = (previous_region.filter(|_| rng.bool()))
-                .unwrap_or(links[rng.usize(..links.len())].peer);
+                .unwrap_or(other_regions[rng.usize(..other_regions.len())]);
             self.path.borrow_mut().push(to_region);
             loop {
-                self.sleep_briefly(&mut rng).await;
+                self.simulation.sleep_briefly(&mut rng).await;
                 if !self.is_active() {
                     return;
                 }
-                let command = self.build_command(vec![
+                let command = self.simulation.build_command(vec![
                     Operation::RequireAccount { account },
                     self.build_put(CARRY_COUNT_KEY, carry_count as u64, None),
                     Operation::Carry { account, to_region },
                 ]);
-                match self.execute_command(region, &command).await {
+                match self.simulation.execute_command(region, &command).await {
                     Some(CommandOutcome::Applied { .. }) => break,
                     Some(CommandOutcome::Refused {
                         refusal: Refusal::AccountNotFound { .. },
@@ -277,45 +252,25 @@ impl Contest {
         while self.is_active() {
             let visited_region = rng.choice(self.path.borrow().iter().copied());
             let region = (visited_region.filter(|_| rng.u8(..4) > 0))
-                .unwrap_or_else(|| self.choose_region(&mut rng));
+                .unwrap_or_else(|| self.simulation.choose_region(&mut rng));
             let contest = self.clone();
             if self.is_created() && rng.u8(..5) == 0 {
-                let command = self.build_command(vec![self.build_creation(0)]);
+                let command = self.simulation.build_command(vec![self.build_creation(0)]);
                 (self.simulation)
                     .spawn_task(async move { contest.try_creation(region, &command).await });
             } else {
                 (self.simulation).spawn_task(contest.check_lookup(rng.bool().then_some(region)));
             }
-            self.sleep_briefly(&mut rng).await;
-            self.sleep_briefly(&mut rng).await;
-        }
-    }
-
-    /// Returns `None` if the lookup fails.
-    async fn locate_account(
-        &self,
-        region_hint: Option<RegionId>,
-    ) -> Option<Option<AccountLocation>> {
-        let account = self.account;
-        let request = Request::LocateAccount {
-            account,
-            region_hint,
-        };
-        match self
-            .simulation
-            .submit_request(self.simulation.choose_node(), request)
-            .await
-            .ok()?
-        {
-            Response::AccountLocation(location) => Some(location),
-            response => panic!("a lookup received {response:?}"),
+            self.simulation.sleep_briefly(&mut rng).await;
+            self.simulation.sleep_briefly(&mut rng).await;
         }
     }
 
     async fn check_lookup(self: Rc<Self>, region_hint: Option<RegionId>) {
         let (was_created, min_position) = (self.is_created(), self.position.get());
         let Some(location) = self
-            .locate_account(region_hint)
+            .simulation
+            .locate_account(self.account, region_hint)
             .await
             .filter(|_| was_created)
         else {

@@ -1,5 +1,6 @@
 //! The clients, operators and fault injectors around a simulated cluster.
 
+mod account_client;
 mod accounts;
 mod actions;
 mod audits;
@@ -9,6 +10,7 @@ mod keys;
 mod liveness;
 mod players;
 mod register;
+mod trades;
 
 pub use actions::Action;
 pub(crate) use audits::{run_periodic_audits, take_final_cut};
@@ -17,3 +19,4 @@ pub(crate) use faults::inject_faults;
 pub(crate) use liveness::check_liveness;
 pub(crate) use players::run_players;
 pub(crate) use register::check_register;
+pub(crate) use trades::run_trades;

@@ -1,9 +1,14 @@
 //! Converts operations between their JSON and ledger forms.
 
-use zinc_flux_api as api;
-use zinc_flux_ledger::{AccountId, Location, Operation, RegionId};
+use std::collections::BTreeMap;
 
-use super::problem::ApiResult;
+use zinc_flux_api as api;
+use zinc_flux_ledger::{
+    AccountId, AssetSelection, Location, Notice, OfferId, OfferTerms, Operation, QuantityId,
+    RegionId,
+};
+
+use super::problem::{ApiError, ApiResult};
 use super::registry::Registry;
 
 pub(super) fn decode_operation(
@@ -85,7 +90,94 @@ pub(super) fn decode_operation(
             key: key.clone(),
             expected_version,
         },
+        api::Operation::CloseAccount { account } => Operation::CloseAccount {
+            account: decode_account(account),
+        },
+        api::Operation::Transfer {
+            account,
+            to_account,
+            ref amounts,
+            ref entries,
+        } => Operation::Transfer {
+            account: decode_account(account),
+            to_account: decode_account(to_account),
+            assets: decode_assets(registry, amounts, entries)?,
+        },
+        api::Operation::Offer {
+            account,
+            offer,
+            to_account,
+            ref give,
+            ref take,
+            ref give_entries,
+            ref take_entries,
+            timeout_s,
+        } => Operation::Offer {
+            account: decode_account(account),
+            offer: OfferId(offer.0),
+            to_account: decode_account(to_account),
+            terms: Box::new(OfferTerms {
+                give: decode_assets(registry, give, give_entries)?,
+                take: decode_assets(registry, take, take_entries)?,
+                timeout_s,
+            }),
+        },
+        api::Operation::AcceptOffer {
+            account,
+            from_account,
+            offer,
+        } => Operation::AcceptOffer {
+            account: decode_account(account),
+            from_account: decode_account(from_account),
+            offer: OfferId(offer.0),
+        },
+        api::Operation::CancelOffer { account, offer } => Operation::CancelOffer {
+            account: decode_account(account),
+            offer: OfferId(offer.0),
+        },
+        api::Operation::Notice { event, account, .. } => {
+            Operation::Notice(Notice::new(event, decode_account(account)).into())
+        }
     })
+}
+
+fn decode_assets(
+    registry: Registry<'_>,
+    amounts: &api::Amounts,
+    entries: &[api::EntrySelector],
+) -> ApiResult<AssetSelection> {
+    let mut assets = AssetSelection::default();
+    for (name, amount) in &amounts.0 {
+        assets.amounts.insert(registry.get_id(name)?, amount.0);
+    }
+    for api::EntrySelector {
+        key,
+        expected_version,
+    } in entries
+    {
+        if (assets.entries.insert(key.clone(), *expected_version)).is_some() {
+            return Err(ApiError::from_invalid(format!(
+                "entry key {key:?} is listed twice"
+            )));
+        }
+    }
+    Ok(assets)
+}
+
+pub(super) fn encode_amounts(
+    registry: Registry<'_>,
+    amounts: &BTreeMap<QuantityId, u64>,
+) -> ApiResult<api::Amounts> {
+    let amounts = (amounts.iter()).map(|(&quantity, &amount)| (quantity, amount.into()));
+    registry.key_by_name(amounts).map(api::Amounts)
+}
+
+pub(super) fn encode_selectors(assets: &AssetSelection) -> Vec<api::EntrySelector> {
+    let encode_selector = |(key, &expected_version): (&String, _)| api::EntrySelector {
+        key: key.clone(),
+        expected_version,
+    };
+    assets.entries.iter().map(encode_selector).collect()
 }
 
 pub(super) fn encode_operation(
@@ -166,6 +258,55 @@ pub(super) fn encode_operation(
             account: account.map(encode_account),
             key,
             expected_version,
+        },
+        Operation::CloseAccount { account } => api::Operation::CloseAccount {
+            account: encode_account(account),
+        },
+        Operation::Transfer {
+            account,
+            to_account,
+            assets,
+        } => api::Operation::Transfer {
+            account: encode_account(account),
+            to_account: encode_account(to_account),
+            amounts: encode_amounts(registry, &assets.amounts)?,
+            entries: encode_selectors(&assets),
+        },
+        Operation::Offer {
+            account,
+            offer,
+            to_account,
+            terms,
+        } => api::Operation::Offer {
+            account: encode_account(account),
+            offer: offer.0.into(),
+            to_account: encode_account(to_account),
+            give: encode_amounts(registry, &terms.give.amounts)?,
+            take: encode_amounts(registry, &terms.take.amounts)?,
+            give_entries: encode_selectors(&terms.give),
+            take_entries: encode_selectors(&terms.take),
+            timeout_s: terms.timeout_s,
+        },
+        Operation::AcceptOffer {
+            account,
+            from_account,
+            offer,
+        } => api::Operation::AcceptOffer {
+            account: encode_account(account),
+            from_account: encode_account(from_account),
+            offer: offer.0.into(),
+        },
+        Operation::CancelOffer { account, offer } => api::Operation::CancelOffer {
+            account: encode_account(account),
+            offer: offer.0.into(),
+        },
+        Operation::Notice(notice) => api::Operation::Notice {
+            event: notice.kind,
+            account: encode_account(notice.account),
+            counterparty: notice.counterparty.map(encode_account),
+            offer: notice.offer.map(|offer| offer.0.into()),
+            amounts: encode_amounts(registry, &notice.amounts)?,
+            entries: notice.entries,
         },
     })
 }

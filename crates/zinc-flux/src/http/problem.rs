@@ -69,6 +69,13 @@ impl ApiError {
             Refusal::LinkHalted { .. } => "link_halted",
             Refusal::VersionMismatch { .. } => "version_mismatch",
             Refusal::LimitExceeded { .. } => "limit_exceeded",
+            Refusal::UnknownRegion { .. } => "unknown_region",
+            Refusal::RecipientNotFound { .. } => "recipient_not_found",
+            Refusal::EntryNotFound { .. } => "entry_not_found",
+            Refusal::EntryExists { .. } => "entry_exists",
+            Refusal::OfferNotFound { .. } => "offer_not_found",
+            Refusal::OfferExists { .. } => "offer_exists",
+            Refusal::AccountNotEmpty { .. } => "account_not_empty",
         };
         let mut error = Self::new(status, code, refusal);
         error.0.operation_index = operation_index;
@@ -106,7 +113,9 @@ impl From<RequestError> for ApiError {
 impl From<CommandError> for ApiError {
     fn from(error: CommandError) -> Self {
         let (status, code) = match error {
-            CommandError::InvalidSize { .. } => return Self::from_invalid(error),
+            CommandError::InvalidSize { .. } | CommandError::InvalidOperation { .. } => {
+                return Self::from_invalid(error);
+            }
             CommandError::KeyReused { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
             CommandError::KeyExpired { .. } => (StatusCode::GONE, "key_expired"),
             CommandError::AccountUnresolved { .. } => {

@@ -61,6 +61,8 @@ pub(super) struct AuditCoordinator {
     /// Whether no audit has completed since this leader began, or since the latest fault.
     is_outdated: bool,
     live_node_count: usize,
+    /// The epoch below which the latest complete cut had no delivery.
+    settled_epoch: u64,
     /// Each region's latest report to this leader, for the check that counters never decrease.
     /// They are stored encoded, which takes about a sixth of the memory.
     previous_reports: FxHashMap<RegionId, Box<[u8]>>,
@@ -77,6 +79,7 @@ impl AuditCoordinator {
             last_start_time: None,
             is_outdated: true,
             live_node_count: 0,
+            settled_epoch: 0,
             previous_reports: FxHashMap::default(),
         }
     }
@@ -183,10 +186,11 @@ impl AuditCoordinator {
         let batch_length = region_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_LENGTH);
         let end = region_count.min(collection.requested_count + batch_length);
         for id in collection.requested_count as u32..end as u32 {
-            let request = RegionPeerRequest::TakeCut(CutMarker {
+            let marker = CutMarker {
                 epoch: collection.epoch,
                 retains_state: callers.retains_state,
-            });
+            };
+            let request = RegionPeerRequest::TakeCut(marker, self.settled_epoch);
             let request_id = context.send_request(
                 Destination::Leader(GroupId(id)),
                 AnyRequest::Region(RegionId(id), request.into()),
@@ -226,6 +230,8 @@ impl AuditCoordinator {
         let collection = self.collection.take_if(|collection| {
             collection.pending_requests.is_empty() && collection.next_batch_time.is_none()
         })?;
+        self.settled_epoch =
+            (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         let mut record = collection.into_record(context.now, view);
         self.is_outdated |= !record.result.missing_regions.is_empty();
         self.pending_record = Some(record.clone());

@@ -1,15 +1,20 @@
 //! Linearizable reads of accounts, cells and application state.
 
+use std::collections::BTreeMap;
+
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zinc_flux_api::{Account, Amount, CellQuery, CellRange, StateEntry, StateValue};
+use zinc_flux_api::{
+    Account, Amount, CellQuery, CellRange, MadeOffer, Offer, StateEntry, StateValue,
+};
 use zinc_flux_cluster::{AccountLocation, RegionRequest, RegionResponse, Request, Response};
-use zinc_flux_ledger::{AccountId, AccountLookup, Refusal, RegionId};
+use zinc_flux_ledger::{AccountId, AccountLookup, ApplicationState, Refusal, RegionId};
 
-use super::{ApiError, JsonResult, Registry, Session, expect_response};
+use super::{ApiError, ApiResult, JsonResult, Registry, Session, expect_response};
+use crate::http::operations::{encode_amounts, encode_selectors};
 
 /// Reads an account. Status 404 means that the region does not hold it; if it exists, `to_region`
 /// names its region or the destination of its parcel.
@@ -77,31 +82,47 @@ pub async fn locate_account(
 }
 
 async fn encode_account(mut session: Session, location: AccountLocation) -> JsonResult<Account> {
-    let AccountLocation {
-        region,
-        in_transit_to,
-        account,
-    } = location;
-    let name_balances = |registry: Registry<'_>| {
-        registry.key_by_name(
-            account
-                .balances
-                .iter()
-                .map(|(&quantity, &amount)| (quantity, Amount(amount))),
-        )
-    };
-    Ok(Json(Account {
-        region: region.0,
-        in_transit_to: in_transit_to.map(|region| region.0),
-        balances: session
-            .translate_quantities(region.0, name_balances)
+    let encode = |registry: Registry<'_>| encode_location(registry, &location);
+    Ok(Json(
+        session
+            .translate_quantities(location.region.0, encode)
             .await?,
-        state: account
-            .state
-            .into_iter()
-            .map(|(key, entry)| (key, encode_entry(entry)))
-            .collect(),
-    }))
+    ))
+}
+
+fn encode_location(registry: Registry<'_>, location: &AccountLocation) -> ApiResult<Account> {
+    let account = &location.account;
+    let offers = (account.offers.get_received().iter()).map(|((from_account, id), offer)| {
+        Ok(Offer {
+            offer: id.0.into(),
+            from_account: from_account.0.into(),
+            give: encode_amounts(registry, &offer.give.amounts)?,
+            take: encode_amounts(registry, &offer.take.amounts)?,
+            give_entries: encode_state(&offer.give.entries),
+            take_entries: encode_selectors(&offer.take),
+            expiry_unix_ms: offer.expiry_unix_ms,
+        })
+    });
+    let made_offers = (account.offers.get_made().iter()).map(|(id, offer)| MadeOffer {
+        offer: id.0.into(),
+        to_account: offer.to_account.0.into(),
+        is_cancelling: offer.is_cancelling,
+    });
+    Ok(Account {
+        region: location.region.0,
+        in_transit_to: location.in_transit_to.map(|region| region.0),
+        balances: encode_amounts(registry, &account.balances)?.0,
+        state: encode_state(&account.state),
+        offers: offers.collect::<ApiResult<_>>()?,
+        made_offers: made_offers.collect(),
+    })
+}
+
+fn encode_state(state: &ApplicationState) -> BTreeMap<String, StateEntry> {
+    (state
+        .iter()
+        .map(|(key, entry)| (key.clone(), encode_entry(entry.clone()))))
+    .collect()
 }
 
 /// Reads the committed values of consecutive cells.

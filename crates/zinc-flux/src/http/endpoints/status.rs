@@ -137,6 +137,14 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
         account_count: status.map_or(0, |status| status.account_count),
         escrow_fraction: status.map_or(0.0, |status| status.escrow_fraction),
         is_paused: status.is_some_and(|status| status.is_paused),
+        undeliverable_accounts: (status
+            .iter()
+            .flat_map(|status| &status.undeliverable_accounts))
+        .map(|account| account.0.into())
+        .collect(),
+        blocked_receivers: (status.iter().flat_map(|status| &status.blocked_receivers))
+            .map(|region| region.0)
+            .collect(),
         degraded_links: links.map(|link| encode_link(registry, link)).collect(),
     }
 }

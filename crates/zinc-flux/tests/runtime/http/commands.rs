@@ -28,7 +28,7 @@ async fn crafts_an_item_atomically() {
     let refusal = cluster.post_new_command(craft).await;
     assert_problem(&refusal, 409, "expected_version 0");
     assert_eq!(refusal.1["operation_index"], 1);
-    let expected_account = json!({"region": 0, "balances": {"ore": "7"},
+    let expected_account = json!({"region": 0, "balances": {"ore": "7"}, "offers": [],
                                   "state": {"sword": {"version": version, "value": "/wBp"}}});
     assert_eq!(
         cluster.get_json("/v1/regions/0/accounts/42").await,
@@ -232,4 +232,85 @@ async fn refuses_to_create_an_account_that_another_region_holds() {
         );
     }
     assert_eq!(cluster.get_ore_balance(1, 2).await, 100);
+}
+
+#[tokio::test]
+async fn trades_between_regions_with_the_documented_json() {
+    let cluster = HttpCluster::start(1);
+    let sword = json!({"type": "put", "account": "42", "key": "sword", "value": "/wBp"});
+    let offer = json!({"type": "offer", "account": "42", "offer": "9", "to_account": "2", "give": {"ore": "1"},
+                       "give_entries": [{"key": "sword"}], "take": {"ore": "3"}, "timeout_s": 600});
+    let setup = json!([
+        build_mine(42, 1),
+        build_mine(2, 10),
+        sword,
+        offer,
+        build_carry(1)
+    ]);
+    assert_eq!(cluster.post_new_command(setup).await.0, 200);
+    let listed = &cluster.get_json("/v1/accounts/2").await.1["offers"][0];
+    for field in ["offer", "give", "take"] {
+        assert_eq!(listed[field], offer[field]);
+    }
+    assert_eq!(
+        [
+            &listed["from_account"],
+            &listed["give_entries"]["sword"]["value"]
+        ],
+        ["42", "/wBp"]
+    );
+
+    let close = json!({"type": "close_account", "account": "2"});
+    let build_transfer = |to_account, entries| json!({"type": "transfer", "account": "2", "to_account": to_account, "amounts": {"ore": "8"}, "entries": entries});
+    let notice = json!({"type": "notice", "event": "offer_accepted", "account": "42", "counterparty": "2",
+                        "offer": "9", "amounts": {"ore": "3"}, "entries": []});
+    for (operation, status, detail) in [
+        (close.clone(), 409, "offer_count 1"),
+        (
+            build_transfer("7", json!([])),
+            409,
+            "to_account 7 does not exist",
+        ),
+        (build_transfer("2", json!([])), 400, "equals account"),
+        (
+            build_transfer("42", json!([{"key": "a"}, {"key": "a"}])),
+            400,
+            "listed twice",
+        ),
+        (
+            json!({"type": "cancel_offer", "account": "2", "offer": "9"}),
+            409,
+            "is not open",
+        ),
+        (notice.clone(), 400, "only in the feed"),
+    ] {
+        assert_problem(
+            &cluster.post_new_command(json!([operation])).await,
+            status,
+            detail,
+        );
+    }
+    let accept =
+        json!({"type": "accept_offer", "account": "2", "from_account": "42", "offer": "9"});
+    let operations = json!([
+        accept,
+        build_transfer("42", json!([{"key": "sword"}])),
+        close
+    ]);
+    assert_eq!(cluster.post_new_command(operations.clone()).await.0, 200);
+    poll_until(async || {
+        cluster.get_json("/v1/accounts/42").await.1["balances"] == json!({"ore": "11"})
+    })
+    .await;
+    assert_eq!(cluster.get_json("/v1/accounts/2").await.0, 404);
+    for (region, expected) in [(0, operations), (1, json!([notice]))] {
+        let (_, feed) = cluster
+            .get_json(&format!("/v1/regions/{region}/feed"))
+            .await;
+        let entries = feed["entries"].as_array().unwrap();
+        assert!(
+            entries.iter().any(|entry| entry["operations"] == expected),
+            "{feed}"
+        );
+    }
 }

@@ -3,19 +3,39 @@
 //! Invariant: only the leader executes a command. Records of format 1 have no effects, so a replica
 //! derives those from the logged operations.
 
+mod messages;
+mod trades;
+
 use std::collections::BTreeMap;
 
-use super::accounts::{check_limit, measure_entry, measure_state};
+use super::accounts::check_limit;
+use super::deliveries::{Delivery, Payload, StreamId};
 use super::effect::{Effect, Imbalance};
+use super::offers::OfferKey;
+use super::sizes::{measure_entry, measure_parcel, measure_state};
 use super::{RegionState, Undo};
 use crate::codec::write_value;
 use crate::fields::FieldStore;
-use crate::limits::{MAX_ACCOUNT_STATE_BYTES, MAX_COMMAND_STATE_BYTES, MAX_REGION_STATE_BYTES};
+use crate::limits::{
+    MAX_ACCOUNT_STATE_BYTES, MAX_COMMAND_STATE_BYTES, MAX_PARCEL_BYTES, MAX_REGION_STATE_BYTES,
+};
 use crate::record::Sign;
-use crate::{AccountId, Location, Operation, OperationOutput, QuantityId, Refusal};
+use crate::{
+    AccountId, Location, Notice, NoticeKind, Operation, OperationOutput, QuantityId, Refusal,
+    RegionId,
+};
 
-/// The IDs that a leader may create, each with the tick until whose end it is reserved, if it is.
-pub(crate) type Claims = BTreeMap<AccountId, Option<u64>>;
+/// What a leader has learned about the world outside its region. None of it is logged.
+#[derive(Default)]
+pub(crate) struct RegistryFacts {
+    /// The IDs that it may create, each with the tick until whose end it is reserved, if it is.
+    pub claims: BTreeMap<AccountId, Option<u64>>,
+    /// The least state version with which it may create them.
+    pub min_creation_version: u64,
+    /// By missing account, its region, or `None` if it does not exist.
+    pub locations: BTreeMap<AccountId, Option<RegionId>>,
+    pub region_count: u32,
+}
 
 /// What only a leader's execution has.
 pub(crate) struct LeaderParts<'a> {
@@ -23,7 +43,10 @@ pub(crate) struct LeaderParts<'a> {
     pub undo_log: &'a mut Vec<Undo>,
     /// Receives the encoding of each effect.
     pub effects: &'a mut Vec<u8>,
-    pub claims: &'a Claims,
+    pub registry_facts: &'a RegistryFacts,
+    /// Receives the addressee of each message that is held.
+    pub unrouted_accounts: &'a mut Vec<AccountId>,
+    pub unix_time_ms: u64,
 }
 
 /// The context in which operations run.
@@ -31,11 +54,18 @@ pub(crate) struct Execution<'a> {
     state: &'a mut RegionState,
     /// `None` for a record of format 1.
     leader: Option<LeaderParts<'a>>,
+    initial_state_version: u64,
+    carried_bytes: usize,
 }
 
 impl<'a> Execution<'a> {
     pub fn new(state: &'a mut RegionState, leader: Option<LeaderParts<'a>>) -> Self {
-        Self { state, leader }
+        Self {
+            initial_state_version: state.state_version,
+            carried_bytes: 0,
+            state,
+            leader,
+        }
     }
 
     /// Returns the outputs, or the index of the refused operation. The caller reverts earlier ones.
@@ -98,12 +128,33 @@ impl<'a> Execution<'a> {
             } => {
                 self.write_with_reason(from, quantity, Sign::Debit, amount, reason)?;
             }
-            Operation::Carry { account, to_region } if self.leader.is_none() => {
-                self.state.send_parcel(account, to_region, 1)?;
+            Operation::Carry { account, to_region } => self.carry_account(account, to_region)?,
+            Operation::CloseAccount { account } => {
+                self.emit_effect(Effect::CloseAccount(account))?
             }
-            Operation::Carry { account, to_region } => {
-                self.emit_effect(Effect::SendParcel { account, to_region })?
-            }
+            Operation::Transfer {
+                account,
+                to_account,
+                ref assets,
+            } => self.transfer_assets(account, to_account, assets)?,
+            Operation::Offer {
+                account,
+                offer,
+                to_account,
+                ref terms,
+            } => self.make_offer(account, offer, to_account, terms)?,
+            Operation::AcceptOffer {
+                account,
+                from_account,
+                offer,
+            } => self.accept_offer(OfferKey {
+                account,
+                from_account,
+                offer,
+            })?,
+            Operation::CancelOffer { account, offer } => self.cancel_offer(account, offer)?,
+            // No valid command has one.
+            Operation::Notice(_) => {}
             Operation::RequireAccount { account } => {
                 self.state.require_account(account)?;
             }
@@ -158,7 +209,7 @@ impl<'a> Execution<'a> {
     }
 
     /// Applies and logs `effect`. After a refusal, the caller discards all logged effects.
-    #[inline(always)]
+    #[inline]
     fn emit_effect(&mut self, effect: Effect) -> Result<(), Refusal> {
         let imbalance = &mut Imbalance::default();
         let Some(leader) = &mut self.leader else {
@@ -167,6 +218,62 @@ impl<'a> Execution<'a> {
         write_value(&effect, leader.effects);
         let undo = (self.state).apply_effect(effect, Some(leader.fields), imbalance)?;
         leader.undo_log.push(undo);
+        Ok(())
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.unix_time_ms)
+    }
+
+    fn emit_notice(&mut self, notice: Notice) -> Result<(), Refusal> {
+        self.emit_effect(Effect::Notice(self.get_unix_time_ms(), notice.into()))
+    }
+
+    /// Returns whether this execution has created a delivery to `to_region`.
+    fn has_sent_to(&self, to_region: RegionId) -> bool {
+        let mut deliveries =
+            (self.state.deliveries).list_queue(self.state.get_stream_to(to_region));
+        (deliveries.next_back())
+            .is_some_and(|delivery| delivery.id.sequence > self.initial_state_version)
+    }
+
+    fn carry_account(&mut self, account: AccountId, to_region: RegionId) -> Result<(), Refusal> {
+        let Some(leader) = &self.leader else {
+            return self.state.send_parcel(account, to_region, 1).map(drop);
+        };
+        let is_first = self.carried_bytes == 0;
+        self.carried_bytes += measure_parcel(self.state.require_account(account)?);
+        if !is_first {
+            check_limit(
+                "the bytes carried by the command",
+                self.carried_bytes,
+                MAX_PARCEL_BYTES,
+            )?;
+        }
+        if to_region == self.state.id || self.state.find_link(to_region).is_some() {
+            return self.emit_effect(Effect::SendParcel { account, to_region });
+        }
+        if to_region.0 >= leader.registry_facts.region_count {
+            return Err(Refusal::UnknownRegion { to_region });
+        }
+        self.emit_effect(Effect::SendAccount {
+            account,
+            to_region,
+            is_continuation: self.has_sent_to(to_region),
+        })
+    }
+
+    pub fn receive_deliveries(
+        &mut self,
+        stream: StreamId,
+        deliveries: &[Delivery],
+    ) -> Result<(), Refusal> {
+        for delivery in deliveries {
+            self.emit_effect(Effect::ReceiveDelivery(stream, delivery.clone().into()))?;
+            if let Payload::Account(account, _) = delivery.payload {
+                self.emit_notice(Notice::new(NoticeKind::AccountArrived, account))?;
+            }
+        }
         Ok(())
     }
 
@@ -208,13 +315,20 @@ impl<'a> Execution<'a> {
     }
 
     fn create_missing_account(&mut self, account: AccountId) -> Result<(), Refusal> {
-        let is_claimed = |leader: &LeaderParts| leader.claims.contains_key(&account);
-        match self.state.require_account(account) {
-            Err(Refusal::AccountNotFound { .. }) if self.leader.as_ref().is_none_or(is_claimed) => {
-                self.emit_effect(Effect::CreateAccount(account))
-            }
-            result => result.map(drop),
+        let Err(refusal) = self.state.require_account(account) else {
+            return Ok(());
+        };
+        let facts = self.leader.as_ref().map(|leader| leader.registry_facts);
+        if self.state.departures.contains_key(&account)
+            || facts.is_some_and(|facts| !facts.claims.contains_key(&account))
+        {
+            return Err(refusal);
         }
+        let min_version = facts.map_or(0, |facts| facts.min_creation_version);
+        self.emit_effect(Effect::CreateAccount {
+            account,
+            min_version,
+        })
     }
 
     /// Creates `account` if necessary, and checks that the entry `key` may take `value`.
@@ -231,6 +345,15 @@ impl<'a> Execution<'a> {
         let previous = self.state.read_entry(account, key, expected_version)?;
         let previous_bytes = previous.map_or(0, |entry| measure_entry(key, &entry.value));
         let added_bytes = measure_entry(key, value).saturating_sub(previous_bytes);
+        self.check_state_bytes(account, added_bytes)
+    }
+
+    /// Checks that the state of the region, and of `account`, may grow by `added_bytes`.
+    fn check_state_bytes(
+        &self,
+        account: Option<AccountId>,
+        added_bytes: usize,
+    ) -> Result<(), Refusal> {
         if added_bytes > 0 {
             let region_bytes = self.state.state_bytes + added_bytes;
             check_limit(

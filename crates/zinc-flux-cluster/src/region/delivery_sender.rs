@@ -1,0 +1,156 @@
+//! Transmits a leader's committed deliveries until their receivers have committed them.
+//!
+//! Invariant: the outbox is the only queue. This holds only positions in it, so a lost request or a
+//! new leader repeats a batch, which the receiver recognizes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zinc_flux_ledger::{DeliveryReceipt, RegionId, RegionLeader, RegionState, StreamId};
+
+use crate::context::Context;
+use crate::message::{
+    AnyRequest, Destination, RegionPeerRequest, RegionResponse, RequestId, RequestResult, Response,
+    get_group_id,
+};
+use crate::request::{Requester, compute_backoff};
+
+const MAX_PIPELINED_BATCH_COUNT: usize = 4;
+const BATCH_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long receipts wait for a record that is written anyway, while they cover few bytes.
+const MAX_RELEASE_DELAY: Duration = Duration::from_secs(2);
+const MAX_UNRELEASED_BYTES: usize = 64 << 10;
+
+/// The transmission to one region.
+#[derive(Default)]
+struct Session {
+    transmitted_sequence: u64,
+    acknowledged_sequence: u64,
+    pending_batch_count: usize,
+    failure_count: u32,
+    retry_time: Duration,
+}
+
+struct PendingBatch {
+    stream: StreamId,
+    last_sequence: u64,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct DeliverySender {
+    sessions: BTreeMap<StreamId, Session>,
+    pending_batches: BTreeMap<RequestId, PendingBatch>,
+    unlogged_receipts: BTreeMap<StreamId, DeliveryReceipt>,
+    unreleased_bytes: usize,
+    release_time: Option<Duration>,
+}
+
+impl DeliverySender {
+    /// Sends what the committed `state` holds beyond the transmitted deliveries.
+    pub fn send_batches(&mut self, context: &mut Context, state: &RegionState) {
+        let mut streams = state.list_delivery_streams().peekable();
+        self.sessions.retain(|stream, session| {
+            while streams.next_if(|other| other < stream).is_some() {}
+            session.pending_batch_count > 0 || streams.peek() == Some(stream)
+        });
+        for stream in state.list_delivery_streams() {
+            let session = self.sessions.entry(stream).or_default();
+            while session.pending_batch_count < MAX_PIPELINED_BATCH_COUNT
+                && (session.failure_count == 0 || session.pending_batch_count == 0)
+                && session.retry_time <= context.now.monotonic
+                && let Some(batch) =
+                    state.build_delivery_batch(stream, session.transmitted_sequence)
+            {
+                let (last_sequence, byte_count) =
+                    (batch.get_last_sequence(), batch.measure_bytes());
+                session.transmitted_sequence = last_sequence;
+                session.pending_batch_count += 1;
+                let id = context.send_request_as(
+                    Requester::RegionLeader(state.get_id()),
+                    Destination::Leader(get_group_id(stream.to_region)),
+                    AnyRequest::Region(stream.to_region, RegionPeerRequest::Deliver(batch).into()),
+                    BATCH_TIMEOUT,
+                );
+                self.pending_batches.insert(
+                    id,
+                    PendingBatch {
+                        stream,
+                        last_sequence,
+                        byte_count,
+                    },
+                );
+            }
+        }
+    }
+
+    /// Returns whether `id` is the request of a batch.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        result: &RequestResult,
+    ) -> bool {
+        let Some(batch) = self.pending_batches.remove(&id) else {
+            return false;
+        };
+        let session =
+            (self.sessions.get_mut(&batch.stream)).expect("a session outlives its batches");
+        session.pending_batch_count -= 1;
+        if let Ok(Response::Region(RegionResponse::Receipt(receipt))) = *result
+            && receipt.sequence > session.acknowledged_sequence
+        {
+            session.acknowledged_sequence = receipt.sequence;
+            self.unlogged_receipts.insert(batch.stream, receipt);
+            self.unreleased_bytes += batch.byte_count;
+            self.release_time.get_or_insert(now + MAX_RELEASE_DELAY);
+        }
+        if session.acknowledged_sequence >= batch.last_sequence {
+            session.failure_count = 0;
+            session.transmitted_sequence = session
+                .transmitted_sequence
+                .max(session.acknowledged_sequence);
+        } else {
+            session.failure_count += 1;
+            session.transmitted_sequence = session.acknowledged_sequence;
+            session.retry_time =
+                now + compute_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, session.failure_count);
+        }
+        true
+    }
+
+    /// Logs the receipts if `leader` has an open record, or if they have waited long enough.
+    pub fn log_due_receipts(&mut self, now: Duration, leader: &mut RegionLeader) {
+        if self
+            .release_time
+            .is_some_and(|time| time <= now || leader.get_open_record_bytes() > 0)
+            || self.unreleased_bytes > MAX_UNRELEASED_BYTES
+        {
+            self.log_receipts(leader);
+        }
+    }
+
+    pub fn log_receipts(&mut self, leader: &mut RegionLeader) {
+        if self.release_time.take().is_some() {
+            self.unreleased_bytes = 0;
+            for (stream, receipt) in std::mem::take(&mut self.unlogged_receipts) {
+                leader.release_deliveries(stream, receipt);
+            }
+        }
+    }
+
+    /// Iterates over the regions that have repeatedly refused a batch or not answered.
+    pub fn list_blocked_receivers(&self) -> impl Iterator<Item = RegionId> {
+        (self.sessions.iter())
+            .filter_map(|(stream, session)| (session.failure_count > 1).then_some(stream.to_region))
+    }
+
+    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
+        let retry_times = self.sessions.values().map(|session| session.retry_time);
+        (retry_times.chain(self.release_time))
+            .filter(|&time| time > now)
+            .min()
+    }
+}

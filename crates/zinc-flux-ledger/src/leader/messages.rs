@@ -1,0 +1,173 @@
+//! The work between ticks that moves deliveries and messages, and expires offers.
+//!
+//! Invariant: the marker of a batch or of a receipt is logged before either is used, so a cut that
+//! includes an arrival includes its send, and one that includes a release includes the arrival.
+
+use super::RegionLeader;
+use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_HELD_MESSAGE_BYTES};
+use crate::record::{Event, write_effects};
+use crate::state::{Delivery, Execution, Payload};
+use crate::{AccountId, DeliveryBatch, DeliveryReceipt, NoticeKind, Refusal, RegionId, StreamId};
+
+/// Further held messages and expired offers wait for the next record.
+const FULL_RECORD_BYTES: usize = 4 << 20;
+
+impl RegionLeader {
+    /// Sets the number of regions in the world, to which commands may carry accounts.
+    pub fn set_region_count(&mut self, region_count: u32) {
+        self.registry_facts.region_count = region_count;
+    }
+
+    /// Logs the effects of `execute`, or none of them. Returns whether it succeeded.
+    fn append_effects(
+        &mut self,
+        execute: impl FnOnce(&mut Execution) -> Result<(), Refusal>,
+    ) -> bool {
+        let savepoint = self.create_savepoint();
+        self.command_buffers.clear();
+        let unix_time_ms = self.get_unix_time_ms();
+        if execute(&mut self.begin_execution(unix_time_ms)).is_err() {
+            self.roll_back_to(savepoint);
+            return false;
+        }
+        if !self.command_buffers.effects.is_empty() {
+            write_effects(&self.command_buffers.effects, &mut self.record);
+            self.is_record_deferrable = false;
+        }
+        true
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        self.clock.map_or(0, |clock| clock.unix_time_ms)
+    }
+
+    /// Applies the new deliveries of `batch`, up to the first command's group that does not fit. The
+    /// receipt may leave the region only after the open record and all earlier ones have committed.
+    pub fn receive_deliveries(&mut self, batch: &DeliveryBatch) -> DeliveryReceipt {
+        self.append_marker(batch.marker);
+        let stream = batch.stream;
+        let receipt = self.logged.deliveries.get_receipt(stream);
+        let mut sequence = receipt.unwrap_or_default().sequence;
+        let is_in_order = batch.previous_sequence <= sequence;
+        let groups = batch.deliveries.chunk_by(|_, next| next.is_continuation);
+        for group in groups.filter(|_| is_in_order) {
+            let last_id = group[group.len() - 1].id;
+            if !self.logged.deliveries.has_applied(stream, last_id)
+                && !self.receive_group(stream, group)
+            {
+                break;
+            }
+            sequence = sequence.max(last_id.sequence);
+        }
+        DeliveryReceipt {
+            marker: self.logged.marker,
+            sequence,
+        }
+    }
+
+    fn receive_group(&mut self, stream: StreamId, group: &[Delivery]) -> bool {
+        let list_accounts = || {
+            group.iter().map(|delivery| match &delivery.payload {
+                Payload::Account(account, _) => (*account, false),
+                Payload::Message(message) => (message.to_account, true),
+            })
+        };
+        let is_full = self.logged.held_messages.get_byte_count()
+            >= ARRIVAL_LIMIT_MULTIPLE * MAX_HELD_MESSAGE_BYTES;
+        if (is_full
+            && list_accounts()
+                .any(|(account, is_message)| is_message && !self.holds_account(account)))
+            || !self.append_effects(|execution| execution.receive_deliveries(stream, group))
+        {
+            return false;
+        }
+        for (account, _) in list_accounts() {
+            self.deliver_held_messages(account, false);
+            if self.find_last_held_message(account).is_some() {
+                self.unrouted_accounts.push(account);
+            }
+        }
+        true
+    }
+
+    /// Drops the deliveries of `stream` that `receipt` covers.
+    pub fn release_deliveries(&mut self, stream: StreamId, receipt: DeliveryReceipt) {
+        self.append_marker(receipt.marker);
+        self.append_event(&Event::ReleaseDeliveries(stream, receipt.sequence));
+    }
+
+    /// Drops the receipts below `epoch`. An audit must have shown that no region holds or will
+    /// create a delivery of an earlier epoch.
+    pub fn settle_epoch(&mut self, epoch: u64) {
+        if self.logged.deliveries.needs_settlement(epoch) {
+            self.append_event(&Event::SettleEpoch(epoch));
+        }
+    }
+
+    /// Removes the accounts for which messages have been held since the previous call.
+    pub fn take_unrouted_accounts(&mut self) -> Vec<AccountId> {
+        std::mem::take(&mut self.unrouted_accounts)
+    }
+
+    /// Returns the number of the latest held message to `account`, if there is one.
+    pub fn find_last_held_message(&self, account: AccountId) -> Option<u64> {
+        Some(self.logged.held_messages.list_keys(account).next_back()?.1)
+    }
+
+    fn process_held_messages(
+        &mut self,
+        account: AccountId,
+        process: impl Fn(&mut Execution, (AccountId, u64)) -> Result<(), Refusal>,
+    ) {
+        for key in Vec::from_iter(self.logged.held_messages.list_keys(account)) {
+            if self.get_open_record_bytes() >= FULL_RECORD_BYTES
+                || !self.append_effects(|execution| process(execution, key))
+            {
+                return;
+            }
+        }
+    }
+
+    /// Gives `account`, if the region holds it, the held messages that it can take.
+    pub fn deliver_held_messages(&mut self, account: AccountId, repeats_cancellations: bool) {
+        if self.holds_account(account) {
+            self.process_held_messages(account, |execution, key| {
+                execution.deliver_held_message(key, repeats_cancellations)
+            });
+        }
+    }
+
+    /// Sends the held messages of `account` to `to_region`, as far as the outbox takes them.
+    pub fn forward_held_messages(&mut self, account: AccountId, to_region: RegionId) {
+        self.process_held_messages(account, |execution, key| {
+            execution.forward_held_message(key, to_region)
+        });
+    }
+
+    /// Returns the held messages up to `last_number` to their senders. The registry must have called
+    /// `account` absent after that message was held.
+    pub fn return_held_messages(&mut self, account: AccountId, last_number: u64) {
+        self.process_held_messages(account, |execution, key @ (_, number)| {
+            if number > last_number {
+                return Ok(());
+            }
+            execution.return_held_message(key)
+        });
+    }
+
+    /// Refunds the expired offers. Returns the milliseconds until the next one expires.
+    pub fn expire_offers(&mut self) -> Option<u64> {
+        loop {
+            let &(expiry_unix_ms, key) = self.logged.offer_expiries.first()?;
+            let remaining_ms = expiry_unix_ms.saturating_sub(self.get_unix_time_ms());
+            if remaining_ms > 0
+                || self.get_open_record_bytes() >= FULL_RECORD_BYTES
+                || !self.append_effects(|execution| {
+                    execution.withdraw_offer(key, NoticeKind::OfferExpired)
+                })
+            {
+                return Some(remaining_ms.max(1));
+            }
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Exactly-once delivery between any two regions, without a link.
+//!
+//! Invariant: a delivery stays in its sender's outbox until the receiver has committed it. The
+//! receiver applies each sender's deliveries in order and remembers only the latest. It drops that
+//! receipt once an audit has shown that no outbox holds a delivery of its epoch, and from then on
+//! ignores such deliveries. See `journal/deliveries.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::link::add_to_totals;
+use super::message::Message;
+use super::sizes::measure_parcel;
+use crate::audit::DeliveryCut;
+use crate::limits::{MAX_DELIVERY_COUNT, MAX_PARCEL_BYTES};
+use crate::record::Sign;
+use crate::{Account, AccountId, QuantityId, RegionId};
+
+/// A batch ends with the first command after this size.
+const FULL_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Payload {
+    Account(AccountId, Account),
+    Message(Message),
+}
+
+impl Payload {
+    pub fn measure_bytes(&self) -> usize {
+        match self {
+            Self::Account(_, account) => measure_parcel(account),
+            Self::Message(message) => message.measure_bytes(),
+        }
+    }
+
+    pub fn list_units(&self) -> Vec<(QuantityId, u64)> {
+        match self {
+            Self::Account(_, account) => account.list_units().collect(),
+            Self::Message(message) => message.assets.list_units().collect(),
+        }
+    }
+}
+
+/// The deliveries from one region to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId {
+    /// The sender.
+    pub from_region: RegionId,
+    /// The receiver.
+    pub to_region: RegionId,
+}
+
+/// The identity of a delivery among those of its sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DeliveryId {
+    /// Increases with each delivery to any region.
+    pub sequence: u64,
+    /// The sender's audit epoch when it created the delivery.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    pub id: DeliveryId,
+    /// Whether one command sent it and its predecessor, so that they arrive in one record.
+    pub is_continuation: bool,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct DeliveryQueue {
+    deliveries: VecDeque<Delivery>,
+    #[serde(skip)]
+    byte_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Deliveries {
+    /// No queue is empty.
+    outbox: BTreeMap<StreamId, DeliveryQueue>,
+    /// The greatest applied sequence number and epoch.
+    receipts: BTreeMap<StreamId, DeliveryId>,
+    /// Every delivery of an earlier epoch, from any region, has been applied.
+    settled_epoch: u64,
+    /// After a lossy recovery, the region's epoch may be one that others consider settled.
+    pub is_epoch_stale: bool,
+    sent_totals: Vec<u128>,
+    received_totals: Vec<u128>,
+}
+
+impl Deliveries {
+    pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.outbox.keys().copied()
+    }
+
+    /// Iterates over the unacknowledged deliveries of `stream`, oldest first.
+    pub fn list_queue(&self, stream: StreamId) -> impl DoubleEndedIterator<Item = &Delivery> {
+        (self.outbox.get(&stream).into_iter()).flat_map(|queue| &queue.deliveries)
+    }
+
+    pub fn list_pending(&self) -> impl Iterator<Item = &Delivery> {
+        self.outbox.values().flat_map(|queue| &queue.deliveries)
+    }
+
+    pub fn count_receipts(&self) -> usize {
+        self.receipts.len()
+    }
+
+    pub fn measure_outbox(&self) -> usize {
+        self.outbox.values().map(|queue| queue.byte_count).sum()
+    }
+
+    pub fn recount_bytes(&mut self) {
+        self.outbox.retain(|_, queue| {
+            queue.byte_count = (queue
+                .deliveries
+                .iter()
+                .map(|delivery| delivery.payload.measure_bytes()))
+            .sum();
+            !queue.deliveries.is_empty()
+        });
+    }
+
+    pub fn has_capacity(&self, stream: StreamId, byte_count: usize) -> bool {
+        self.outbox.get(&stream).is_none_or(|queue| {
+            queue.deliveries.len() < MAX_DELIVERY_COUNT
+                && queue.byte_count + byte_count <= MAX_PARCEL_BYTES
+        })
+    }
+
+    /// Returns the epoch of a new delivery in a region whose latest marker has `marker_epoch`.
+    pub fn get_current_epoch(&self, marker_epoch: u64) -> u64 {
+        if self.is_epoch_stale {
+            u64::MAX
+        } else {
+            marker_epoch.max(self.settled_epoch)
+        }
+    }
+
+    pub fn push_delivery(&mut self, stream: StreamId, delivery: Delivery) {
+        add_to_totals(
+            &mut self.sent_totals,
+            Sign::Credit,
+            delivery.payload.list_units(),
+        );
+        let queue = self.outbox.entry(stream).or_default();
+        queue.byte_count += delivery.payload.measure_bytes();
+        queue.deliveries.push_back(delivery);
+    }
+
+    /// Reverts the latest [`push_delivery`](Self::push_delivery).
+    pub fn pop_delivery(&mut self, stream: StreamId) {
+        let delivery = (self.remove_delivery(stream, VecDeque::pop_back))
+            .expect("an uncommitted delivery is never released");
+        add_to_totals(
+            &mut self.sent_totals,
+            Sign::Debit,
+            delivery.payload.list_units(),
+        );
+        trim_totals(&mut self.sent_totals);
+    }
+
+    /// Drops the deliveries up to `sequence`, which the receiver has applied.
+    pub fn release_deliveries(&mut self, stream: StreamId, sequence: u64) {
+        let pop_applied = |deliveries: &mut VecDeque<Delivery>| {
+            deliveries.pop_front_if(|delivery| delivery.id.sequence <= sequence)
+        };
+        while self.remove_delivery(stream, pop_applied).is_some() {}
+    }
+
+    fn remove_delivery(
+        &mut self,
+        stream: StreamId,
+        remove: impl FnOnce(&mut VecDeque<Delivery>) -> Option<Delivery>,
+    ) -> Option<Delivery> {
+        let queue = self.outbox.get_mut(&stream)?;
+        let delivery = remove(&mut queue.deliveries)?;
+        queue.byte_count -= delivery.payload.measure_bytes();
+        if queue.deliveries.is_empty() {
+            self.outbox.remove(&stream);
+        }
+        Some(delivery)
+    }
+
+    /// Returns the next deliveries of `stream` above `after_sequence`, after the sequence number
+    /// of the unacknowledged one that precedes them, or 0.
+    pub fn select_batch(
+        &self,
+        stream: StreamId,
+        after_sequence: u64,
+    ) -> Option<(u64, Vec<Delivery>)> {
+        let queue = &self.outbox.get(&stream)?.deliveries;
+        let start = queue.partition_point(|delivery| delivery.id.sequence <= after_sequence);
+        let previous_sequence = start
+            .checked_sub(1)
+            .map_or(0, |index| queue[index].id.sequence);
+        let mut byte_count = 0;
+        let deliveries = queue.range(start..).take_while(|delivery| {
+            let is_included = byte_count < FULL_BATCH_BYTES || delivery.is_continuation;
+            byte_count += delivery.payload.measure_bytes();
+            is_included
+        });
+        (start < queue.len()).then(|| (previous_sequence, deliveries.cloned().collect()))
+    }
+
+    pub fn get_receipt(&self, stream: StreamId) -> Option<DeliveryId> {
+        self.receipts.get(&stream).copied()
+    }
+
+    pub fn has_applied(&self, stream: StreamId, id: DeliveryId) -> bool {
+        let receipt = self.get_receipt(stream).unwrap_or_default();
+        id.epoch < self.settled_epoch || id.sequence <= receipt.sequence
+    }
+
+    /// Sets the receipt of `stream`, and counts `units` as received or reverts that.
+    pub fn write_receipt(
+        &mut self,
+        stream: StreamId,
+        receipt: Option<DeliveryId>,
+        sign: Sign,
+        units: &[(QuantityId, u64)],
+    ) {
+        match receipt {
+            Some(receipt) => self.receipts.insert(stream, receipt),
+            None => self.receipts.remove(&stream),
+        };
+        add_to_totals(&mut self.received_totals, sign, units.iter().copied());
+        trim_totals(&mut self.received_totals);
+    }
+
+    /// Returns whether [`settle_epoch`](Self::settle_epoch) is worth a log entry.
+    pub fn needs_settlement(&self, epoch: u64) -> bool {
+        epoch > self.settled_epoch
+            && (self.is_epoch_stale || self.receipts.values().any(|receipt| receipt.epoch < epoch))
+    }
+
+    pub fn settle_epoch(&mut self, epoch: u64) {
+        (self.settled_epoch, self.is_epoch_stale) = (epoch, false);
+        self.receipts.retain(|_, receipt| receipt.epoch >= epoch);
+    }
+
+    /// Prepares for a restored world, whose epochs start at 0.
+    pub fn reset_epochs(&mut self) {
+        (self.settled_epoch, self.is_epoch_stale) = (0, false);
+        let deliveries = self
+            .outbox
+            .values_mut()
+            .flat_map(|queue| &mut queue.deliveries);
+        for id in deliveries
+            .map(|delivery| &mut delivery.id)
+            .chain(self.receipts.values_mut())
+        {
+            id.epoch = 0;
+        }
+    }
+
+    pub fn build_cut(&self) -> DeliveryCut {
+        let mut pending_totals = Vec::new();
+        let pending_units = self
+            .list_pending()
+            .flat_map(|delivery| delivery.payload.list_units());
+        add_to_totals(&mut pending_totals, Sign::Credit, pending_units);
+        DeliveryCut {
+            sent_totals: self.sent_totals.clone(),
+            received_totals: self.received_totals.clone(),
+            pending_totals,
+            min_pending_epoch: self.list_pending().map(|delivery| delivery.id.epoch).min(),
+        }
+    }
+}
+
+/// Removes trailing zeros, so that a reverted addition restores the exact state.
+fn trim_totals(totals: &mut Vec<u128>) {
+    while totals.pop_if(|total| *total == 0).is_some() {}
+}

@@ -1,0 +1,175 @@
+//! The effects that send and receive deliveries, and the batches in which those travel.
+//!
+//! Invariant: a batch is built only from committed state, and carries its sender's marker, like a frame.
+
+use serde::{Deserialize, Serialize};
+
+use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
+use super::message::Message;
+use super::{RegionState, Undo};
+use crate::record::Sign;
+use crate::{AccountId, AccountPointer, CutMarker, Refusal, RegionId};
+
+/// Consecutive deliveries from one region to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeliveryBatch {
+    /// The sender's latest marker.
+    pub marker: CutMarker,
+    pub(crate) stream: StreamId,
+    /// The receiver must have applied this sequence number.
+    pub(crate) previous_sequence: u64,
+    pub(crate) deliveries: Vec<Delivery>,
+}
+
+impl DeliveryBatch {
+    /// Returns the sequence number of the last delivery.
+    pub fn get_last_sequence(&self) -> u64 {
+        (self.deliveries.last()).map_or(0, |delivery| delivery.id.sequence)
+    }
+
+    /// Returns the bytes that the deliveries count against the sender's limits.
+    pub fn measure_bytes(&self) -> usize {
+        (self
+            .deliveries
+            .iter()
+            .map(|delivery| delivery.payload.measure_bytes()))
+        .sum()
+    }
+}
+
+/// The answer to a [`DeliveryBatch`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeliveryReceipt {
+    /// The receiver's latest marker.
+    pub marker: CutMarker,
+    /// The receiver has applied the sender's deliveries up to this sequence number.
+    pub sequence: u64,
+}
+
+impl RegionState {
+    /// Iterates over the streams that have unacknowledged deliveries.
+    pub fn list_delivery_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.deliveries.list_streams()
+    }
+
+    /// Returns the number of senders whose latest delivery the region remembers.
+    pub fn count_delivery_receipts(&self) -> usize {
+        self.deliveries.count_receipts()
+    }
+
+    /// Returns the next deliveries of `stream` above `after_sequence`, if there are any.
+    pub fn build_delivery_batch(
+        &self,
+        stream: StreamId,
+        after_sequence: u64,
+    ) -> Option<DeliveryBatch> {
+        let (previous_sequence, deliveries) =
+            self.deliveries.select_batch(stream, after_sequence)?;
+        Some(DeliveryBatch {
+            marker: self.marker,
+            stream,
+            previous_sequence,
+            deliveries,
+        })
+    }
+
+    pub(super) fn get_stream_to(&self, to_region: RegionId) -> StreamId {
+        StreamId {
+            from_region: self.id,
+            to_region,
+        }
+    }
+
+    fn check_delivery_capacity(
+        &self,
+        to_region: RegionId,
+        byte_count: usize,
+    ) -> Result<(), Refusal> {
+        if self
+            .deliveries
+            .has_capacity(self.get_stream_to(to_region), byte_count)
+            && self.has_outbound_capacity()
+        {
+            return Ok(());
+        }
+        Err(Refusal::ParcelEscrowFull { to_region })
+    }
+
+    /// The sequence number is the new state version, which a lossy recovery never reuses.
+    pub(super) fn send_payload(
+        &mut self,
+        to_region: RegionId,
+        payload: Payload,
+        is_continuation: bool,
+    ) -> Result<Undo, Refusal> {
+        self.check_delivery_capacity(to_region, payload.measure_bytes())?;
+        let state_version = self.state_version;
+        self.state_version = state_version.saturating_add(1);
+        let id = DeliveryId {
+            sequence: self.state_version,
+            epoch: self.deliveries.get_current_epoch(self.marker.epoch),
+        };
+        let stream = self.get_stream_to(to_region);
+        self.deliveries.push_delivery(
+            stream,
+            Delivery {
+                id,
+                is_continuation,
+                payload,
+            },
+        );
+        Ok(Undo::from_closure(move |state| {
+            state.deliveries.pop_delivery(stream);
+            state.state_version = state_version;
+        }))
+    }
+
+    pub(super) fn send_account(
+        &mut self,
+        account: AccountId,
+        to_region: RegionId,
+        is_continuation: bool,
+    ) -> Result<Undo, Refusal> {
+        let payload = Payload::Account(account, self.require_account(account)?.clone());
+        let send_undo = self.send_payload(to_region, payload, is_continuation)?;
+        let pointer = AccountPointer {
+            region: to_region,
+            version: self.get_pointer_version(),
+        };
+        Ok(Undo::Pair(Box::new([
+            send_undo,
+            self.move_account(account, None, Some(pointer)),
+        ])))
+    }
+
+    pub(super) fn hold_message(&mut self, message: Message) -> Undo {
+        let key = self.held_messages.push(message);
+        Undo::from_closure(move |state| state.held_messages.revert_push(key))
+    }
+
+    /// Credits the account of `delivery`, or holds its message.
+    pub(super) fn receive_delivery(
+        &mut self,
+        stream: StreamId,
+        delivery: Delivery,
+    ) -> Result<Undo, Refusal> {
+        let units = delivery.payload.list_units();
+        self.check_quantities(units.iter().copied())?;
+        let credit_undo = match delivery.payload {
+            Payload::Account(id, account) => {
+                self.credit_account(id, &account, delivery.id.sequence)?
+            }
+            Payload::Message(message) => self.hold_message(message),
+        };
+        let previous = self.deliveries.get_receipt(stream);
+        let receipt = DeliveryId {
+            sequence: delivery.id.sequence,
+            epoch: delivery.id.epoch.max(previous.unwrap_or_default().epoch),
+        };
+        (self.deliveries).write_receipt(stream, Some(receipt), Sign::Credit, &units);
+        let receipt_undo = Undo::from_closure(move |state| {
+            (state.deliveries).write_receipt(stream, previous, Sign::Debit, &units);
+        });
+        Ok(Undo::Pair(Box::new([credit_undo, receipt_undo])))
+    }
+}

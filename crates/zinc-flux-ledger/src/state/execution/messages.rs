@@ -1,0 +1,276 @@
+//! Takes a message to its account, into the region's held messages, or into a delivery.
+//!
+//! Invariant: a message with assets is never dropped. What its account cannot take goes back to its
+//! sender, and what cannot go back stays held.
+
+use super::Execution;
+use crate::limits::{
+    MAX_ACCOUNT_OFFER_BYTES, MAX_BALANCE_COUNT, MAX_HELD_MESSAGE_BYTES, MAX_OFFER_COUNT,
+};
+use crate::record::Sign;
+use crate::state::accounts::check_limit;
+use crate::state::effect::Effect;
+use crate::state::held_messages::MessageKey;
+use crate::state::message::{Message, MessageKind};
+use crate::state::offers::OfferKey;
+use crate::state::sizes::{measure_received_offers, measure_state};
+use crate::{
+    AccountId, Assets, Location, MadeOffer, Notice, NoticeKind, Offer, OfferId, Refusal, RegionId,
+};
+
+impl Execution<'_> {
+    /// Starts the transfer or the offer of a command, which is refused if that is certain to fail.
+    pub(super) fn submit_message(&mut self, message: Message) -> Result<(), Refusal> {
+        let account = message.to_account;
+        if self.state.accounts.contains_key(&account) {
+            self.check_message(&message)?;
+            return self.apply_message(message);
+        }
+        let held_bytes = self.state.held_messages.get_byte_count() + message.measure_bytes();
+        check_limit(
+            "the bytes of the region's held messages",
+            held_bytes,
+            MAX_HELD_MESSAGE_BYTES,
+        )?;
+        match self.find_account_region(account) {
+            None => Err(Refusal::RecipientNotFound { account }),
+            Some(region) if region == self.state.id => self.post_message(message),
+            Some(region) => self.send_message(region, message),
+        }
+    }
+
+    fn find_account_region(&self, account: AccountId) -> Option<RegionId> {
+        let location = self.leader.as_ref()?.registry_facts.locations.get(&account);
+        location
+            .copied()
+            .unwrap_or_else(|| self.state.find_departure_region(account))
+    }
+
+    fn send_message(&mut self, to_region: RegionId, message: Message) -> Result<(), Refusal> {
+        self.emit_effect(Effect::SendMessage {
+            to_region,
+            message: message.into(),
+            is_continuation: self.has_sent_to(to_region),
+        })
+    }
+
+    /// Applies or returns `message` if its account is here, and otherwise holds it.
+    pub(super) fn post_message(&mut self, message: Message) -> Result<(), Refusal> {
+        if self.can_process(&message) {
+            return self.process_message(message);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.unrouted_accounts.push(message.to_account);
+        }
+        self.emit_effect(Effect::HoldMessage(message.into()))
+    }
+
+    /// A cancellation is not repeated at once, because it would circulate until its offer arrives.
+    fn can_process(&self, message: &Message) -> bool {
+        self.state.accounts.contains_key(&message.to_account)
+            && match message.kind {
+                MessageKind::Return | MessageKind::Settlement { .. } => {
+                    self.check_message(message).is_ok()
+                }
+                MessageKind::MissedCancellation { offer, nonce } => self
+                    .find_made_offer(message.to_account, offer, nonce)
+                    .is_none(),
+                _ => true,
+            }
+    }
+
+    fn process_message(&mut self, message: Message) -> Result<(), Refusal> {
+        let refusal = self.check_message(&message).err();
+        match refusal.and_then(|_| message.build_return()) {
+            Some(returned_message) => self.post_message(returned_message),
+            None => self.apply_message(message),
+        }
+    }
+
+    fn find_made_offer(&self, account: AccountId, offer: OfferId, nonce: u64) -> Option<MadeOffer> {
+        let made_offers = self.state.accounts.get(&account)?.offers.get_made();
+        made_offers
+            .get(&offer)
+            .copied()
+            .filter(|made_offer| made_offer.nonce == nonce)
+    }
+
+    /// Checks that the account of `message` can take it.
+    fn check_message(&self, message: &Message) -> Result<(), Refusal> {
+        let (account, from_account) = (message.to_account, message.from_account);
+        let contents = self.state.require_account(account)?;
+        let offers = contents.offers.get_received();
+        match message.kind {
+            MessageKind::Offer { offer, .. } if offers.contains_key(&(from_account, offer)) => {
+                Err(Refusal::OfferExists {
+                    from_account,
+                    offer,
+                })
+            }
+            MessageKind::Offer { .. } => {
+                check_limit(
+                    "the account's count of received offers",
+                    offers.len() + 1,
+                    MAX_OFFER_COUNT,
+                )?;
+                let offer_bytes = measure_received_offers(contents) + message.measure_bytes();
+                check_limit(
+                    "the bytes of the account's received offers",
+                    offer_bytes,
+                    MAX_ACCOUNT_OFFER_BYTES,
+                )?;
+                self.check_state_bytes(None, message.measure_bytes())
+            }
+            MessageKind::Cancellation { offer, nonce } => {
+                match offers.get(&(from_account, offer)) {
+                    Some(held_offer) if held_offer.nonce == nonce => Ok(()),
+                    _ => Err(Refusal::OfferNotFound {
+                        from_account,
+                        offer,
+                    }),
+                }
+            }
+            _ => self.check_credit(account, &message.assets),
+        }
+    }
+
+    pub(super) fn check_credit(&self, account: AccountId, assets: &Assets) -> Result<(), Refusal> {
+        let contents = self.state.require_account(account)?;
+        let mut balance_count = self.state.balance_count;
+        for (quantity, amount) in assets.list_units() {
+            let balance = contents.get_balance(quantity);
+            Sign::Credit.apply_checked(Location::Account(account), quantity, balance, amount)?;
+            if balance == 0 {
+                balance_count += 1;
+                check_limit(
+                    "the region's balance count",
+                    balance_count,
+                    MAX_BALANCE_COUNT,
+                )?;
+            }
+        }
+        if let Some(key) = (assets.entries.keys()).find(|&key| contents.state.contains_key(key)) {
+            return Err(Refusal::EntryExists {
+                account,
+                key: key.clone(),
+            });
+        }
+        self.check_state_bytes(Some(account), measure_state(&assets.entries))
+    }
+
+    pub(super) fn credit_assets(
+        &mut self,
+        account: AccountId,
+        assets: Assets,
+    ) -> Result<(), Refusal> {
+        for (quantity, amount) in assets.list_units() {
+            self.write_balance(Location::Account(account), quantity, Sign::Credit, amount)?;
+        }
+        for (key, mut entry) in assets.entries {
+            entry.version = self.state.state_version.saturating_add(1);
+            self.emit_effect(Effect::SetEntry {
+                account: Some(account),
+                key,
+                entry: Some(entry),
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Applies `message`, which has passed [`check_message`](Self::check_message).
+    fn apply_message(&mut self, message: Message) -> Result<(), Refusal> {
+        let Message {
+            from_account,
+            to_account: account,
+            kind,
+            assets,
+        } = message;
+        let build_key = |offer| OfferKey {
+            account,
+            from_account,
+            offer,
+        };
+        let build_notice = |kind, offer| Notice {
+            counterparty: Some(from_account),
+            offer,
+            ..Notice::new(kind, account)
+        };
+        let mut notice = match kind {
+            MessageKind::Transfer => build_notice(NoticeKind::TransferArrived, None),
+            MessageKind::Return => build_notice(NoticeKind::TransferReturned, None),
+            MessageKind::Settlement { offer, outcome } => {
+                self.emit_effect(Effect::SetMadeOffer(account, offer, None))?;
+                build_notice(outcome, Some(offer))
+            }
+            MessageKind::Offer {
+                offer,
+                nonce,
+                take,
+                expiry_unix_ms,
+            } => {
+                let terms = Offer {
+                    give: assets,
+                    take,
+                    expiry_unix_ms,
+                    nonce,
+                };
+                self.emit_effect(Effect::SetOffer(build_key(offer), Some(terms.into())))?;
+                return self.emit_notice(build_notice(NoticeKind::OfferArrived, Some(offer)));
+            }
+            MessageKind::Cancellation { offer, .. } => {
+                return self.withdraw_offer(build_key(offer), NoticeKind::OfferCancelled);
+            }
+            MessageKind::MissedCancellation { offer, nonce } => {
+                return (self.find_made_offer(account, offer, nonce))
+                    .map_or(Ok(()), |made_offer| {
+                        self.send_cancellation(account, offer, made_offer)
+                    });
+            }
+        };
+        notice.amounts.clone_from(&assets.amounts);
+        notice.entries.extend(assets.entries.keys().cloned());
+        self.credit_assets(account, assets)?;
+        self.emit_notice(notice)
+    }
+
+    fn release_message(&mut self, key: MessageKey) -> Result<Message, Refusal> {
+        let message = self.state.held_messages.get_messages()[&key].clone();
+        self.emit_effect(Effect::ReleaseMessage(key))?;
+        Ok(message)
+    }
+
+    /// Processes the held message `key` if its account can take it now.
+    pub fn deliver_held_message(
+        &mut self,
+        key: MessageKey,
+        repeats_cancellation: bool,
+    ) -> Result<(), Refusal> {
+        let message = &self.state.held_messages.get_messages()[&key];
+        let is_repeated =
+            repeats_cancellation && matches!(message.kind, MessageKind::MissedCancellation { .. });
+        if !is_repeated && !self.can_process(message) {
+            return Ok(());
+        }
+        let message = self.release_message(key)?;
+        self.process_message(message)
+    }
+
+    pub fn forward_held_message(
+        &mut self,
+        key: MessageKey,
+        to_region: RegionId,
+    ) -> Result<(), Refusal> {
+        let message = self.release_message(key)?;
+        self.send_message(to_region, message)
+    }
+
+    /// Returns the held message `key`, whose account does not exist, if it has a way back.
+    pub fn return_held_message(&mut self, key: MessageKey) -> Result<(), Refusal> {
+        let message = &self.state.held_messages.get_messages()[&key];
+        let returned_message = message.build_return();
+        if returned_message.is_some() || message.assets == Assets::default() {
+            self.emit_effect(Effect::ReleaseMessage(key))?;
+        }
+        returned_message.map_or(Ok(()), |message| self.post_message(message))
+    }
+}

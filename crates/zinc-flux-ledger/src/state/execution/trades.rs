@@ -1,0 +1,194 @@
+//! Transfers and offers, as the commands of their accounts start and end them.
+//!
+//! Invariant: only the account that holds an offer removes it, and each removal sends exactly one
+//! settlement. Acceptance, cancellation and expiry therefore exclude each other.
+
+use super::Execution;
+use crate::limits::MAX_OFFER_COUNT;
+use crate::record::Sign;
+use crate::state::accounts::check_limit;
+use crate::state::effect::Effect;
+use crate::state::message::{Message, MessageKind};
+use crate::state::offers::OfferKey;
+use crate::{
+    AccountId, AssetSelection, Assets, Location, MadeOffer, Notice, NoticeKind, OfferId,
+    OfferTerms, Refusal,
+};
+
+impl Execution<'_> {
+    /// Removes the assets that `selection` names from `account`.
+    fn debit_assets(
+        &mut self,
+        account: AccountId,
+        selection: &AssetSelection,
+    ) -> Result<Assets, Refusal> {
+        self.state.require_account(account)?;
+        let mut assets = Assets {
+            amounts: selection.amounts.clone(),
+            ..Assets::default()
+        };
+        for (quantity, amount) in assets.list_units() {
+            self.write_balance(Location::Account(account), quantity, Sign::Debit, amount)?;
+        }
+        for (key, &expected_version) in &selection.entries {
+            let Some(entry) = self
+                .state
+                .read_entry(Some(account), key, expected_version)?
+            else {
+                return Err(Refusal::EntryNotFound {
+                    account,
+                    key: key.clone(),
+                });
+            };
+            assets.entries.insert(key.clone(), entry.clone());
+            self.emit_effect(Effect::SetEntry {
+                account: Some(account),
+                key: key.clone(),
+                entry: None,
+            })?;
+        }
+        Ok(assets)
+    }
+
+    pub(super) fn transfer_assets(
+        &mut self,
+        from_account: AccountId,
+        to_account: AccountId,
+        selection: &AssetSelection,
+    ) -> Result<(), Refusal> {
+        let assets = self.debit_assets(from_account, selection)?;
+        self.submit_message(Message {
+            from_account,
+            to_account,
+            kind: MessageKind::Transfer,
+            assets,
+        })
+    }
+
+    pub(super) fn make_offer(
+        &mut self,
+        from_account: AccountId,
+        offer: OfferId,
+        to_account: AccountId,
+        terms: &OfferTerms,
+    ) -> Result<(), Refusal> {
+        let made_offers = self.state.require_account(from_account)?.offers.get_made();
+        if made_offers.contains_key(&offer) {
+            return Err(Refusal::OfferExists {
+                from_account,
+                offer,
+            });
+        }
+        check_limit(
+            "the account's count of made offers",
+            made_offers.len() + 1,
+            MAX_OFFER_COUNT,
+        )?;
+        for &quantity in terms.take.amounts.keys() {
+            self.state.check_quantity(quantity)?;
+        }
+        let assets = self.debit_assets(from_account, &terms.give)?;
+        // The effect raises the state version to this, and an account never sees a version twice.
+        let nonce = self.state.state_version.saturating_add(1);
+        let made_offer = MadeOffer {
+            to_account,
+            is_cancelling: false,
+            nonce,
+        };
+        self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
+        let kind = MessageKind::Offer {
+            offer,
+            nonce,
+            take: terms.take.clone(),
+            expiry_unix_ms: (self.get_unix_time_ms())
+                .saturating_add(1000 * u64::from(terms.timeout_s)),
+        };
+        self.submit_message(Message {
+            from_account,
+            to_account,
+            kind,
+            assets,
+        })
+    }
+
+    pub(super) fn accept_offer(&mut self, key: OfferKey) -> Result<(), Refusal> {
+        let offer = self.state.find_offer(key)?.clone();
+        if offer.expiry_unix_ms <= self.get_unix_time_ms() {
+            let OfferKey {
+                from_account,
+                offer,
+                ..
+            } = key;
+            return Err(Refusal::OfferNotFound {
+                from_account,
+                offer,
+            });
+        }
+        let price = self.debit_assets(key.account, &offer.take)?;
+        self.emit_effect(Effect::SetOffer(key, None))?;
+        self.check_credit(key.account, &offer.give)?;
+        self.credit_assets(key.account, offer.give)?;
+        self.send_settlement(key, NoticeKind::OfferAccepted, price)
+    }
+
+    pub(super) fn cancel_offer(
+        &mut self,
+        from_account: AccountId,
+        offer: OfferId,
+    ) -> Result<(), Refusal> {
+        let made_offers = self.state.require_account(from_account)?.offers.get_made();
+        let mut made_offer = *(made_offers.get(&offer)).ok_or(Refusal::OfferNotFound {
+            from_account,
+            offer,
+        })?;
+        if std::mem::replace(&mut made_offer.is_cancelling, true) {
+            return Ok(());
+        }
+        self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
+        self.send_cancellation(from_account, offer, made_offer)
+    }
+
+    pub(super) fn send_cancellation(
+        &mut self,
+        from_account: AccountId,
+        offer: OfferId,
+        made_offer: MadeOffer,
+    ) -> Result<(), Refusal> {
+        let MadeOffer {
+            to_account, nonce, ..
+        } = made_offer;
+        self.post_message(Message {
+            from_account,
+            to_account,
+            kind: MessageKind::Cancellation { offer, nonce },
+            assets: Assets::default(),
+        })
+    }
+
+    /// Removes an offer that was cancelled or has expired, and refunds it.
+    pub fn withdraw_offer(&mut self, key: OfferKey, outcome: NoticeKind) -> Result<(), Refusal> {
+        let refund = self.state.find_offer(key)?.give.clone();
+        self.emit_effect(Effect::SetOffer(key, None))?;
+        self.emit_notice(Notice {
+            counterparty: Some(key.from_account),
+            offer: Some(key.offer),
+            ..Notice::new(outcome, key.account)
+        })?;
+        self.send_settlement(key, outcome, refund)
+    }
+
+    fn send_settlement(
+        &mut self,
+        key: OfferKey,
+        outcome: NoticeKind,
+        assets: Assets,
+    ) -> Result<(), Refusal> {
+        let offer = key.offer;
+        self.post_message(Message {
+            from_account: key.account,
+            to_account: key.from_account,
+            kind: MessageKind::Settlement { offer, outcome },
+            assets,
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! What one account sends to another, wherever that is.
+
+use serde::{Deserialize, Serialize};
+
+use super::sizes::{MESSAGE_HEADER_BYTES, measure_assets, measure_selection};
+use crate::{AccountId, AssetSelection, Assets, NoticeKind, OfferId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub from_account: AccountId,
+    pub to_account: AccountId,
+    pub kind: MessageKind,
+    pub assets: Assets,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MessageKind {
+    Transfer,
+    /// A transfer on its way back. It waits until its addressee exists and can hold it.
+    Return,
+    Offer {
+        offer: OfferId,
+        nonce: u64,
+        take: AssetSelection,
+        expiry_unix_ms: u64,
+    },
+    Cancellation {
+        offer: OfferId,
+        nonce: u64,
+    },
+    /// A cancellation found no offer. If it overtook the offer, the offering account repeats it.
+    MissedCancellation {
+        offer: OfferId,
+        nonce: u64,
+    },
+    /// The price or the refund of an offer. It waits like a `Return`.
+    Settlement {
+        offer: OfferId,
+        outcome: NoticeKind,
+    },
+}
+
+impl Message {
+    pub fn measure_bytes(&self) -> usize {
+        let price_bytes = match &self.kind {
+            MessageKind::Offer { take, .. } => measure_selection(take),
+            _ => 0,
+        };
+        MESSAGE_HEADER_BYTES + measure_assets(&self.assets) + price_bytes
+    }
+
+    /// Returns what the sender gets if the addressee cannot take this message, if anything.
+    pub fn build_return(&self) -> Option<Self> {
+        let kind = match self.kind {
+            MessageKind::Transfer => MessageKind::Return,
+            MessageKind::Offer { offer, .. } => MessageKind::Settlement {
+                offer,
+                outcome: NoticeKind::OfferReturned,
+            },
+            MessageKind::Cancellation { offer, nonce } => {
+                MessageKind::MissedCancellation { offer, nonce }
+            }
+            MessageKind::Return
+            | MessageKind::MissedCancellation { .. }
+            | MessageKind::Settlement { .. } => return None,
+        };
+        Some(Self {
+            from_account: self.to_account,
+            to_account: self.from_account,
+            kind,
+            assets: self.assets.clone(),
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! What accounts exchange: assets, offers, and the notices that record their arrival.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{AccountId, OfferId, QuantityId};
+use crate::state_entry::ApplicationState;
+
+/// Names units and entries of application state that an account gives up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssetSelection {
+    /// The units of each quantity.
+    pub amounts: BTreeMap<QuantityId, u64>,
+    /// The keys of the entries, each with the version that it must have, if any.
+    pub entries: BTreeMap<String, Option<u64>>,
+}
+
+impl AssetSelection {
+    /// Selects `amount` units of `quantity`.
+    pub fn from_amount(quantity: QuantityId, amount: u64) -> Self {
+        Self {
+            amounts: [(quantity, amount)].into(),
+            ..Self::default()
+        }
+    }
+}
+
+/// Units and entries of application state that have left an account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assets {
+    /// The units of each quantity.
+    pub amounts: BTreeMap<QuantityId, u64>,
+    /// The entries. They get new versions in the account that receives them.
+    pub entries: ApplicationState,
+}
+
+/// The parameters of [`Operation::Offer`](crate::Operation::Offer).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfferTerms {
+    /// What the offering account gives up at once.
+    pub give: AssetSelection,
+    /// The price that the other account pays if it accepts.
+    pub take: AssetSelection,
+    /// The time after which the offer expires.
+    pub timeout_s: u32,
+}
+
+/// An open offer, as the account that received it holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// What the account gets if it accepts.
+    pub give: Assets,
+    /// What it pays.
+    pub take: AssetSelection,
+    /// The Unix time at which the offer expires.
+    pub expiry_unix_ms: u64,
+    /// Distinguishes successive offers with one ID, so that a late cancellation misses a later one.
+    pub(crate) nonce: u64,
+}
+
+/// An offer whose outcome has not reached the account that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MadeOffer {
+    /// The account that may accept it.
+    pub to_account: AccountId,
+    /// Whether its cancellation has been requested.
+    pub is_cancelling: bool,
+    pub(crate) nonce: u64,
+}
+
+/// The unsettled offers of an account. They travel with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offers(Option<Box<OfferMaps>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OfferMaps {
+    pub received: BTreeMap<(AccountId, OfferId), Offer>,
+    pub made: BTreeMap<OfferId, MadeOffer>,
+}
+
+impl Offers {
+    fn get_maps(&self) -> &OfferMaps {
+        static EMPTY_MAPS: OfferMaps = OfferMaps {
+            received: BTreeMap::new(),
+            made: BTreeMap::new(),
+        };
+        self.0.as_deref().unwrap_or(&EMPTY_MAPS)
+    }
+
+    /// Returns the offers that the account can accept, by offering account and ID.
+    pub fn get_received(&self) -> &BTreeMap<(AccountId, OfferId), Offer> {
+        &self.get_maps().received
+    }
+
+    /// Returns the offers that the account has made, by ID.
+    pub fn get_made(&self) -> &BTreeMap<OfferId, MadeOffer> {
+        &self.get_maps().made
+    }
+
+    /// Returns the number of received and made offers.
+    pub fn count_offers(&self) -> usize {
+        self.get_received().len() + self.get_made().len()
+    }
+
+    pub(crate) fn update_maps<T>(&mut self, update: impl FnOnce(&mut OfferMaps) -> T) -> T {
+        let result = update(self.0.get_or_insert_default());
+        if self.count_offers() == 0 {
+            self.0 = None;
+        }
+        result
+    }
+}
+
+/// What a [`Notice`] records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NoticeKind {
+    /// The account arrived from a region that is not a neighbor.
+    AccountArrived,
+    /// The account received a transfer.
+    TransferArrived,
+    /// The account got its transfer back, because the recipient is closed or cannot hold it.
+    TransferReturned,
+    /// The account received an offer.
+    OfferArrived,
+    /// The account received the price of its offer.
+    OfferAccepted,
+    /// An offer was cancelled. Both accounts get a notice, and the offering one its refund.
+    OfferCancelled,
+    /// An offer expired. Both accounts get a notice, and the offering one its refund.
+    OfferExpired,
+    /// The account got its offer back, because the recipient is closed or cannot hold it.
+    OfferReturned,
+}
+
+/// A change of an account that no command in its region made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// What happened.
+    pub kind: NoticeKind,
+    /// The account in this region.
+    pub account: AccountId,
+    /// The other account of the transfer or the offer.
+    pub counterparty: Option<AccountId>,
+    /// The offer's ID.
+    pub offer: Option<OfferId>,
+    /// The units that `account` was credited.
+    pub amounts: BTreeMap<QuantityId, u64>,
+    /// The keys of the entries that it received.
+    pub entries: Vec<String>,
+}
+
+impl Notice {
+    /// Returns a notice without a counterparty or assets.
+    pub fn new(kind: NoticeKind, account: AccountId) -> Self {
+        Self {
+            kind,
+            account,
+            counterparty: None,
+            offer: None,
+            amounts: BTreeMap::new(),
+            entries: Vec::new(),
+        }
+    }
+}
