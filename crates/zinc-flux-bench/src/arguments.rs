@@ -8,7 +8,7 @@ use zinc_flux::Tuning;
 use zinc_flux_workload::file::apply_override;
 use zinc_flux_workload::{Plan, Workload};
 
-const STEADY_STATE_OVERRIDES: [&str; 2] = ["run.warmup_s=120", "run.duration_s=60"];
+const QUICK_OVERRIDES: [&str; 2] = ["run.warmup_s=3", "run.duration_s=15"];
 
 /// Runs Zinc Flux workloads with fault injection and checks every answer.
 #[derive(Parser)]
@@ -46,9 +46,9 @@ pub struct WorkloadArguments {
     /// Override a key of the workload, such as deployment.node_count=12.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
-    /// Measure 60 s after a warm-up of 120 s, in which logs fill and border cells drain.
+    /// Measure 15 s after a warm-up of 3 s, which ends long before the steady state.
     #[arg(long)]
-    pub steady_state: bool,
+    pub quick: bool,
     /// Override a key of the nodes' tuning table, such as delta_frames=false.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tuning: Vec<String>,
@@ -125,9 +125,9 @@ pub fn parse_tuning(overrides: &[String]) -> anyhow::Result<Tuning> {
 }
 
 impl WorkloadArguments {
-    /// Returns the overrides of `--steady-state`, followed by those of `--set`.
+    /// Returns the overrides of `--quick`, followed by those of `--set`.
     pub fn list_overrides(&self) -> Vec<String> {
-        let presets = STEADY_STATE_OVERRIDES.iter().filter(|_| self.steady_state);
+        let presets = QUICK_OVERRIDES.iter().filter(|_| self.quick);
         (presets
             .map(ToString::to_string)
             .chain(self.overrides.iter().cloned()))

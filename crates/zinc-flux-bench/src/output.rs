@@ -133,6 +133,7 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
             2,
         ),
         ("messages_per_s", performance.messages_per_s, 0),
+        ("failover_count", performance.failover_count as f64, 0),
         ("max_node_rss_bytes", report.max_node_rss_bytes as f64, 0),
         (
             "max_node_connection_count",
@@ -179,6 +180,9 @@ fn print_summary(output: &mut impl Write, report: &Report) -> io::Result<()> {
             fault.catch_up_ms,
             restoration.unwrap_or_default()
         )?;
+        print_latency(output, "  failover_ms", fault.failover_ms)?;
+        print_latency(output, "  fast_failover_ms", fault.fast_failover_ms)?;
+        print_latency(output, "  command_latency_ms", fault.command_latency_ms)?;
     }
     for message in report.correctness.findings.iter().chain(&report.failures) {
         writeln!(output, "  {message}")?;

@@ -69,6 +69,8 @@ pub struct GroupStatus {
 pub struct ReplicationCounters {
     /// Elections that this node won.
     pub election_count: u64,
+    /// The share of `election_count` that no handover requested.
+    pub failover_count: u64,
     /// Rejoins that found a peer's log ahead of the local one.
     pub lagging_rejoin_count: u64,
     /// Messages discarded because they were from or to another incarnation.

@@ -4,6 +4,7 @@
 //! It is synced on the primary and a replica, and consumers read it from that replica. Payloads are
 //! random bytes: the client neither simulates, encodes nor applies anything, which favors Valkey.
 
+mod commands;
 mod consumer;
 mod producer;
 mod servers;
@@ -30,7 +31,7 @@ const CONNECTIONS_PER_PRODUCER: usize = 4;
 /// Carries the border traffic of a workload through Valkey, and prints a JSON report.
 #[derive(Parser)]
 struct Options {
-    /// The workload file. Its players and faults are not run.
+    /// The workload file. Its faults are not run.
     workload: PathBuf,
     /// Overrides a workload key, as TABLE.KEY=VALUE.
     #[arg(long = "set")]
@@ -39,20 +40,23 @@ struct Options {
     #[arg(long, default_value = "valkey-server")]
     server: PathBuf,
     /// The number of primaries. Each has two replicas.
-    #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=64))]
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(1..=64))]
     shard_count: u32,
     /// Producer threads per shard. Each sends the ticks of a frame, and one WAITAOF, in one write.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
     producer_count: u32,
     /// The size of the state that a tick stores.
-    #[arg(long, default_value_t = 8192)]
+    #[arg(long, default_value_t = 1536)]
     state_bytes: usize,
     /// The size of one transfer.
-    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..=1024))]
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=1024))]
     transfer_bytes: u32,
     /// Appends one stream entry per receiving node instead of one per link.
     #[arg(long)]
     merge_links: bool,
+    /// Sends the players' commands to one shard, instead of the border traffic.
+    #[arg(long, conflicts_with_all = ["shard_count", "merge_links"])]
+    commands: bool,
 }
 
 #[derive(Serialize)]
@@ -199,8 +203,13 @@ fn main() -> Result<()> {
     let text = fs::read_to_string(&options.workload)
         .with_context(|| format!("cannot read {}", options.workload.display()))?;
     let plan = Arc::new(Plan::new(Workload::parse(&text, &options.overrides)?)?);
-    let servers = Servers::start(&options.server, options.shard_count)?;
-    let report = measure_run(options, plan, &servers)?;
-    println!("{}", serde_json::to_string(&report)?);
+    let report = if options.commands {
+        let servers = Servers::start(&options.server, 1)?;
+        serde_json::to_string(&commands::measure_commands(options, plan, &servers)?)?
+    } else {
+        let servers = Servers::start(&options.server, options.shard_count)?;
+        serde_json::to_string(&measure_run(options, plan, &servers)?)?
+    };
+    println!("{report}");
     Ok(())
 }

@@ -32,6 +32,7 @@ impl Sampler {
     ) -> ResourceSample {
         let cpu_us = to_microseconds(get_process_cpu_time());
         let metrics = node.get_io_metrics();
+        let core_metrics = node.inspect_core(|core| core.get_metrics());
         let data_directory = &node.get_config().data_dir;
         ResourceSample {
             node: node.get_config().node_id.0,
@@ -43,7 +44,8 @@ impl Sampler {
             sync_count: metrics.sync_count,
             network_bytes: metrics.sent_byte_count,
             message_count: metrics.sent_packet_count,
-            stale_frame_count: node.inspect_core(|core| core.get_metrics().stale_frame_count),
+            stale_frame_count: core_metrics.stale_frame_count,
+            failover_count: core_metrics.replication.failover_count,
             peak_rss_bytes: read_memory_bytes("VmHWM:").unwrap_or(0),
             rss_bytes: read_memory_bytes("VmRSS:").unwrap_or(0),
             data_directory_bytes: sum_file_sizes(data_directory, ""),

@@ -2,6 +2,7 @@
 //!
 //! Invariant: each decision is published early enough to reach every host before it takes effect.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ pub struct Merger<'a> {
     coordinator: &'a Coordinator,
     recorder: &'a mut Recorder,
     barriers: BarrierSchedule,
+    /// The node that was last printed as the target of each external fault, by fault index.
+    announced_targets: BTreeMap<usize, u32>,
     start_time: Instant,
     /// The time in which a decision reaches every host.
     publication_delay: Duration,
@@ -47,6 +50,7 @@ impl<'a> Merger<'a> {
             coordinator,
             recorder,
             barriers: BarrierSchedule::default(),
+            announced_targets: BTreeMap::new(),
             start_time: Instant::now(),
             publication_delay,
         }
@@ -133,16 +137,26 @@ impl<'a> Merger<'a> {
         Ok(())
     }
 
-    fn resolve_fault_targets(&self, clock: RunClock) {
+    fn resolve_fault_targets(&mut self, clock: RunClock) {
         let plan = &self.state.plan;
         let mut progress = self.state.lock_progress();
         for (index, fault) in plan.workload.faults.iter().enumerate() {
-            if clock.get_delay(plan.to_run_time(fault.at_s)) <= self.publication_delay
-                && let Some(leader) = plan
-                    .get_target_region(fault)
-                    .and_then(|region| self.state.lock_leaders().find_leader(region))
+            let region = plan
+                .get_target_region(fault)
+                .filter(|_| !progress.target_leaders.contains_key(&index));
+            let Some(leader) =
+                region.and_then(|region| self.state.lock_leaders().find_leader(region))
+            else {
+                continue;
+            };
+            if self.arguments.external_faults
+                && self.announced_targets.insert(index, leader) != Some(leader)
             {
-                progress.target_leaders.entry(index).or_insert(leader);
+                let host_index = plan.get_host_index(leader, self.state.host_count);
+                eprintln!("fault {index} targets node {leader} on host {host_index}");
+            }
+            if clock.get_delay(plan.to_run_time(fault.at_s)) <= self.publication_delay {
+                progress.target_leaders.insert(index, leader);
             }
         }
     }

@@ -39,6 +39,9 @@ fn check_failovers(cases: &[(&str, usize)]) {
             let check_failover = move || {
                 let (report, log) = run_fault(fault);
                 assert!(report.leader_change_pause_ms.sample_count > 0);
+                if fault.contains("partition") || fault.contains("machine_loss") {
+                    assert!(report.whole_run.failover_count > 0);
+                }
                 assert_eq!(count_starts(&log), expected_start_count, "{log}");
             };
             std::thread::Builder::new()

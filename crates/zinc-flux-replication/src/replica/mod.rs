@@ -147,6 +147,7 @@ impl Replica {
         if term.is_some() {
             self.leadership = Some(Leadership::new(&self.consensus));
             context.counters.election_count += 1;
+            context.counters.failover_count += u64::from(self.handover.is_none());
         } else {
             self.election_timer.await_election(context, group);
         }

@@ -384,6 +384,9 @@ pub struct ResourceSample {
     pub message_count: u64,
     /// Received frames without new transfers.
     pub stale_frame_count: u64,
+    /// Elections that the node won without a handover.
+    #[serde(default)]
+    pub failover_count: u64,
     /// The peak resident set size so far.
     pub peak_rss_bytes: u64,
     /// The current size of the data directory.

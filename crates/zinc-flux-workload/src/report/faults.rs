@@ -22,6 +22,9 @@ const RECOVERY_TIME_US: u64 = 5_000_000;
 /// A fault also interrupts ticks that began up to this long before it.
 const IN_FLIGHT_TICK_US: u64 = 50_000;
 
+/// A pause that starts later after the start of a fault is not its failover.
+const MAX_FAILOVER_DELAY_US: u64 = 1_000_000;
+
 /// The effect of one fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultReport {
@@ -36,6 +39,16 @@ pub struct FaultReport {
     pub nodes: Vec<u32>,
     /// The longest time that a region could not commit.
     pub max_region_pause_ms: f64,
+    /// The pauses of the regions that a target node led at the start and another node took over;
+    /// in a partition, only of those that resumed before its end.
+    #[serde(default)]
+    pub failover_ms: Latency,
+    /// The same for the regions at the workload's highest tick rate.
+    #[serde(default)]
+    pub fast_failover_ms: Latency,
+    /// The latency of the commands that were pending during the fault or its recovery.
+    #[serde(default)]
+    pub command_latency_ms: Latency,
     /// The time from the end of the fault until every link had delivered its backlog.
     pub catch_up_ms: f64,
     /// The time from the start of the fault until destroyed replicas were replaced, if observed.
@@ -54,6 +67,8 @@ struct FaultMeter {
     restoration_us: Option<u64>,
     max_pause_us: u64,
     catch_up_us: u64,
+    failovers: Vec<Pause>,
+    command_latency: LatencyHistogram,
     unaffected_latency: LatencyHistogram,
 }
 
@@ -78,6 +93,8 @@ impl FaultMeters {
                 restoration_us: None,
                 max_pause_us: 0,
                 catch_up_us: 0,
+                failovers: Vec::new(),
+                command_latency: LatencyHistogram::default(),
                 unaffected_latency: LatencyHistogram::default(),
             });
         if is_observed && std::mem::replace(&mut meter.is_observed, true) {
@@ -116,6 +133,19 @@ impl FaultMeters {
             {
                 let pause_us = pause.end_us - pause.start_us.max(interval_us.start);
                 meter.max_pause_us = meter.max_pause_us.max(pause_us);
+                if pause.start_us < interval_us.start + MAX_FAILOVER_DELAY_US
+                    && (pause.replaced_leader).is_some_and(|node| meter.fault.nodes.contains(&node))
+                {
+                    meter.failovers.push(*pause);
+                }
+            }
+        }
+    }
+
+    pub fn add_command(&mut self, scheduled_us: u64, end_us: u64) {
+        for meter in self.0.values_mut() {
+            if scheduled_us < meter.interval_us.end && end_us > meter.interval_us.start {
+                (meter.command_latency).record_sample(end_us.saturating_sub(scheduled_us));
             }
         }
     }
@@ -163,16 +193,33 @@ impl FaultMeter {
             .max(time_us.saturating_sub(self.fault.end_us));
     }
 
+    fn measure_failovers(&self, is_selected: impl Fn(&Pause) -> bool) -> Latency {
+        let mut histogram = LatencyHistogram::default();
+        for pause in self.failovers.iter().filter(|pause| is_selected(pause)) {
+            histogram.record_sample(
+                pause.end_us - pause.start_us.max(self.fault.start_us).min(pause.end_us),
+            );
+        }
+        histogram.calculate_percentiles()
+    }
+
     fn build_report(&self, plan: &Plan) -> Option<FaultReport> {
         let definition = plan.workload.faults.get(self.fault.fault_index)?;
         let times_s = [self.fault.start_us, self.fault.end_us]
             .map(|time_us| time_us as f64 / 1e6 - plan.workload.run.warmup_s);
+        let has_quorum = |pause: &Pause| {
+            !matches!(definition.kind, FaultKind::Partition { .. })
+                || pause.end_us < self.fault.end_us
+        };
         Some(FaultReport {
             kind: definition.kind,
             at_s: definition.at_s,
             observed_s: self.is_observed.then_some(times_s),
             nodes: self.fault.nodes.clone(),
             max_region_pause_ms: to_milliseconds(self.max_pause_us),
+            failover_ms: self.measure_failovers(has_quorum),
+            fast_failover_ms: self.measure_failovers(|pause| pause.is_fast && has_quorum(pause)),
+            command_latency_ms: self.command_latency.calculate_percentiles(),
             catch_up_ms: to_milliseconds(self.catch_up_us),
             replica_restoration_ms: self
                 .restoration_us

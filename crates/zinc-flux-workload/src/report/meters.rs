@@ -210,7 +210,7 @@ impl Meters {
                 faults.add_pause(&pause);
                 let duration_us = pause.end_us - pause.start_us;
                 // Hosts stop at different times after the drain, which causes failovers.
-                if pause.has_leader_change && pause.start_us <= load_end_us {
+                if pause.replaced_leader.is_some() && pause.start_us <= load_end_us {
                     self.leader_change_pauses.record_sample(duration_us);
                 }
                 if let Some(second) = self.resources.series.find_mut(pause.start_us) {
@@ -301,6 +301,7 @@ impl Listener for Meters {
         for window in &mut self.latencies.windows {
             window.add_command(command.scheduled_us, end_us, outcome);
         }
+        (self.latencies.faults).add_command(command.scheduled_us, end_us);
         if let (PlayerAction::Carry { destination }, ReplyOutcome::Applied) =
             (command.action, outcome)
         {

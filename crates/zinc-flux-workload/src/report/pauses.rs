@@ -19,10 +19,14 @@ use crate::plan::{NodeTiming, Plan};
 /// Hosts stop their nodes up to this long before the last event of the run.
 const MAX_STOP_SKEW_US: u64 = 2_000_000;
 
+#[derive(Clone, Copy)]
 pub(super) struct Pause {
     pub start_us: u64,
     pub end_us: u64,
-    pub has_leader_change: bool,
+    /// The previous leader, if the pause ends with a leader change.
+    pub replaced_leader: Option<u32>,
+    /// Whether the region ticks at the workload's highest rate.
+    pub is_fast: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,6 +155,7 @@ impl PauseFinder {
         end_us: u64,
         evidence: Evidence,
     ) -> Option<Pause> {
+        let previous_leader = self.leader;
         let due_frame = plan.schedule.find_due_frame(self.region, self.next_frame);
         let mut start_us =
             to_microseconds(self.timing.get_frame_time(due_frame)).min(self.release_us);
@@ -184,10 +189,12 @@ impl PauseFinder {
         }
         start_us = start_us.max(self.proof_us);
         self.proof_us = self.proof_us.max(end_us);
-        (start_us < end_us).then_some(Pause {
+        (start_us < end_us).then(|| Pause {
             start_us,
             end_us,
-            has_leader_change: matches!(evidence, Evidence::Acquired { .. }),
+            replaced_leader: matches!(evidence, Evidence::Acquired { .. })
+                .then_some(previous_leader),
+            is_fast: plan.schedule.find_due_frame(self.region, due_frame + 1) == due_frame + 1,
         })
     }
 }

@@ -64,6 +64,8 @@ pub struct Performance {
     pub messages_per_s: f64,
     /// Received frames without new transfers: duplicates and acknowledgements.
     pub stale_frames_per_s: f64,
+    /// Elections in any group that no handover requested.
+    pub failover_count: u64,
 }
 
 pub(super) struct PerformanceMeter {
@@ -153,6 +155,7 @@ impl PerformanceMeter {
         totals.syncs_per_s += measure(|sample| sample.sync_count);
         totals.network_bytes_per_s += measure(|sample| sample.network_bytes);
         totals.messages_per_s += measure(|sample| sample.message_count);
+        totals.failover_count += measure(|sample| sample.failover_count).ceil() as u64;
         totals.stale_frames_per_s += measure(|sample| sample.stale_frame_count);
     }
 
@@ -202,6 +205,7 @@ impl PerformanceMeter {
             network_bytes_per_s: to_rate(totals.network_bytes_per_s),
             network_bytes_per_transfer: divide(totals.network_bytes_per_s, totals.transfers_per_s),
             messages_per_s: to_rate(totals.messages_per_s),
+            failover_count: totals.failover_count,
             stale_frames_per_s: to_rate(totals.stale_frames_per_s),
         }
     }

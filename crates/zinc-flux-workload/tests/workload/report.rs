@@ -66,6 +66,8 @@ fn measures_failover_pause_outside_the_fault_free_window() {
     let expected = "expected={fault_free_window_s=[0, 1], maximum_pause_after_machine_loss_ms=250}";
     let report = ReferenceRun::record(Scenario::Failover, &[MACHINE_LOSS, expected]).build_report();
     assert_close(report.faults[0].max_region_pause_ms, 280.0, 0.001);
+    assert_eq!(report.faults[0].failover_ms.sample_count, 1);
+    assert_close(report.faults[0].fast_failover_ms.max, 280.0, 0.001);
     assert_eq!(report.performance.on_time_tick_fraction, 1.0);
     assert_close(
         report.whole_run.on_time_tick_fraction,
