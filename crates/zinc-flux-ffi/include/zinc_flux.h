@@ -452,6 +452,14 @@ typedef struct ZfColumnView {
   size_t length;
 } ZfColumnView;
 
+// The units of one quantity in one cell.
+typedef struct ZfCellValue {
+  // The cell's index.
+  uint32_t cell;
+  // The units.
+  uint64_t value;
+} ZfCellValue;
+
 // The escrow of one quantity on an outbound link.
 typedef struct ZfEscrow {
   // The units that the neighbor has not acknowledged.
@@ -733,6 +741,20 @@ ZfStatus zf_tick_get_link(const struct ZfTick *tick, uint16_t link, struct ZfLin
 
 // Borrows the value of every cell, with this tick's credits and writes.
 ZfStatus zf_tick_get_cells(const struct ZfTick *tick, uint16_t quantity, struct ZfColumnView *view);
+
+// Reads the value of one cell. Unlike `zf_tick_get_cells`, it keeps a sparse quantity sparse.
+ZfStatus zf_tick_get_cell(const struct ZfTick *tick,
+                          uint16_t quantity,
+                          uint32_t cell,
+                          uint64_t *value);
+
+// Writes the first `capacity` non-zero cells to `cells`, in ascending order, and the number of all
+// non-zero cells to `cell_count`. It keeps a sparse quantity sparse.
+ZfStatus zf_tick_list_nonzero_cells(const struct ZfTick *tick,
+                                    uint16_t quantity,
+                                    struct ZfCellValue *cells,
+                                    size_t capacity,
+                                    size_t *cell_count);
 
 // Borrows the neighbor's value for each cell pair of `link`, including this region's later sends.
 // It returns `ZF_STATUS_NOT_FOUND` until the neighbor's `zf_tick_publish_halo` has arrived.

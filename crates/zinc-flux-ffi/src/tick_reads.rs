@@ -7,7 +7,7 @@ use std::mem::MaybeUninit;
 
 use zinc_flux::{LinkId, OpenTick, QuantityId, Refusal, RegionId, WriteError};
 
-use crate::arguments::borrow_text;
+use crate::arguments::{borrow_array_mut, borrow_text};
 use crate::status::{CallResult, Failure, ZfStatus};
 use crate::tick::{ZfTick, read_tick};
 
@@ -30,6 +30,15 @@ pub struct ZfRegionView {
     pub host_parameters: *const u8,
     /// The number of bytes in `host_parameters`.
     pub host_parameters_length: usize,
+}
+
+/// The units of one quantity in one cell.
+#[repr(C)]
+pub struct ZfCellValue {
+    /// The cell's index.
+    pub cell: u32,
+    /// The units.
+    pub value: u64,
 }
 
 /// One border. Its pointers are valid until the tick's next write or its end.
@@ -154,6 +163,47 @@ pub extern "C" fn zf_tick_get_cells(
 ) -> ZfStatus {
     read_tick(tick, "view", view, |tick| {
         Ok(tick.get_cells(check_quantity(tick, quantity)?).into())
+    })
+}
+
+/// Reads the value of one cell. Unlike `zf_tick_get_cells`, it keeps a sparse quantity sparse.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_tick_get_cell(
+    tick: Option<&ZfTick>,
+    quantity: u16,
+    cell: u32,
+    value: Option<&mut MaybeUninit<u64>>,
+) -> ZfStatus {
+    read_tick(tick, "value", value, |tick| {
+        let cell_count = tick.get_cell_count();
+        if cell >= cell_count {
+            return Err(Failure::from_invalid(Refusal::UnknownCell {
+                cell,
+                cell_count,
+            }));
+        }
+        Ok(tick.get_cell(check_quantity(tick, quantity)?, cell))
+    })
+}
+
+/// Writes the first `capacity` non-zero cells to `cells`, in ascending order, and the number of all
+/// non-zero cells to `cell_count`. It keeps a sparse quantity sparse.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn zf_tick_list_nonzero_cells(
+    tick: Option<&ZfTick>,
+    quantity: u16,
+    cells: *mut MaybeUninit<ZfCellValue>,
+    capacity: usize,
+    cell_count: Option<&mut MaybeUninit<usize>>,
+) -> ZfStatus {
+    read_tick(tick, "cell_count", cell_count, |tick| {
+        let values = tick.list_nonzero_cells(check_quantity(tick, quantity)?);
+        // SAFETY: the crate's pointer contract.
+        let outputs = unsafe { borrow_array_mut("cells", cells, capacity) }?;
+        for (output, &(cell, value)) in outputs.iter_mut().zip(&values) {
+            output.write(ZfCellValue { cell, value });
+        }
+        Ok(values.len())
     })
 }
 

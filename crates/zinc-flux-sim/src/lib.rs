@@ -6,6 +6,7 @@
 //! [`simulate_workload`] runs a workload file; [`Scenario::generate`] draws a small world and a
 //! fault schedule from a seed. Clients, operators and faults are asynchronous tasks in virtual time.
 
+mod cell_checker;
 mod cluster;
 mod coverage;
 pub mod fuzz;
@@ -15,6 +16,7 @@ mod scenario;
 mod simulation;
 mod tasks;
 
+pub use cell_checker::{CellCheckCounts, CellChecker};
 pub use coverage::{Coverage, FaultPath};
 pub use options::SimulationOptions;
 pub use scenario::{Outcome, Scenario, simulate_workload};

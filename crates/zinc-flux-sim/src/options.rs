@@ -5,6 +5,8 @@ use std::time::Duration;
 use zinc_flux_cluster::Tuning;
 use zinc_flux_storage::StorageConfig;
 
+use crate::CellChecker;
+
 /// Settings of one simulation.
 #[derive(Clone, Debug)]
 pub struct SimulationOptions {
@@ -24,6 +26,8 @@ pub struct SimulationOptions {
     pub forwarding_probability: f64,
     /// Every audit whose number is a multiple of this is exported, as is the final cut.
     pub export_period: u32,
+    /// If set, it checks the cells of every tick, and of reads that it sends.
+    pub cell_checker: Option<CellChecker>,
 }
 
 impl Default for SimulationOptions {
@@ -37,6 +41,7 @@ impl Default for SimulationOptions {
             tick_rollback_probability: 0.0,
             forwarding_probability: 0.0,
             export_period: 4,
+            cell_checker: None,
         }
     }
 }

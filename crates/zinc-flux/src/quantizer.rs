@@ -3,8 +3,15 @@
 //! Invariant: for each element, the sum of the outputs differs from the sum of the scaled inputs
 //! by less than one unit, apart from floating-point rounding, so a flux of 0.3 units still flows.
 
+use multiversion::multiversion;
+
 /// The magnitude below which every `f64` converts to an `i64`: 2^63.
 const MAX_UNITS: f64 = 9_223_372_036_854_775_808.0;
+
+/// Adding it to a whole number below 2^51 leaves that number in the low bits: 1.5 x 2^52.
+const CONVERSION_OFFSET: f64 = (3u64 << 51) as f64;
+/// Smaller magnitudes convert through [`CONVERSION_OFFSET`], which vectorizes.
+const MAX_SMALL_UNITS: f64 = (1u64 << 50) as f64;
 
 /// Why fluxes cannot be quantized. The call changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -74,7 +81,7 @@ impl Quantizer {
         fluxes: &[f64],
         amounts: &mut [u64],
     ) -> Result<(), QuantizeError> {
-        if let Some(index) = fluxes.iter().position(|&flux| flux < 0.0) {
+        if let Some(index) = find_flux(fluxes, |flux| flux < 0.0) {
             return Err(QuantizeError::Negative {
                 index,
                 flux: fluxes[index],
@@ -98,20 +105,51 @@ impl Quantizer {
                 element_count,
             });
         }
-        let is_in_range = |flux: f64| (flux * self.unit_scale).abs() < MAX_UNITS;
-        if let Some(index) = fluxes.iter().position(|&flux| !is_in_range(flux)) {
-            return Err(QuantizeError::OutOfRange {
-                index,
-                flux: fluxes[index],
+        let (unit_scale, remainders) = (self.unit_scale, &mut self.remainders);
+        let find_excess = |limit: f64| {
+            find_flux(fluxes, |flux| {
+                flux.is_nan() | ((flux * unit_scale).abs() >= limit)
+            })
+        };
+        if find_excess(MAX_SMALL_UNITS).is_none() {
+            round_fluxes(fluxes, unit_scale, remainders, amounts, |units| {
+                let bits = (units + CONVERSION_OFFSET).to_bits();
+                convert_units(bits.wrapping_sub(CONVERSION_OFFSET.to_bits()).cast_signed())
+            });
+        } else if let Some(index) = find_excess(MAX_UNITS) {
+            let flux = fluxes[index];
+            return Err(QuantizeError::OutOfRange { index, flux });
+        } else {
+            round_fluxes(fluxes, unit_scale, remainders, amounts, |units| {
+                convert_units(units as i64)
             });
         }
-        for ((flux, remainder), amount) in fluxes.iter().zip(&mut self.remainders).zip(amounts) {
-            let exact_units = flux * self.unit_scale + *remainder;
-            let whole_units = exact_units as i64;
-            *remainder = exact_units - whole_units as f64;
-            *amount = convert_units(whole_units);
-        }
         Ok(())
+    }
+}
+
+/// Returns the index of the first flux that satisfies `predicate`.
+#[multiversion(targets("x86_64+avx2"))]
+fn find_flux<F: Fn(f64) -> bool>(fluxes: &[f64], predicate: F) -> Option<usize> {
+    // Unlike the search, a count has no early exit and vectorizes.
+    match fluxes.iter().filter(|&&flux| predicate(flux)).count() {
+        0 => None,
+        _ => fluxes.iter().position(|&flux| predicate(flux)),
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn round_fluxes<T, F: Fn(f64) -> T>(
+    fluxes: &[f64],
+    unit_scale: f64,
+    remainders: &mut [f64],
+    amounts: &mut [T],
+    convert_units: F,
+) {
+    for ((flux, remainder), amount) in fluxes.iter().zip(remainders).zip(amounts) {
+        let exact_units = flux * unit_scale + *remainder;
+        *remainder = exact_units.fract();
+        *amount = convert_units(exact_units.trunc());
     }
 }
 
@@ -137,6 +175,16 @@ mod tests {
         }
         assert!(quantizer.quantize_signed(&[1.0], &mut [0, 0]).is_err());
         assert!(Quantizer::new(1, f64::NAN).is_err());
+    }
+
+    #[test]
+    fn rounds_every_magnitude_toward_zero() {
+        for flux in (0..62).flat_map(|power| [1.9, -1.9].map(|factor| factor * 2f64.powi(power))) {
+            let mut amounts = [0];
+            let mut quantizer = Quantizer::new(1, 1.0).unwrap();
+            quantizer.quantize_signed(&[flux], &mut amounts).unwrap();
+            assert_eq!(amounts, [flux as i64]);
+        }
     }
 
     proptest! {

@@ -139,6 +139,12 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_tick_get_cells(nint tick, ushort quantity, ZfColumnView* view);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_get_cell(nint tick, ushort quantity, uint cell, ulong* value);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_list_nonzero_cells(nint tick, ushort quantity, CellValue* cells, nuint capacity, nuint* cellCount);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_tick_get_halo(nint tick, ushort link, ushort quantity, ZfColumnView* view);
 
     [DllImport(LibraryName, ExactSpelling = true)]

@@ -169,6 +169,44 @@ unsafe partial struct Tick
         return status;
     }
 
+    /// <summary>Reads the value of one cell. Unlike <c>zf_tick_get_cells</c>, it keeps a sparse quantity sparse.</summary>
+    public ulong GetCell(ushort quantity, uint cell)
+    {
+        TryGetCell(quantity, cell, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="GetCell"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetCell(ushort quantity, uint cell, out ulong value)
+    {
+        using var lease = _handle.Acquire();
+        ulong output;
+        Status status = NativeMethods.zf_tick_get_cell(lease.Pointer, quantity, cell, &output);
+        value = status == Status.Ok ? output : default!;
+        return status;
+    }
+
+    /// <summary>Writes the first <c>capacity</c> non-zero cells to <c>cells</c>, in ascending order, and the number of all
+    /// non-zero cells to <c>cell_count</c>. It keeps a sparse quantity sparse.</summary>
+    public int ListNonzeroCells(ushort quantity, scoped Span<CellValue> cells)
+    {
+        TryListNonzeroCells(quantity, cells, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="ListNonzeroCells"/>, but returns the status instead of throwing it.</summary>
+    public Status TryListNonzeroCells(ushort quantity, scoped Span<CellValue> cells, out int cellCount)
+    {
+        using var lease = _handle.Acquire();
+        fixed (CellValue* cellsPointer = cells)
+        {
+            nuint output;
+            Status status = NativeMethods.zf_tick_list_nonzero_cells(lease.Pointer, quantity, cellsPointer, (nuint)cells.Length, &output);
+            cellCount = status == Status.Ok ? checked((int)output) : default!;
+            return status;
+        }
+    }
+
     /// <summary>Borrows the neighbor's value for each cell pair of <c>link</c>, including this region's later sends.
     /// It returns <c>ZF_STATUS_NOT_FOUND</c> until the neighbor's <c>zf_tick_publish_halo</c> has arrived.</summary>
     public ReadOnlySpan<ulong> GetHalo(ushort link, ushort quantity)

@@ -113,6 +113,15 @@ public readonly partial record struct AccountLookup
     public uint ToRegion { get; init; }
 }
 
+/// <summary>The units of one quantity in one cell.</summary>
+public readonly partial record struct CellValue
+{
+    /// <summary>The cell's index.</summary>
+    public uint Cell { get; init; }
+    /// <summary>The units.</summary>
+    public ulong Value { get; init; }
+}
+
 /// <summary>The escrow of one quantity on an outbound link.</summary>
 public readonly partial record struct Escrow
 {

@@ -146,6 +146,14 @@ static void test_interior_writes(const ZfNode* node) {
   ZfFlux flux = {.from = 0, .to = 1, .amount = 999};
   CHECK_OK(zf_tick_apply_limited_fluxes(tick, quantity, &flux, 1));
   CHECK(flux.amount == 100);
+  uint64_t value = 0;
+  CHECK_OK(zf_tick_get_cell(tick, kOre, 1, &value));
+  CHECK(value == 300);
+  CHECK_FAILURE(zf_tick_get_cell(tick, kOre, 4, &value), INVALID_ARGUMENT, "cell 4");
+  ZfCellValue cells[2];
+  size_t cell_count = 0;
+  CHECK_OK(zf_tick_list_nonzero_cells(tick, kOre, cells, 2, &cell_count));
+  CHECK(cell_count == 3 && cells[0].cell == 1 && cells[1].cell == 2 && cells[1].value == 300);
   CHECK_OK(zf_tick_apply_deltas(tick, kOre, 2, (int64_t[]){-5, 5}, 2));
   CHECK_OK(zf_tick_apply_sources(tick, kOre, "meteor", 0, (uint64_t[]){30}, 1));
   CHECK_OK(zf_tick_apply_sinks(tick, kOre, "decay", 3, (uint64_t[]){5}, 1));

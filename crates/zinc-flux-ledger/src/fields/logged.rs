@@ -19,8 +19,8 @@ use crate::{QuantityId, RecordError};
 #[derive(Clone, Debug)]
 pub(super) struct LoggedField {
     quantity: usize,
-    /// The values at the latest checkpoint.
-    pub values: Column,
+    /// The values at the latest checkpoint. A clone shares them until the next one.
+    pub values: Arc<Column>,
     /// What commands and exact sources and sinks have added since.
     pub exact_writes: Column,
     /// The `applied - sent` of each cell pair that `values` includes. Missing elements are zero.
@@ -41,7 +41,7 @@ impl LoggedField {
         let mut field = Self {
             quantity,
             exact_writes: Column::new(values.get_cell_count()),
-            values,
+            values: values.into(),
             settled_flows: Vec::new(),
             unsettled_offset: 0,
             previous_differences: Vec::new(),
@@ -94,13 +94,13 @@ impl LoggedField {
     /// changed by `change`. The result must have the field's total.
     fn settle(&mut self, mut change: i128, links: &[Link]) -> Result<(), RecordError> {
         let absent_column = Column::new(self.values.get_cell_count());
-        change +=
-            (self.values).add_column(&std::mem::replace(&mut self.exact_writes, absent_column));
+        let values = Arc::make_mut(&mut self.values);
+        change += values.add_column(&std::mem::replace(&mut self.exact_writes, absent_column));
         for_each_net_flow(links, self.quantity, |pair, cell, flow| {
             let settled_flow = get_settled_flow(&mut self.settled_flows, pair, links);
             match flow.wrapping_sub(std::mem::replace(settled_flow, flow)) {
                 0 => {}
-                flow => change += self.values.add_and_measure(cell, flow),
+                flow => change += values.add_and_measure(cell, flow),
             }
         });
         self.add_to_total(Sign::Debit, change.cast_unsigned());
@@ -234,7 +234,7 @@ impl LoggedFields {
         links: &[Link],
     ) -> Result<(), RecordError> {
         let field = self.get_field_mut(quantity);
-        let change = field.values.add_vector(differences);
+        let change = Arc::make_mut(&mut field.values).add_vector(differences);
         field.settle(change, links)?;
         let encoding = &mut field.previous_differences;
         differences.as_bytes().clone_into(encoding);
@@ -245,7 +245,7 @@ impl LoggedFields {
         let max_bytes = get_max_sparse_count(differences.get_cell_count());
         if !differences.is_sparse() || field.unreviewed_bytes >= max_bytes {
             field.unreviewed_bytes = 0;
-            field.values.compact();
+            Arc::make_mut(&mut field.values).compact();
         }
         Ok(())
     }

@@ -35,7 +35,7 @@ impl Repair {
     pub fn new(column: &LoggedColumn, links: &[Link]) -> Self {
         let field = column.field;
         let mut repair = Self {
-            values: field.values.clone(),
+            values: Column::clone(&field.values),
             differences: None,
             logged_units: 0,
             surplus: field.get_unsettled_units(links),

@@ -151,6 +151,11 @@ impl Host {
             .generator
             .run_tick(&mut tick, term, due, &mut ())
             .expect("the generator's writes are valid");
+        if let Some(checker) = &environment.options.cell_checker
+            && let Err(error) = checker.check_tick(&tick)
+        {
+            context.record_error(format!("a tick of region {}: {error}", due.region));
+        }
         if environment.options.publishes_halo {
             tick.publish_halo(QuantityId(0))
                 .expect("a workload has a quantity");

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use zinc_flux_cluster::{CoreConfig, FatalError, NodeCore, Now, RequestError, RequestId};
+use zinc_flux_cluster::{
+    CoreConfig, FatalError, HostEventKind, NodeCore, Now, RequestError, RequestId,
+};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::{NodeId, ReplicationCounters};
 use zinc_flux_storage::{SimulatedFileSystem, StorageConfig, WalWriter, WriteBatch};
@@ -300,6 +302,12 @@ impl Process {
             context.send_packet(environment, peer, packet);
         }
         while let Some(event) = self.core.poll_event() {
+            if let Some(checker) = &environment.options.cell_checker
+                && let HostEventKind::RegionAcquired { .. } = event.kind
+                && let Some(state) = self.core.get_region_state(event.region)
+            {
+                checker.count_takeover(&state);
+            }
             self.host.handle_event(environment, context, event);
         }
         while let Some((request_id, result)) = self.core.poll_response() {

@@ -173,6 +173,9 @@ impl Scenario {
             return;
         }
         simulation.spawn_task(tasks::check_register(simulation.clone(), RegionId(0)));
+        if let Some(checker) = self.options.cell_checker.clone() {
+            simulation.spawn_task(tasks::read_cells(simulation.clone(), checker));
+        }
         let (client, has_traders) = (simulation.clone(), self.has_traders);
         let (players, all_replies) = async move {
             let trades = OptionFuture::from(has_traders.then(|| tasks::run_trades(&client)));

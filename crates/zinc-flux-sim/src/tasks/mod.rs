@@ -4,6 +4,7 @@ mod account_client;
 mod accounts;
 mod actions;
 mod audits;
+mod cells;
 mod creation;
 mod faults;
 mod keys;
@@ -14,6 +15,7 @@ mod trades;
 
 pub use actions::Action;
 pub(crate) use audits::{run_periodic_audits, take_final_cut};
+pub(crate) use cells::read_cells;
 pub(crate) use creation::{build_initial_state, create_world};
 pub(crate) use faults::inject_faults;
 pub(crate) use liveness::check_liveness;

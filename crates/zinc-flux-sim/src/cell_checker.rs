@@ -1,0 +1,91 @@
+//! Checks what physics and readers see of fields whose logged cells may be overdrawn.
+//!
+//! Invariants checked: no cell is negative, and a read has the totals of the tick that it names.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use zinc_flux_cluster::CellRange;
+use zinc_flux_ledger::{OpenTick, QuantityId, RegionId, RegionState};
+
+/// Compares cell reads with the live cells. Its world must hold fewer than 2^63 units per region.
+#[derive(Clone, Debug, Default)]
+pub struct CellChecker(Arc<Mutex<Observations>>);
+
+#[derive(Debug, Default)]
+struct Observations {
+    /// The region, tick, quantity and total at the end of each tick that any leader has run.
+    live_totals: BTreeSet<(RegionId, u64, QuantityId, u64)>,
+    counts: CellCheckCounts,
+}
+
+/// How often each checked case has occurred.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CellCheckCounts {
+    /// Reads whose totals were compared.
+    pub read_count: u64,
+    /// Takeovers of a state with an overdrawn cell or deferred units.
+    pub repair_count: u64,
+}
+
+fn sum_cells(values: impl IntoIterator<Item = u64>) -> Result<u64, String> {
+    let check_value = |value: u64| match value.cast_signed() {
+        0.. => Ok(value),
+        value => Err(format!("a cell has the negative value {value}")),
+    };
+    values.into_iter().map(check_value).sum()
+}
+
+impl CellChecker {
+    /// Returns how often each checked case has occurred.
+    pub fn get_counts(&self) -> CellCheckCounts {
+        self.lock_observations().counts
+    }
+
+    fn lock_observations(&self) -> MutexGuard<'_, Observations> {
+        self.0.lock().expect("no check panics")
+    }
+
+    /// Checks and records the cells of `tick`, whose physics has run.
+    pub(crate) fn check_tick(&self, tick: &OpenTick) -> Result<(), String> {
+        for quantity in (0..tick.get_quantities().len() as u16).map(QuantityId) {
+            let cells = tick.list_nonzero_cells(quantity);
+            let total = sum_cells(cells.into_iter().map(|(_, value)| value))?;
+            let key = (tick.get_region_id(), tick.get_tick(), quantity, total);
+            self.lock_observations().live_totals.insert(key);
+        }
+        Ok(())
+    }
+
+    /// Counts a takeover of the committed `state`, if that needs a repair.
+    pub(crate) fn count_takeover(&self, state: &RegionState) {
+        let mut columns = (0..).map_while(|id| state.get_column(QuantityId(id)));
+        let needs_repair = columns.any(|column| !column.is_current());
+        self.lock_observations().counts.repair_count += u64::from(needs_repair);
+    }
+
+    /// Commands change totals between ticks, so only a run without players `compares_totals`.
+    pub(crate) fn check_read(
+        &self,
+        region: RegionId,
+        range: CellRange,
+        compares_totals: bool,
+    ) -> Result<(), String> {
+        let (observations, tick) = (&mut *self.lock_observations(), range.tick);
+        let compares_totals = compares_totals && tick > 0;
+        for (quantity, values) in range.columns {
+            let total = sum_cells(values)?;
+            // A quantity that was added after the tick is empty.
+            if compares_totals
+                && total > 0
+                && !(observations.live_totals).contains(&(region, tick, quantity, total))
+            {
+                return Err(format!(
+                    "no tick {tick} had {total} units of quantity {quantity}"
+                ));
+            }
+        }
+        observations.counts.read_count += u64::from(compares_totals);
+        Ok(())
+    }
+}
