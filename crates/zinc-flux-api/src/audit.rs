@@ -91,3 +91,10 @@ pub struct RegionCut {
     /// Cumulative sources and sinks.
     pub reasons: Vec<ReasonTotal>,
 }
+
+/// What a reconciliation of deliveries found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DeliveryReconciliation {
+    /// By quantity name, the duplicated units, or as a negative number the lost ones.
+    pub surpluses: BTreeMap<String, Drift>,
+}

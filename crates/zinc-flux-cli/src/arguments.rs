@@ -380,6 +380,8 @@ pub enum LinkCommand {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Log the transfers and distant carries that a lossy recovery duplicated or lost
+    ReconcileDeliveries,
 }
 
 #[derive(Subcommand)]

@@ -6,8 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CreationProgress, MoveProgress, MoveRequest, NodeProgress, NodeState,
-    NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport, RecoveryReport,
+    CheckResult, CreationProgress, DeliveryReconciliation, MoveProgress, MoveRequest, NodeProgress,
+    NodeState, NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport, RecoveryReport,
     RecoveryRequest, RepairRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList,
     TokenRequest, WorldPlan,
 };
@@ -205,6 +205,12 @@ impl Client {
             &RepairRequest { dry_run },
         )
         .await
+    }
+
+    /// Logs what a lossy recovery has duplicated or lost in deliveries.
+    pub async fn reconcile_deliveries(&self) -> Result<DeliveryReconciliation, ClientError> {
+        let path = "/v1/deliveries/reconcile".to_owned();
+        self.request_repair(path, &()).await
     }
 
     async fn request_repair<T: DeserializeOwned>(

@@ -199,6 +199,7 @@ pub(crate) enum Event {
     /// Drops the deliveries up to a sequence number.
     ReleaseDeliveries(StreamId, u64),
     SettleEpoch(u64),
+    DeliverySurplus(QuantityId, i128),
 }
 
 impl<'a> Entry<'a> {

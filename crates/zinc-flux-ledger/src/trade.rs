@@ -66,6 +66,8 @@ pub struct MadeOffer {
     pub to_account: AccountId,
     /// Whether its cancellation has been requested.
     pub is_cancelling: bool,
+    /// How often that cancellation has found no offer.
+    pub(crate) miss_count: u8,
     pub(crate) nonce: u64,
 }
 

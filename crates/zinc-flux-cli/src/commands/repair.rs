@@ -143,7 +143,10 @@ pub async fn run_link_command(
         region,
         peer,
         dry_run,
-    } = command;
+    } = command
+    else {
+        return reconcile_deliveries(&connection.create_client()?).await;
+    };
     let report = connection
         .create_client()?
         .reconcile_link(region, peer, dry_run)
@@ -170,4 +173,19 @@ pub async fn run_link_command(
     } else {
         DRY_RUN_NOTICE
     })
+}
+
+async fn reconcile_deliveries(client: &Client) -> Result<()> {
+    let surpluses = client.reconcile_deliveries().await?.surpluses;
+    if surpluses.is_empty() {
+        return print_line("No delivery was duplicated or lost.");
+    }
+    for (quantity, surplus) in surpluses {
+        let kind = if surplus.0 > 0 { "source" } else { "sink" };
+        print_line(format!(
+            "Logging a {kind} of {} {quantity}.",
+            surplus.0.unsigned_abs()
+        ))?;
+    }
+    print_line("Confirm it with `zinc-flux audit`.")
 }

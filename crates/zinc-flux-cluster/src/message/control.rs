@@ -38,6 +38,9 @@ pub enum ControlRequest {
         /// Whether regions retain their state at the cut for `RegionRequest::ReadCutSnapshot`.
         retains_state: bool,
     },
+    /// Runs an audit, and logs what deliveries have duplicated or lost in a lossy recovery. Returns
+    /// that `Audit`.
+    ReconcileDeliveries,
     /// Returns `Audits`, oldest first: the 64 latest and one per hour for the 72 hours before.
     ListAudits {
         /// The number of latest records to return at most.
@@ -123,6 +126,7 @@ impl ControlRequest {
             Self::GetCreationProgress
                 | Self::GetWorldDefinition
                 | Self::Audit { .. }
+                | Self::ReconcileDeliveries
                 | Self::ListAudits { .. }
                 | Self::SetMemberState { .. }
                 | Self::MoveRegion { .. }
@@ -137,6 +141,7 @@ impl ControlRequest {
     pub fn get_timeout(&self) -> Duration {
         match self {
             Self::Audit { .. }
+            | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
             | Self::CreateRegion { .. }
             | Self::RecoverGroup { .. } => Duration::from_secs(15),

@@ -131,6 +131,8 @@ pub(crate) enum RegionPeerRequest {
     TakeCut(CutMarker, u64),
     /// Returns `Receipt`.
     Deliver(DeliveryBatch),
+    /// Logs the delivery surpluses of the audit at an epoch. Returns `Committed`.
+    ReconcileDeliveries(u64, Vec<(QuantityId, i128)>),
     /// A step of `ReconcileLink` that reads the border with the given region. Returns
     /// `ReconcileReply`.
     InspectBorder(RegionId, ReconcileStep),

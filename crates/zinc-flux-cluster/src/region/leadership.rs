@@ -356,6 +356,7 @@ impl Leadership {
                 | RegionPeerRequest::ListAccounts(_)
                 | RegionPeerRequest::DropDepartures(_)
                 | RegionPeerRequest::ConfirmRecovery(_)
+                | RegionPeerRequest::ReconcileDeliveries(..)
                 | RegionPeerRequest::ReconcileBorder(..),
             ) => self.writes.queue.push(reply_to, request),
         };

@@ -15,6 +15,8 @@ use crate::request::compute_backoff;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// A cancellation that found no offer is repeated after this many attempts, about 0.6 s.
+const CANCELLATION_ATTEMPT_COUNT: u32 = 5;
 /// The messages of an account count as undeliverable after this many attempts, about 5 s.
 const MAX_PROMPT_ATTEMPT_COUNT: u32 = 8;
 
@@ -84,9 +86,9 @@ impl MessageRouter {
         }
         let (mut accounts, mut requests) = (Vec::new(), Vec::new());
         while accounts.len() < MAX_BATCH_ACCOUNT_COUNT
-            && let Some((account, is_retry)) = self.pop_due_account(now, leader)
+            && let Some((account, repeats_cancellations)) = self.pop_due_account(now, leader)
         {
-            leader.deliver_held_messages(account, is_retry);
+            leader.deliver_held_messages(account, repeats_cancellations);
             match leader.find_last_held_message(account) {
                 Some(last_number) if !leader.holds_account(account) => {
                     accounts.push((account, last_number));
@@ -101,7 +103,7 @@ impl MessageRouter {
         }
     }
 
-    /// Returns the next account to try, and whether it has been tried before. Processing one message
+    /// Returns the next account to try, and whether to repeat its cancellations. Processing one message
     /// can hold another or deliver an offer, so each call looks for both.
     fn pop_due_account(
         &mut self,
@@ -119,7 +121,10 @@ impl MessageRouter {
         self.retries.pop_first();
         let addressee = self.addressees.entry(account).or_default();
         addressee.retry_time = None;
-        Some((account, addressee.attempt_count > 0))
+        Some((
+            account,
+            addressee.attempt_count >= CANCELLATION_ATTEMPT_COUNT,
+        ))
     }
 
     fn finish_attempt(&mut self, now: Duration, leader: &RegionLeader, account: AccountId) {

@@ -201,6 +201,9 @@ fn execute_write(
                 results.collect(),
             )));
         }
+        Peer(RegionPeerRequest::ReconcileDeliveries(epoch, surpluses)) => {
+            leader.reconcile_deliveries(epoch, &surpluses)
+        }
         Peer(RegionPeerRequest::Deliver(batch)) => {
             let receipt = leader.receive_deliveries(&batch);
             return Ok(DeferredResponse::Ready(RegionResponse::Receipt(receipt)));

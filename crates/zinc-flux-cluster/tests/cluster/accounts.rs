@@ -188,8 +188,8 @@ impl TestCluster {
     }
 }
 
-pub fn list_groups(regions: [u32; 3], shard: u32) -> Vec<GroupId> {
-    let shard = ShardId(shard).find_group();
+pub fn list_groups(regions: [u32; 3], shard: Option<u32>) -> Vec<GroupId> {
+    let shard = shard.and_then(|shard| ShardId(shard).find_group());
     regions.map(GroupId).into_iter().chain(shard).collect()
 }
 
@@ -561,7 +561,7 @@ fn a_rebuild_revokes_unused_claims() {
 fn a_shard_that_loses_commits_reads_the_regions_again() {
     let mut cluster = start_cluster();
     let account = find_shard_account(1);
-    cluster.lose_commits(5, &list_groups([3, 4, 5], 1), |cluster| {
+    cluster.lose_commits(5, &list_groups([3, 4, 5], Some(1)), |cluster| {
         assert_eq!(cluster.pay_account(REGION_0, account), Ok(None));
     });
     cluster.wait_until(20, |cluster| {
@@ -579,7 +579,7 @@ fn a_region_that_loses_commits_leaves_no_second_grant_and_no_unusable_id() {
     let [departed, arrived] =
         std::array::from_fn(|index| list_shard_accounts(1).nth(index).unwrap());
     assert_eq!(cluster.pay_account(RegionId(3), arrived), Ok(None));
-    let groups = list_groups([0, 1, 2], 0);
+    let groups = list_groups([0, 1, 2], Some(0));
     cluster.lose_commits(0, &groups, |cluster| {
         cluster.carry_account(arrived, 3, 2);
         cluster.wait_until(10, |cluster| cluster.count_departures(3) == 0);

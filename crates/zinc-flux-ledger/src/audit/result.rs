@@ -42,6 +42,18 @@ pub struct AuditResult {
 }
 
 impl AuditResult {
+    /// Returns the units that deliveries have duplicated, or as negative numbers lost.
+    pub fn list_delivery_surpluses(&self) -> Vec<(QuantityId, i128)> {
+        let surpluses = self
+            .violations
+            .iter()
+            .filter_map(|violation| match *violation {
+                Violation::DeliveryMismatch { quantity, surplus } => Some((quantity, surplus)),
+                _ => None,
+            });
+        surpluses.collect()
+    }
+
     /// Appends zero totals up to `quantity_count`, for quantities that no region has added yet.
     pub fn extend_quantities(&mut self, quantity_count: usize) {
         let drift = self.missing_regions.is_empty().then_some(0);

@@ -7,7 +7,9 @@ use super::RegionLeader;
 use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_HELD_MESSAGE_BYTES};
 use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
-use crate::{AccountId, DeliveryBatch, DeliveryReceipt, NoticeKind, Refusal, RegionId, StreamId};
+use crate::{
+    AccountId, DeliveryBatch, DeliveryReceipt, NoticeKind, QuantityId, Refusal, RegionId, StreamId,
+};
 
 /// Further held messages and expired offers wait for the next record.
 const FULL_RECORD_BYTES: usize = 4 << 20;
@@ -101,6 +103,18 @@ impl RegionLeader {
     pub fn settle_epoch(&mut self, epoch: u64) {
         if self.logged.deliveries.needs_settlement(epoch) {
             self.append_event(&Event::SettleEpoch(epoch));
+        }
+    }
+
+    /// Logs the `surpluses` that the audit at `epoch` found in the world's deliveries, unless that
+    /// cut lacks an earlier reconciliation.
+    pub fn reconcile_deliveries(&mut self, epoch: u64, surpluses: &[(QuantityId, i128)]) {
+        if epoch > self.logged.deliveries.reconciled_epoch {
+            for &(quantity, surplus) in surpluses {
+                if self.check_quantity(quantity).is_ok() {
+                    self.append_event(&Event::DeliverySurplus(quantity, surplus));
+                }
+            }
         }
     }
 

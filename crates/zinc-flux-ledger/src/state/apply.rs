@@ -290,6 +290,9 @@ impl RegionState {
             Event::ReleaseDeliveries(stream, sequence) => {
                 self.deliveries.release_deliveries(stream, sequence)
             }
+            Event::DeliverySurplus(quantity, surplus) => {
+                self.log_delivery_surplus(quantity, surplus)?
+            }
             Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch),
             Event::Format1Arrival { link, parcel } => {
                 let parcel = parcel.into();

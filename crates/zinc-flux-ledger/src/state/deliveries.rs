@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::link::add_to_totals;
+use super::link::{add_to_totals, adjust_total, get_or_extend};
 use super::message::Message;
 use super::sizes::measure_parcel;
 use crate::audit::DeliveryCut;
@@ -87,6 +87,8 @@ pub(crate) struct Deliveries {
     pub is_epoch_stale: bool,
     sent_totals: Vec<u128>,
     received_totals: Vec<u128>,
+    /// The region's epoch at its latest reconciliation. Only later cuts include that.
+    pub reconciled_epoch: u64,
 }
 
 impl Deliveries {
@@ -253,6 +255,19 @@ impl Deliveries {
         {
             id.epoch = 0;
         }
+    }
+
+    /// Counts `total` units that no delivery held as sent (`Sign::Credit`) or received.
+    pub fn count_discrepancy(&mut self, quantity: QuantityId, sign: Sign, total: u128) {
+        let totals = match sign {
+            Sign::Credit => &mut self.sent_totals,
+            Sign::Debit => &mut self.received_totals,
+        };
+        adjust_total(
+            get_or_extend(totals, quantity.0.into()),
+            Sign::Credit,
+            total,
+        );
     }
 
     pub fn build_cut(&self) -> DeliveryCut {

@@ -8,7 +8,10 @@ use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
 use super::message::Message;
 use super::{RegionState, Undo};
 use crate::record::Sign;
-use crate::{AccountId, AccountPointer, CutMarker, Refusal, RegionId};
+use crate::{AccountId, AccountPointer, CutMarker, QuantityId, Refusal, RegionId};
+
+/// The reason under which discrepancies are logged.
+const RECONCILIATION_REASON: &str = "delivery_reconciliation";
 
 /// Consecutive deliveries from one region to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +143,27 @@ impl RegionState {
             send_undo,
             self.move_account(account, None, Some(pointer)),
         ])))
+    }
+
+    /// Logs the units that a lossy recovery duplicated as a source, or those that it lost as a sink.
+    pub(super) fn log_delivery_surplus(
+        &mut self,
+        quantity: QuantityId,
+        surplus: i128,
+    ) -> Result<(), Refusal> {
+        self.check_quantity(quantity)?;
+        let (sign, total) = (
+            if surplus > 0 {
+                Sign::Credit
+            } else {
+                Sign::Debit
+            },
+            surplus.unsigned_abs(),
+        );
+        self.add_reason_total(RECONCILIATION_REASON, quantity, sign, total);
+        self.deliveries.count_discrepancy(quantity, sign, total);
+        self.deliveries.reconciled_epoch = self.marker.epoch;
+        Ok(())
     }
 
     pub(super) fn hold_message(&mut self, message: Message) -> Undo {

@@ -139,7 +139,7 @@ pub(super) fn add_to_totals(
     }
 }
 
-fn get_or_extend(totals: &mut Vec<u128>, quantity: usize) -> &mut u128 {
+pub(super) fn get_or_extend(totals: &mut Vec<u128>, quantity: usize) -> &mut u128 {
     totals.resize(totals.len().max(quantity + 1), 0);
     &mut totals[quantity]
 }

@@ -107,6 +107,7 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(admin::recover_shard))
         .routes(routes!(admin::scan_registry))
         .routes(routes!(admin::reconcile_link))
+        .routes(routes!(audits::reconcile_deliveries))
         .routes(routes!(
             tokens::create_token,
             tokens::list_tokens,

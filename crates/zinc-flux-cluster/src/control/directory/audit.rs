@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::audit::{AuditVerdict, CutAuditor, CutReport};
+use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, CutAuditor, CutReport};
 use zinc_flux_ledger::{CutMarker, RegionId};
 use zinc_flux_replication::{GroupId, encode_value};
 
@@ -36,6 +36,7 @@ const STORED_DETAIL_COUNT: usize = 16;
 struct Callers {
     reply_addresses: Vec<ReplyTo>,
     retains_state: bool,
+    reconciles_deliveries: bool,
 }
 
 struct Collection {
@@ -121,6 +122,11 @@ impl AuditCoordinator {
         let callers = self.queued_callers.get_or_insert_default();
         callers.reply_addresses.push(reply_to);
         callers.retains_state |= retains_state;
+    }
+
+    pub fn enqueue_reconciliation(&mut self, reply_to: ReplyTo) {
+        self.enqueue_caller(reply_to, false);
+        (self.queued_callers.get_or_insert_default()).reconciles_deliveries = true;
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = ReplyTo> {
@@ -234,6 +240,9 @@ impl AuditCoordinator {
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         let mut record = collection.into_record(context.now, view);
         self.is_outdated |= !record.result.missing_regions.is_empty();
+        if (self.active_callers.as_ref()).is_some_and(|callers| callers.reconciles_deliveries) {
+            send_delivery_surpluses(context, view, &record.result);
+        }
         self.pending_record = Some(record.clone());
         record.result.violations.truncate(STORED_DETAIL_COUNT);
         record.result.missing_regions.truncate(STORED_DETAIL_COUNT);
@@ -286,6 +295,19 @@ impl Collection {
             quantity_names: quantity_names.collect(),
             result,
         }
+    }
+}
+
+/// One region logs them for the world, so that it can refuse a repetition.
+fn send_delivery_surpluses(context: &mut Context, view: &ClusterView, result: &AuditResult) {
+    if let Some((group, _)) = view
+        .iter_groups()
+        .find(|&(group, _)| is_region_group(group))
+    {
+        let request =
+            RegionPeerRequest::ReconcileDeliveries(result.epoch, result.list_delivery_surpluses());
+        let request = AnyRequest::Region(RegionId(group.0), request.into());
+        context.send_request(Destination::Leader(group), request, REPORT_TIMEOUT);
     }
 }
 

@@ -39,6 +39,11 @@ impl DirectoryLeader {
             Peer(PeerRequest::PlaceWorld(ref plan)) if !state.check_plan(plan)? => {
                 self.plan_world(context, view, plan)?
             }
+            Public(ControlRequest::ReconcileDeliveries) => {
+                view.require_running()?;
+                self.audits.enqueue_reconciliation(reply_to);
+                return Ok(None);
+            }
             Public(ControlRequest::Audit { retains_state }) => {
                 view.require_running()?;
                 if retains_state {

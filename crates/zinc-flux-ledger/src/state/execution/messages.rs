@@ -223,7 +223,7 @@ impl Execution<'_> {
             MessageKind::MissedCancellation { offer, nonce } => {
                 return (self.find_made_offer(account, offer, nonce))
                     .map_or(Ok(()), |made_offer| {
-                        self.send_cancellation(account, offer, made_offer)
+                        self.repeat_cancellation(account, offer, made_offer)
                     });
             }
         };

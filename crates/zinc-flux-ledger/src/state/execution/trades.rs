@@ -15,6 +15,9 @@ use crate::{
     OfferTerms, Refusal,
 };
 
+/// The attempts of one cancellation, which take about a minute.
+const MAX_CANCELLATION_COUNT: u8 = 100;
+
 impl Execution<'_> {
     /// Removes the assets that `selection` names from `account`.
     fn debit_assets(
@@ -93,6 +96,7 @@ impl Execution<'_> {
         let made_offer = MadeOffer {
             to_account,
             is_cancelling: false,
+            miss_count: 0,
             nonce,
         };
         self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
@@ -144,16 +148,32 @@ impl Execution<'_> {
         if std::mem::replace(&mut made_offer.is_cancelling, true) {
             return Ok(());
         }
-        self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
         self.send_cancellation(from_account, offer, made_offer)
     }
 
-    pub(super) fn send_cancellation(
+    /// Repeats a cancellation that found no offer. After too many, only the expiry remains.
+    pub(super) fn repeat_cancellation(
+        &mut self,
+        from_account: AccountId,
+        offer: OfferId,
+        mut made_offer: MadeOffer,
+    ) -> Result<(), Refusal> {
+        made_offer.miss_count = made_offer.miss_count.wrapping_add(1) % MAX_CANCELLATION_COUNT;
+        made_offer.is_cancelling = made_offer.miss_count > 0;
+        self.send_cancellation(from_account, offer, made_offer)
+    }
+
+    /// Stores `made_offer`, and sends its cancellation if that is requested.
+    fn send_cancellation(
         &mut self,
         from_account: AccountId,
         offer: OfferId,
         made_offer: MadeOffer,
     ) -> Result<(), Refusal> {
+        self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
+        if !made_offer.is_cancelling {
+            return Ok(());
+        }
         let MadeOffer {
             to_account, nonce, ..
         } = made_offer;

@@ -12,13 +12,14 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::{
-    Audit, AuditList, AuditRequest, Drift, QuantityBalance, ReasonTotal, RegionCut, Scope,
+    Audit, AuditList, AuditRequest, DeliveryReconciliation, Drift, QuantityBalance, ReasonTotal,
+    RegionCut, Scope,
 };
 use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
 
-use super::{ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
+use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
 
 /// Takes and checks a cut. `retains_state` also needs the `admin` scope.
 #[utoipa::path(post, path = "/v1/audits", request_body = AuditRequest,
@@ -36,6 +37,25 @@ pub async fn run_audit(
         .await?;
     expect_response!(ControlResponse::Audit(record) = response);
     Ok(Json(encode_audit(&record)))
+}
+
+/// Logs what a lossy recovery has duplicated or lost in deliveries as a source or a sink.
+#[utoipa::path(post, path = "/v1/deliveries/reconcile",
+    responses((status = OK, body = DeliveryReconciliation)))]
+pub async fn reconcile_deliveries(
+    Extension(session): Extension<Session>,
+) -> JsonResult<DeliveryReconciliation> {
+    let response = session.call_control(ControlRequest::ReconcileDeliveries);
+    expect_response!(ControlResponse::Audit(record) = response.await?);
+    if let Some(region) = record.result.missing_regions.first() {
+        let detail = format!("region {region} did not answer the audit");
+        return Err(ApiError::from_unavailable(detail));
+    }
+    let surpluses = record.result.list_delivery_surpluses().into_iter();
+    let surpluses = surpluses.map(|(quantity, surplus)| (quantity, Drift(surplus)));
+    Ok(Json(DeliveryReconciliation {
+        surpluses: session.get_registry().key_by_name(surpluses)?,
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]
