@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import httpx
 import pytest
 
 import zinc_flux as zf
@@ -147,6 +148,32 @@ def test_a_forked_process_can_use_the_client(client: zf.Client) -> None:
     child.join(TIMEOUT_S)
     client.execute_command(0, mine)
     assert client.get_account(0, 42).balances == {"ore": 3}
+
+
+def test_responses_match_the_openapi_document(client: zf.Client, cluster_path: Path) -> None:
+    reward = zf.Source(zf.Account(42), "ore", 2**63, "quest_reward")
+    client.execute_command(0, [reward, zf.Put("sword", b"iron", account=42)])
+    client.run_audit()
+    cluster = json.loads(cluster_path.read_bytes())
+    document_url = f"{cluster['nodes'][0]['http_url']}/openapi.json"
+    paths = httpx.get(document_url, trust_env=False).json()["paths"]
+    for path in ["/v1/accounts/{account}", "/v1/regions/{region}/accounts/{account}"]:
+        schemas = {each["name"]: each["schema"] for each in paths[path]["get"]["parameters"]}
+        assert schemas["account"] == {"$ref": "#/components/schemas/AccountKey"}
+    checks = "status_code_conformance,content_type_conformance,response_schema_conformance"
+    options = {
+        "--header": f"Authorization: Bearer {cluster['token']}",
+        "--exclude-path-regex": "/(changes|stream)$",  # These responses never end.
+        "--checks": checks,
+        "--phases": "examples,fuzzing",
+        "--max-examples": "4",
+        "--mode": "positive",
+        "--seed": "1",
+        "--request-timeout": str(TIMEOUT_S),
+        "--suppress-health-check": "all",
+    }
+    arguments = [f"{name}={value}" for name, value in options.items()]
+    subprocess.run(["schemathesis", "run", document_url, *arguments], cwd=cluster_path.parent, check=True)
 
 
 def test_the_manual_example_runs(cluster_path: Path) -> None:

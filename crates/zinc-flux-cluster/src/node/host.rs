@@ -121,6 +121,19 @@ impl NodeCore {
         (self.context.command_traffic).is_busy(self.context.now.monotonic)
     }
 
+    /// Returns the indexes of the `commands` that may have to wait for the account registry. In a
+    /// request of their own they delay no other command.
+    pub fn list_slow_commands(
+        &self,
+        region: RegionId,
+        commands: &[zinc_flux_ledger::Command],
+    ) -> Vec<usize> {
+        let Some(state) = self.regions.get_current_state(region) else {
+            return Vec::new();
+        };
+        (0..commands.len()).filter(|&index| !matches!(commands[index].operations.first(), Some(zinc_flux_ledger::Operation::RequireAccount{account}) if state.get_accounts().contains_key(account))).collect()
+    }
+
     /// Removes the next outcome of a submitted request.
     pub fn poll_response(&mut self) -> Option<(RequestId, RequestResult)> {
         self.responses.pop_front()

@@ -25,6 +25,35 @@ pub(super) struct CommandBatch {
     pub commands: Vec<Command>,
     pub address: ReplyAddress,
     pub session: Session,
+    pub is_forwarded: bool,
+}
+
+impl CommandBatch {
+    /// Moves the commands at the ascending `positions` to a new batch, unless they are none or all.
+    pub fn split_off_commands(&mut self, positions: &[usize]) -> Option<Self> {
+        if positions.is_empty() || positions.len() == self.commands.len() {
+            return None;
+        }
+        let mut address = ReplyAddress::new(&self.address.output);
+        address.commands = extract_items(&mut self.address.commands, positions);
+        Some(Self {
+            commands: extract_items(&mut self.commands, positions),
+            address,
+            session: self.session.clone(),
+            ..*self
+        })
+    }
+}
+
+fn extract_items<T>(items: &mut Vec<T>, positions: &[usize]) -> Vec<T> {
+    let (mut all_positions, mut positions) = (0.., positions.iter().copied().peekable());
+    let is_selected = |_: &mut T| {
+        all_positions
+            .next()
+            .and_then(|position| positions.next_if_eq(&position))
+            .is_some()
+    };
+    items.extract_if(.., is_selected).collect()
 }
 
 pub(super) struct Input {
@@ -180,6 +209,7 @@ impl Input {
                         commands: Vec::new(),
                         address: ReplyAddress::new(&self.output),
                         session: self.session.clone(),
+                        is_forwarded: false,
                     });
                     batch.commands.push(decoded);
                     batch.address.add_command(index, size);

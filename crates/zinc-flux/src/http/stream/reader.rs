@@ -154,31 +154,31 @@ impl Reader {
     }
 
     /// Returns whether the node is batching commands with its ticks.
-    fn submit_batches(&mut self, batches: Vec<CommandBatch>, flush_mode: FlushMode) -> bool {
-        let node = &self.replies.server.node;
-        let (leaders, is_batching): (Vec<_>, _) = node.inspect_core(|core| {
-            let leaders = batches
-                .iter()
-                .map(|batch| core.get_leader_hint(GroupId(batch.region)));
-            (leaders.collect(), core.is_batching_commands())
+    fn submit_batches(&mut self, mut batches: Vec<CommandBatch>, flush_mode: FlushMode) -> bool {
+        let (node, mut slow_batches) = (&self.replies.server.node, Vec::new());
+        let is_batching = node.inspect_core(|core| {
+            for batch in &mut batches {
+                self.command_count += batch.commands.len();
+                let leader = core.get_leader_hint(GroupId(batch.region));
+                batch.is_forwarded = leader != Some(node.get_config().node_id);
+                let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
+                slow_batches.extend(batch.split_off_commands(&indexes));
+            }
+            core.is_batching_commands()
         });
-        let mut requests = Vec::with_capacity(batches.len());
-        for (batch, leader) in batches.into_iter().zip(leaders) {
-            self.command_count += batch.commands.len();
-            requests.extend(self.create_request(batch, leader != Some(node.get_config().node_id)));
-        }
+        let batches = batches.into_iter().chain(slow_batches);
+        let requests: Vec<_> = batches
+            .filter_map(|batch| self.create_request(batch))
+            .collect();
         node.enqueue_requests(flush_mode, requests);
         is_batching
     }
 
     /// Returns `None` if the batch has been refused for lack of memory.
-    fn create_request(
-        &self,
-        batch: CommandBatch,
-        is_forwarded: bool,
-    ) -> Option<(Request, ResponseCallback)> {
+    fn create_request(&self, batch: CommandBatch) -> Option<(Request, ResponseCallback)> {
         let (replies, address, session) = (self.replies.clone(), batch.address, batch.session);
-        let reservation = (replies.server.request_bytes).reserve_amount(address.window.byte_count);
+        let reservation =
+            (replies.server.request_bytes).reserve_amount(address.sum_sizes().byte_count);
         if let Err(error) = reservation {
             replies.send_results(address, Err::<std::iter::Empty<_>, _>(error));
             return None;
@@ -186,7 +186,7 @@ impl Reader {
         let request = RegionRequest::ExecuteCommands(batch.commands);
         let callback = move |result: RequestResult| {
             drop(reservation);
-            if is_forwarded && result.is_ok() {
+            if batch.is_forwarded && result.is_ok() {
                 let reply = StreamReply {
                     leader: (session.find_leader_url(batch.region)).map(|url| LeaderHint {
                         region: batch.region,

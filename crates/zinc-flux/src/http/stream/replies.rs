@@ -15,22 +15,26 @@ use crate::http::session::ServerState;
 /// The commands that one list of results answers.
 pub(super) struct ReplyAddress {
     pub output: SharedOutput,
-    pub window: Window,
-    indexes: Vec<u64>,
+    /// The number of each on its stream, and its size.
+    pub commands: Vec<(u64, Window)>,
 }
 
 impl ReplyAddress {
     pub fn new(output: &SharedOutput) -> Self {
         Self {
             output: output.clone(),
-            window: Window::default(),
-            indexes: Vec::new(),
+            commands: Vec::new(),
         }
     }
 
     pub fn add_command(&mut self, index: u64, size: Window) {
-        self.indexes.push(index);
-        self.window.add_window(size);
+        self.commands.push((index, size));
+    }
+
+    pub fn sum_sizes(&self) -> Window {
+        let mut window = Window::default();
+        (self.commands.iter()).for_each(|&(_, size)| window.add_window(size));
+        window
     }
 }
 
@@ -82,12 +86,13 @@ impl ReplyQueue {
         address: ReplyAddress,
         results: ApiResult<impl Iterator<Item = ApiResult<CommandResult>>>,
     ) {
-        let indexes = address.indexes.into_iter();
+        let window = address.sum_sizes();
+        let indexes = address.commands.into_iter().map(|(index, _)| index);
         self.send_replies(&address.output, |output| match results {
-            Ok(results) => output.push_results(address.window, indexes.zip(results)),
+            Ok(results) => output.push_results(window, indexes.zip(results)),
             Err(error) => {
                 let errors = indexes.map(|index| (index, Err(error.clone())));
-                output.push_results(address.window, errors)
+                output.push_results(window, errors)
             }
         });
     }
