@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use zinc_flux_ledger::{RegionId, RegionState};
+use zinc_flux_ledger::{Command, RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::NodeCore;
@@ -121,17 +121,17 @@ impl NodeCore {
         (self.context.command_traffic).is_busy(self.context.now.monotonic)
     }
 
-    /// Returns the indexes of the `commands` that may have to wait for the account registry. In a
+    /// Returns the indexes of the `commands` that may have to wait for the registry or an offer. In a
     /// request of their own they delay no other command.
-    pub fn list_slow_commands(
-        &self,
-        region: RegionId,
-        commands: &[zinc_flux_ledger::Command],
-    ) -> Vec<usize> {
-        let Some(state) = self.regions.get_current_state(region) else {
+    pub fn list_slow_commands(&self, region: RegionId, commands: &[Command]) -> Vec<usize> {
+        let Some(state) = self.regions.get_state(region) else {
             return Vec::new();
         };
-        (0..commands.len()).filter(|&index| !matches!(commands[index].operations.first(), Some(zinc_flux_ledger::Operation::RequireAccount{account}) if state.get_accounts().contains_key(account))).collect()
+        (0..commands.len())
+            .filter(|&index| {
+                !state.holds_accounts(&commands[index]) || state.lacks_offer(&commands[index])
+            })
+            .collect()
     }
 
     /// Removes the next outcome of a submitted request.

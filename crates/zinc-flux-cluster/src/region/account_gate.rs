@@ -73,6 +73,11 @@ pub(super) struct AccountGate {
     parked_requests: Vec<ParkedRequest>,
     released_requests: VecDeque<ParkedRequest>,
     parked_bytes: usize,
+    /// The accounts that parked requests may create. Only the first such request asks for the grant,
+    /// because concurrent claims revoke each other.
+    awaited_accounts: BTreeSet<AccountId>,
+    /// Those of them that were found to exist, so that concurrent searches do no harm.
+    existing_accounts: BTreeSet<AccountId>,
     /// When the parked requests are next reviewed.
     review_time: Option<Duration>,
     pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<(AccountId, MissingAccount)>)>,
@@ -232,7 +237,11 @@ impl AccountGate {
         parked: &mut ParkedRequest,
     ) {
         if let SearchState::StartsAt(time) = parked.search {
-            let accounts: Vec<_> = parked.list_unresolved_accounts().collect();
+            let accounts: Vec<_> = (parked.list_unresolved_accounts())
+                .filter(|(id, _)| {
+                    !self.awaited_accounts.contains(id) || self.existing_accounts.contains(id)
+                })
+                .collect();
             if time > context.now.monotonic {
                 self.schedule_review(time);
             } else if !accounts.is_empty() {
@@ -246,6 +255,8 @@ impl AccountGate {
                     SearchState::Pending(self.start_search(context, region, origin, accounts));
             }
         }
+        let claims = (parked.accounts.iter()).filter(|(_, missing)| missing.needs_claim);
+        self.awaited_accounts.extend(claims.map(|(&id, _)| id));
         self.schedule_review(parked.offer_deadline.unwrap_or(parked.deadline));
     }
 
@@ -329,6 +340,9 @@ impl AccountGate {
             {
                 leader.drop_departures(vec![(account, departure.version)]);
             }
+            if missing.needs_claim && matches!(resolution, Resolution::Exists(_)) {
+                self.existing_accounts.insert(account);
+            }
             if let Resolution::Granted(grant, version) = resolution {
                 leader.raise_creation_version(version);
                 if self.revoked_grants.get(&grant.shard) < Some(&grant.id) {
@@ -357,7 +371,7 @@ impl AccountGate {
     /// Releases each request that lacks no result, unless an earlier one waits for one of its
     /// accounts and may create it.
     fn review_requests(&mut self, context: &mut Context, leader: &mut RegionLeader) {
-        let mut awaited_accounts = BTreeSet::new();
+        self.awaited_accounts.clear();
         for mut parked in std::mem::take(&mut self.parked_requests) {
             let is_stale = |(&account, missing): (_, &MissingAccount)| {
                 leader.find_missing_account(account, missing.needs_claim) != Some(*missing)
@@ -370,19 +384,15 @@ impl AccountGate {
             });
             let is_ready = parked.offer_deadline.is_none()
                 && parked.list_unresolved_accounts().next().is_none()
-                && !(parked.accounts.keys()).any(|account| awaited_accounts.contains(account));
+                && !(parked.accounts.keys()).any(|account| self.awaited_accounts.contains(account));
             if is_ready || context.now.monotonic >= parked.deadline {
                 self.released_requests.push_back(parked);
                 continue;
             }
-            let claims = parked
-                .accounts
-                .iter()
-                .filter(|(_, missing)| missing.needs_claim);
-            awaited_accounts.extend(claims.map(|(&account, _)| account));
             self.advance_search(context, leader.get_id(), &mut parked);
             self.parked_requests.push(parked);
         }
+        (self.existing_accounts).retain(|id| self.awaited_accounts.contains(id));
     }
 
     /// Removes the next request that has waited long enough, and gives `leader` its results.

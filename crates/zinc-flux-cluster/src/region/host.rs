@@ -461,7 +461,7 @@ impl RegionHost {
         self.replicas.list_regions()
     }
 
-    fn get_state(&self, region: RegionId) -> Option<&RegionState> {
+    pub fn get_state(&self, region: RegionId) -> Option<&RegionState> {
         Some(&self.replicas.get(region)?.state)
     }
 

@@ -18,7 +18,7 @@ pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
 
 /// Commands also fail with `Overloaded` while the pending ones occupy this much.
 const MAX_PENDING_COMMAND_BYTES: usize = 32 << 20;
-/// A group with a command that has been pending for this long has a smaller limit of its own.
+/// A group that has answered none of its pending commands for this long has a smaller limit of its own.
 /// Clients' retries would otherwise accumulate during a partition, and all arrive at its end.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STALLED_COMMAND_BYTES: usize = 8 << 10;
@@ -84,6 +84,8 @@ pub(crate) struct OutboundRequests {
     pending: FxHashMap<RequestId, PendingRequest>,
     timers: BTreeSet<(Duration, RequestId)>,
     by_group: BTreeSet<(GroupId, RequestId)>,
+    /// When each group last answered commands.
+    reply_times: FxHashMap<GroupId, Duration>,
     completed: VecDeque<(Requester, RequestId, RequestResult)>,
 }
 
@@ -96,6 +98,7 @@ impl OutboundRequests {
             pending: FxHashMap::default(),
             timers: BTreeSet::new(),
             by_group: BTreeSet::new(),
+            reply_times: FxHashMap::default(),
             completed: VecDeque::new(),
         }
     }
@@ -131,9 +134,11 @@ impl OutboundRequests {
         let mut batches = (self.list_pending_ids(group).map(|id| &self.pending[&id]))
             .filter(|pending| pending.command_bytes > 0)
             .peekable();
-        if batches
-            .peek()
-            .is_some_and(|oldest| now >= oldest.start_time + STALL_TIMEOUT + commit_allowance)
+        let is_old = |&time: &Duration| now >= time + STALL_TIMEOUT + commit_allowance;
+        if self.reply_times.get(&group).is_none_or(is_old)
+            && batches
+                .peek()
+                .is_some_and(|oldest| is_old(&oldest.start_time))
         {
             let mut remaining_bytes = MAX_STALLED_COMMAND_BYTES;
             return batches.all(|pending| {
@@ -310,6 +315,9 @@ impl Context {
             return;
         };
         if !matches!(result, Err(RequestError::NotLeader)) {
+            if result.is_ok() && pending.command_bytes > 0 {
+                (requests.reply_times).extend(pending.get_group().zip(Some(self.now.monotonic)));
+            }
             requests.complete_request(id, result);
         } else if pending.target == Some(from) {
             (pending.target, pending.retransmit_time) = (None, None);

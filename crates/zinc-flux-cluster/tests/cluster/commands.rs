@@ -208,3 +208,21 @@ fn retries_for_an_unreachable_region_do_not_accumulate() {
     cluster.execute_request(5, request).unwrap();
     assert_eq!(cluster.read_player_balance(REGION_0), 100);
 }
+
+#[test]
+fn concurrent_requests_create_one_account_without_revoking_each_other() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    let start = cluster.time;
+    let submit_command = |key_bits| {
+        let commands = vec![cluster.build_command(key_bits, mine_ore(1))];
+        cluster.submit_request(
+            0,
+            Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands)),
+        )
+    };
+    for id in Vec::from_iter((0..20).map(submit_command)) {
+        cluster.wait_for_response(id).unwrap();
+    }
+    assert!(cluster.time - start < Duration::from_millis(45));
+    assert_eq!(cluster.read_player_balance(REGION_0), 20);
+}
