@@ -12,7 +12,7 @@ macro_rules! define_decimal {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
-        #[schema(value_type = String, example = "42")]
+        #[schema(value_type = String, pattern = "^-?[0-9]+$", example = "42")]
         pub struct $name(pub $integer);
 
         impl From<$integer> for $name {

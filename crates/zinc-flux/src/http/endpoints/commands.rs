@@ -31,7 +31,7 @@ const _: () = assert!(MAX_BATCH_COMMAND_COUNT <= zinc_flux_cluster::MAX_BATCH_CO
 /// Status 409 is a refusal without effect, and 422 a key reused with other operations. After 503
 /// the outcome is unknown: retry with the same key. After 410 the key is too old to tell.
 #[utoipa::path(post, path = "/v1/regions/{region}/commands", request_body = CommandRequest,
-    params(("region" = u32, Path), ("Idempotency-Key" = String, Header, description = "A UUIDv7")),
+    params(("region" = u32, Path), ("Idempotency-Key" = String, Header, format = "uuid", description = "A UUIDv7")),
     responses((status = OK, body = CommandResult)))]
 pub async fn execute_command(
     Extension(session): Extension<Session>,

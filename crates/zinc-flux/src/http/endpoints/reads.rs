@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::{
-    Account, Amount, CellQuery, CellRange, MadeOffer, Offer, StateEntry, StateValue,
+    Account, AccountKey, Amount, CellQuery, CellRange, MadeOffer, Offer, StateEntry, StateValue,
 };
 use zinc_flux_cluster::{AccountLocation, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::{AccountId, AccountLookup, ApplicationState, Refusal, RegionId};
@@ -19,12 +19,13 @@ use crate::http::operations::{encode_amounts, encode_selectors};
 /// Reads an account. Status 404 means that the region does not hold it; if it exists, `to_region`
 /// names its region or the destination of its parcel.
 #[utoipa::path(get, path = "/v1/regions/{region}/accounts/{account}",
+    params(("region" = u32, Path), ("account" = AccountKey, Path)),
     responses((status = OK, body = Account)))]
 pub async fn get_account(
     Extension(session): Extension<Session>,
-    Path((region, account)): Path<(u32, u64)>,
+    Path((region, account)): Path<(u32, AccountKey)>,
 ) -> JsonResult<Account> {
-    let account = AccountId(account);
+    let account = AccountId(account.0);
     let response = session
         .call_region(region, RegionRequest::ReadAccount(account))
         .await?;
@@ -58,15 +59,15 @@ pub struct LocationQuery {
 }
 
 /// Finds an account, in transit too. The result reflects every command acknowledged before the request.
-#[utoipa::path(get, path = "/v1/accounts/{account}", params(LocationQuery),
+#[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = AccountKey, Path), LocationQuery),
     responses((status = OK, body = Account)))]
 pub async fn locate_account(
     Extension(session): Extension<Session>,
-    Path(account): Path<u64>,
+    Path(account): Path<AccountKey>,
     Query(query): Query<LocationQuery>,
 ) -> JsonResult<Account> {
     let request = Request::LocateAccount {
-        account: AccountId(account),
+        account: AccountId(account.0),
         region_hint: query.region_hint.map(RegionId),
     };
     let response = session.server.node.send_request(request).await?;
