@@ -26,6 +26,9 @@ const MAX_SENT_COUNT: usize = 1 << 15;
 const SILENCE_MULTIPLE: u32 = 3;
 /// The permitted silence doubles after this many nodes have been tried in vain.
 const FAILURES_PER_DOUBLING: u32 = 3;
+/// Until a silent region answers, each further node gets only this many of its earlier commands, so
+/// that a pause of a busy leader does not double its load.
+const MAX_PROBE_COUNT: usize = 64;
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Failures reload the route table at most this often.
@@ -62,6 +65,8 @@ struct Region {
     failure_count: u32,
     /// Whether some commands may have no attempt at `target`.
     has_stragglers: bool,
+    /// The number of commands repeated since the last failure.
+    probe_count: usize,
 }
 
 pub(crate) struct Dispatcher {
@@ -150,6 +155,7 @@ impl Dispatcher {
             reply_duration: Duration::ZERO,
             failure_count: 0,
             has_stragglers: false,
+            probe_count: 0,
         });
         if region.sent_count >= MAX_SENT_COUNT {
             return region.queue.push_back(submission);
@@ -281,7 +287,7 @@ impl Dispatcher {
             }
         }
         region.silence_start = (region.sent_count > 0).then_some(self.now);
-        region.has_stragglers = true;
+        (region.has_stragglers, region.probe_count) = (true, 0);
         drop(routes);
         self.refresh_routes();
     }
@@ -321,13 +327,18 @@ impl Dispatcher {
                 continue;
             }
             let is_recent = |attempt: &(u64, Instant)| self.now - attempt.1 < MIN_SILENCE;
-            if region.failure_count == 0 && command.attempts.iter().any(is_recent) {
+            let must_wait = match region.failure_count {
+                0 => command.attempts.iter().any(is_recent),
+                _ => region.probe_count >= MAX_PROBE_COUNT,
+            };
+            if must_wait {
                 region.has_stragglers = true;
             } else {
                 self.pool
                     .send_command(self.now, stream_id, id, encoded.clone());
                 command.attempts.push((stream_id, self.now));
                 command.was_repeated = true;
+                region.probe_count += 1;
             }
         }
     }

@@ -22,7 +22,9 @@ use super::handover::Handover;
 use super::reads::{ReadQueue, evaluate_read};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
-use super::writes::{FULL_RECORD_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full};
+use super::writes::{
+    FULL_RECORD_BYTES, MAX_BATCH_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full,
+};
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::event::HostEventKind;
@@ -269,7 +271,7 @@ impl Leadership {
                 return;
             }
             let record_bytes = leader.get_open_record_bytes();
-            if (1..FULL_RECORD_BYTES).contains(&record_bytes) {
+            if (1..MAX_BATCH_BYTES).contains(&record_bytes) {
                 self.batch_deadline = find_batch_deadline(context, tick_time);
             }
             if self.batch_deadline.is_none() {

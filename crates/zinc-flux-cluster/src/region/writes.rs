@@ -29,6 +29,8 @@ const MAX_PIPELINED_RECORD_COUNT: usize = 16;
 const MAX_PIPELINED_BYTES: usize = 4 << 20;
 /// No further write joins an open record of this size.
 pub(super) const FULL_RECORD_BYTES: usize = 1 << 20;
+/// An open record of this size is worth a sync of its own, so it waits for no tick.
+pub(super) const MAX_BATCH_BYTES: usize = 192 << 10;
 /// A write waits for the next tick only if that is expected within this time.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// How long a write keeps waiting for a tick that is late.
