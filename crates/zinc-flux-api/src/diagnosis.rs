@@ -2,13 +2,13 @@
 //!
 //! Invariant: a group in the state `unknown` is never reported as faulty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AuditVerdict, ClusterStatus, GroupState, GroupStatus, NodeStatus, RegionStatus, ShardStatus,
+    AuditVerdict, ClusterStatus, DegradedLink, GroupState, GroupStatus, NodeStatus, ShardStatus,
 };
 
 /// How urgent a [`ClusterProblem`] is.
@@ -32,6 +32,8 @@ pub struct ClusterProblem {
     pub nodes: Vec<u32>,
     /// The affected regions.
     pub regions: Vec<u32>,
+    /// The other affected replica groups: `directory` and `registry-SHARD`.
+    pub groups: Vec<String>,
     /// The affected links, each as a region and its peer.
     pub links: Vec<[u32; 2]>,
 }
@@ -44,6 +46,7 @@ impl ClusterProblem {
             message: message.into(),
             nodes: Vec::new(),
             regions: Vec::new(),
+            groups: Vec::new(),
             links: Vec::new(),
         }
     }
@@ -60,9 +63,9 @@ impl ClusterStatus {
         }
         problems.extend(self.iter_audit_problems());
         problems.extend(self.iter_node_problems());
+        problems.extend(self.iter_start_problems());
         problems.extend(self.iter_clock_problems());
-        problems.extend(find_group_problem("directory", &self.directory));
-        problems.extend(self.iter_region_problems());
+        problems.extend(self.iter_group_problems());
         problems.extend(
             self.iter_link_problems()
                 .chain(self.iter_delivery_problems()),
@@ -112,9 +115,40 @@ impl ClusterStatus {
             select_nodes(Severity::Warning, "not ready".to_owned(), |node| {
                 node.is_live && !node.is_ready
             }),
+            select_nodes(
+                Severity::Critical,
+                EXPIRED_MESSAGE.to_owned(),
+                has_certificate_expired,
+            ),
+            select_nodes(Severity::Warning, self.describe_next_expiry(), |node| {
+                node.is_certificate_expiring && !has_certificate_expired(node)
+            }),
         ]
         .into_iter()
         .flatten()
+    }
+
+    fn describe_next_expiry(&self) -> String {
+        let nodes = self
+            .nodes
+            .iter()
+            .filter(|node| node.is_certificate_expiring);
+        let remaining_times =
+            nodes.filter_map(|node| u64::try_from(node.certificate_remaining_s?).ok());
+        let hour_count = remaining_times.min().unwrap_or(0) / 3600 + 1;
+        format!(
+            "certificates expire soon, the first within {hour_count} h; replace the files of [tls]"
+        )
+    }
+
+    fn iter_start_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        self.nodes.iter().filter_map(|node| {
+            let message = format!("a restart would fail: {}", node.start_error.as_ref()?);
+            Some(ClusterProblem {
+                nodes: vec![node.id],
+                ..ClusterProblem::new(Severity::Warning, message)
+            })
+        })
     }
 
     fn iter_clock_problems(&self) -> impl Iterator<Item = ClusterProblem> {
@@ -134,30 +168,50 @@ impl ClusterStatus {
         })
     }
 
-    fn iter_region_problems(&self) -> impl Iterator<Item = ClusterProblem> {
-        let mut regions_by_cause: BTreeMap<_, Vec<&RegionStatus>> = BTreeMap::new();
-        for region in &self.regions {
-            let group = &region.group;
-            let is_degraded = group.leader.is_some() && group.is_under_replicated();
-            let causes = [
-                summarize_state(group.state).map(|text| (get_severity(group.state), text, true)),
-                (region.is_overloaded).then_some((Severity::Warning, OVERLOAD_MESSAGE, false)),
-                is_degraded.then_some((Severity::Warning, describe_degradation(group), false)),
-            ];
-            for cause in causes.into_iter().flatten() {
-                regions_by_cause.entry(cause).or_default().push(region);
-            }
-        }
-        let causes = regions_by_cause.into_iter();
-        causes.map(|((severity, summary, has_own_cause), regions)| {
-            let message = match regions[..] {
-                [region] if has_own_cause => region.group.blocked_cause.as_deref(),
-                _ => None,
+    fn iter_group_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut problems = BTreeMap::new();
+        let mut add_group =
+            |group: &GroupStatus,
+             is_overloaded: bool,
+             add_subject: &dyn Fn(&mut ClusterProblem)| {
+                let is_degraded = group.leader.is_some() && group.is_under_replicated();
+                let own_cause = group.blocked_cause.as_deref();
+                let causes = [
+                    summarize_state(group.state)
+                        .map(|text| (get_severity(group.state), text, own_cause)),
+                    is_overloaded.then_some((Severity::Warning, OVERLOAD_MESSAGE, None)),
+                    is_degraded.then_some((Severity::Warning, describe_degradation(group), None)),
+                ];
+                for (severity, summary, own_cause) in causes.into_iter().flatten() {
+                    let problem = (problems.entry((severity, summary)))
+                        .and_modify(|problem: &mut ClusterProblem| {
+                            summary.clone_into(&mut problem.message)
+                        })
+                        .or_insert_with(|| {
+                            ClusterProblem::new(severity, own_cause.unwrap_or(summary))
+                        });
+                    add_subject(problem);
+                }
             };
-            ClusterProblem {
-                regions: regions.iter().map(|region| region.id).collect(),
-                ..ClusterProblem::new(severity, message.unwrap_or(summary))
+        add_group(&self.directory, false, &|problem| {
+            problem.groups.push("directory".to_owned())
+        });
+        for shard in &self.registry {
+            add_group(&shard.group, false, &|problem| {
+                problem.groups.push(format!("registry-{}", shard.id))
+            });
+        }
+        for region in &self.regions {
+            add_group(&region.group, region.is_overloaded, &|problem| {
+                problem.regions.push(region.id)
+            });
+        }
+        problems.into_values().map(|mut problem| {
+            let first_region = problem.regions.first().map(u32::to_string);
+            if let Some(subject) = first_region.as_ref().or(problem.groups.first()) {
+                problem.message = problem.message.replace("{group}", subject);
             }
+            problem
         })
     }
 
@@ -186,6 +240,7 @@ impl ClusterStatus {
 
     fn iter_link_problems(&self) -> impl Iterator<Item = ClusterProblem> {
         let mut links_by_cause: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut throttled_quantities = BTreeSet::new();
         // Without a leader, only a halt is certain to persist.
         for region in &self.regions {
             for link in &region.degraded_links {
@@ -194,29 +249,37 @@ impl ClusterStatus {
                     (false, Some(_)) => Severity::Warning,
                     (false, None) => continue,
                 };
-                let links = links_by_cause.entry((severity, &link.cause)).or_default();
+                let is_throttling =
+                    link.cause == DegradedLink::describe_throttling(&link.throttled_quantities);
+                if is_throttling {
+                    throttled_quantities.extend(link.throttled_quantities.iter().cloned());
+                }
+                let own_cause = (!is_throttling).then_some(&link.cause);
+                let links = links_by_cause.entry((severity, own_cause)).or_default();
                 links.push([region.id, link.peer]);
             }
         }
-        (links_by_cause.into_iter()).map(|((severity, cause), links)| ClusterProblem {
+        let throttling = DegradedLink::describe_throttling(&Vec::from_iter(throttled_quantities));
+        (links_by_cause.into_iter()).map(move |((severity, own_cause), links)| ClusterProblem {
             links,
-            ..ClusterProblem::new(severity, cause)
+            ..ClusterProblem::new(severity, own_cause.unwrap_or(&throttling))
         })
     }
 }
 
-fn find_group_problem(name: &str, group: &GroupStatus) -> Option<ClusterProblem> {
-    let (severity, cause) = match &group.blocked_cause {
-        Some(cause) => (get_severity(group.state), cause.as_str()),
-        None if group.is_under_replicated() => (Severity::Warning, describe_degradation(group)),
-        None => return None,
-    };
-    Some(ClusterProblem::new(severity, format!("{name}: {cause}")))
+impl DegradedLink {
+    /// Returns the `cause` of a link whose `quantities` are at their escrow bounds.
+    pub fn describe_throttling(quantities: &[String]) -> String {
+        format!(
+            "outflow of {} is at the escrow bound",
+            quantities.join(", ")
+        )
+    }
 }
 
 fn list_shard_problems(shard: &ShardStatus) -> Vec<ClusterProblem> {
     let name = format!("registry shard {}", shard.id);
-    let mut problems = Vec::from_iter(find_group_problem(&name, &shard.group));
+    let mut problems = Vec::new();
     let mut add_problem = |severity, regions: &[u32], message: String| {
         problems.push(ClusterProblem {
             regions: regions.to_vec(),
@@ -257,6 +320,12 @@ fn describe_degradation(group: &GroupStatus) -> &'static str {
     }
 }
 
+fn has_certificate_expired(node: &&NodeStatus) -> bool {
+    node.certificate_remaining_s.is_some_and(i64::is_negative)
+}
+
+const EXPIRED_MESSAGE: &str =
+    "the certificate has expired, so new connections fail; replace the files of [tls]";
 const OVERLOAD_MESSAGE: &str = "overloaded: ticks run below 90% of the nominal rate";
 
 fn get_severity(state: GroupState) -> Severity {
@@ -266,19 +335,19 @@ fn get_severity(state: GroupState) -> Severity {
     }
 }
 
-/// Returns a cause that holds for every region in `state`.
+/// Returns a cause that holds for every group in `state`. `{group}` stands for one of them.
 fn summarize_state(state: GroupState) -> Option<&'static str> {
     Some(match state {
         GroupState::Serving | GroupState::Creating => return None,
         GroupState::Paused => {
-            "paused after repeated physics failures; `zinc-flux region resume ID` resumes each"
+            "paused after repeated physics failures; resume each, as with `zinc-flux region resume {group}`"
         }
         GroupState::Electing => "no leader has reported; an election may be in progress",
         GroupState::Blocked => {
             "no quorum; start the missing nodes, or if their data cannot return, run `zinc-flux region recover all --dry-run`"
         }
         GroupState::Unreachable => {
-            "unreachable: a majority of the replicas is silent; start or reconnect their nodes, or if their data cannot return, run `zinc-flux region recover ID --dry-run`"
+            "unreachable: a majority of the replicas is silent; start or reconnect their nodes, or if their data cannot return, recover each, starting with `zinc-flux region recover {group} --dry-run`"
         }
         GroupState::Unknown => "the state is unknown, because too few nodes report",
     })

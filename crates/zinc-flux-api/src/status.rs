@@ -98,6 +98,12 @@ pub struct NodeStatus {
     pub is_ready: bool,
     /// How far the node's wall clock is ahead of the median of its peers' and its own; 0 below 5 s.
     pub clock_offset_ms: i64,
+    /// Why the node could not start again with its configuration and certificate files, or null.
+    pub start_error: Option<String>,
+    /// The time until the node's certificate chain expires; negative after that.
+    pub certificate_remaining_s: Option<i64>,
+    /// Whether that time is below 14 days and below a fifth of the validity period.
+    pub is_certificate_expiring: bool,
     /// The number of regions that the node leads.
     pub leader_count: u32,
     /// The number of regions that have a replica on the node.

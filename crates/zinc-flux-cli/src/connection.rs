@@ -26,8 +26,12 @@ pub fn choose_transfer_count(definition: &WorldDefinition) -> usize {
 
 impl Connection {
     pub fn load_cluster_file(&self) -> Result<ClusterFile> {
-        ClusterFile::load(&self.cluster)
-            .map_err(|error| anyhow!("{error}; run `zinc-flux up` first, or pass --cluster FILE"))
+        ClusterFile::load(&self.cluster).map_err(|error| match error.cause.kind() {
+            std::io::ErrorKind::NotFound => {
+                anyhow!("{error}; run `zinc-flux up` first, or pass --cluster FILE")
+            }
+            _ => error.into(),
+        })
     }
 
     pub fn create_client(&self) -> Result<Client> {

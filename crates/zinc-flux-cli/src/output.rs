@@ -44,7 +44,7 @@ pub fn print_table<Row: IntoIterator<Item = String>>(
 }
 
 /// Keeps text from clients, such as a reason, from controlling the operator's terminal.
-fn escape_control_characters(text: &str) -> String {
+pub fn escape_control_characters(text: &str) -> String {
     let escape = |character: char| match character.is_control() {
         true => character.escape_default().to_string(),
         false => character.to_string(),

@@ -17,7 +17,7 @@
  *   is_ready: boolean, is_overloaded: boolean, leader_count: number, replica_count: number,
  *   tick_load: number}} NodeStatus
  * @typedef {{severity: string, message: string, nodes: number[], regions: number[],
- *   links: number[][]}} Problem
+ *   groups: string[], links: number[][]}} Problem
  * @typedef {{cells: string, accounts: string, escrow: string, drift: string | null}} Balance
  * @typedef {{epoch: number, verdict: string, unix_time_ms: number, violations: string[],
  *   quantities: Record<string, Balance>}} Audit

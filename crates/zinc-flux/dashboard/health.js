@@ -109,10 +109,11 @@ function formatTime(audit) {
 }
 
 /** @param {Problem} problem */
-function createProblemItem({ severity, message, nodes, regions, links }) {
+function createProblemItem({ severity, message, nodes, regions, groups, links }) {
   const subjects = [
     ...listSubjects("Node", nodes, (node) => createElement("span", [`${node}`])),
     ...listSubjects("Region", regions, (region) => createRegionButton(region)),
+    ...listSubjects("Group", groups, (group) => createElement("span", [group])),
     ...listSubjects("Link", links, ([region, peer]) =>
       createRegionButton(region, `${region}→${peer}`),
     ),

@@ -160,7 +160,8 @@ impl Credentials {
         }
         let roots = Arc::new(roots);
         let chain = chain_file.read_certificates()?;
-        let key = key_file.annotate_error(PrivateKeyDer::from_pem_file(key_file.path))?;
+        let key =
+            key_file.annotate_error(PrivateKeyDer::from_pem_slice(&key_file.read_contents()?))?;
 
         let provider = Arc::new(build_crypto_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
@@ -260,9 +261,18 @@ struct PemFile<'a> {
 }
 
 impl PemFile<'_> {
+    fn read_contents(&self) -> Result<Vec<u8>, CertificateError> {
+        let bytes = self.annotate_error(std::fs::read(self.path))?;
+        // Each of several concatenated files may start with a byte order mark.
+        Ok(String::from_utf8_lossy(&bytes)
+            .replace('\u{feff}', "")
+            .into_bytes())
+    }
+
     /// Returns at least one certificate.
     fn read_certificates(&self) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
-        let sections = self.annotate_error(CertificateDer::pem_file_iter(self.path))?;
+        let contents = self.read_contents()?;
+        let sections = CertificateDer::pem_slice_iter(&contents);
         let certificates: Vec<_> = self.annotate_error(sections.collect())?;
         if certificates.is_empty() {
             return self.annotate_error(Err("it contains no PEM certificate"));

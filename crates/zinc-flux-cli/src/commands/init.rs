@@ -16,7 +16,7 @@ use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
 use crate::connection::{ProgressTimer, choose_transfer_count, create_client};
-use crate::output::{print_line, print_table, start_progress_bar};
+use crate::output::{escape_control_characters, print_line, print_table, start_progress_bar};
 use crate::world_source::WorldSource;
 
 /// How long an uploaded region may stay missing before it is uploaded again.
@@ -25,8 +25,8 @@ const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArguments) -> Result<()> {
     let definition = source.get_definition();
     let summary = format!(
-        "World {:?}: {} regions, {} borders",
-        definition.name,
+        "World \"{}\": {} regions, {} borders",
+        escape_control_characters(&definition.name),
         definition.regions.len(),
         definition.borders.len()
     );
@@ -46,8 +46,8 @@ pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArgumen
         .filter(|world| world.is_running)
     {
         bail!(
-            "the cluster already runs world {:?}; a new world needs nodes with a new world ID, from `zinc-flux configure` or `zinc-flux up --no-init --data-dir DIR`",
-            world.name
+            "the cluster already runs world \"{}\"; a new world needs nodes with a new world ID, from `zinc-flux configure` or `zinc-flux up --no-init --data-dir DIR`",
+            escape_control_characters(&world.name)
         );
     }
     let node_count = arguments.nodes.unwrap_or(cluster_file.nodes.len() as u32);

@@ -11,7 +11,7 @@ use zinc_flux_client::NodeReachability;
 
 use super::audit::describe_audit;
 use crate::arguments::ReportArguments;
-use crate::output::{format_list, print_json, print_line, print_table};
+use crate::output::{escape_control_characters, format_list, print_json, print_line, print_table};
 
 const MAX_LISTED_PROBLEM_COUNT: usize = 50;
 const LISTED_REGION_COUNT: usize = 5;
@@ -53,12 +53,12 @@ fn print_overview(status: &ClusterStatus) -> Result<()> {
     };
     let directory = &status.directory;
     print_line(format!(
-        "World:       {:?}, ID {}{creation_notice}\n\
+        "World:       \"{}\", ID {}{creation_notice}\n\
          Quantities:  {}\n\
          Regions:     {} ({})\n\
          Directory:   leader {}, replicas {}\n\
          Last audit:  {}\n",
-        world.name,
+        escape_control_characters(&world.name),
         world.id,
         format_list(world.quantities.iter().map(|quantity| &quantity.name)),
         world.region_count,
@@ -205,14 +205,21 @@ fn describe_problem(problem: &ClusterProblem) -> String {
             problem.regions.len(),
             format_list(&problem.regions),
         ),
+        ("group", problem.groups.len(), format_list(&problem.groups)),
         ("link", problem.links.len(), format_list(links)),
     ];
-    let prefix = subjects.map(|(noun, count, list)| match count {
-        0 => String::new(),
-        1 => format!("{noun} {list}: "),
-        _ => format!("{noun}s {list}: "),
-    });
-    prefix.concat() + &problem.message
+    let subjects = subjects
+        .into_iter()
+        .filter_map(|(noun, count, list)| match count {
+            0 => None,
+            1 => Some(format!("{noun} {list}")),
+            _ => Some(format!("{noun}s {list}")),
+        });
+    let message = escape_control_characters(&problem.message);
+    match Vec::from_iter(subjects).join("; ").as_str() {
+        "" => message,
+        subjects => format!("{subjects}: {message}"),
+    }
 }
 
 pub fn format_achieved_rate(region: &RegionStatus) -> String {

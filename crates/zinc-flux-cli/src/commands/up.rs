@@ -25,7 +25,7 @@ use crate::cluster_file::{
     MANIFEST_FILE_NAME, STARTING_FILE_NAME, build_cluster_file, lock_cluster_file,
 };
 use crate::connection::{POLL_INTERVAL, create_client};
-use crate::output::{format_list, print_line, start_progress_bar};
+use crate::output::{escape_control_characters, format_list, print_line, start_progress_bar};
 use crate::supervisor::Supervisor;
 use crate::world_source::WorldSource;
 
@@ -341,8 +341,9 @@ fn print_summary(
     let node_count = members.clone().count();
     print_line(match &status.world {
         Some(world) => format!(
-            "World:         {:?}, {} regions",
-            world.name, world.region_count
+            "World:         \"{}\", {} regions",
+            escape_control_characters(&world.name),
+            world.region_count
         ),
         None => {
             "World:         none; `zinc-flux init` or `zinc-flux restore` creates it".to_owned()

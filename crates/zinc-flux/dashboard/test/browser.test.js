@@ -74,7 +74,7 @@ testInEachBrowser(
       await dashboard.waitForText("#health", /^4 nodes unreachable, 60 regions unknown$/);
       await page.select("#overlay", "escrow");
       await assertNothingIsKnown(dashboard);
-      assert.equal((await dashboard.listTexts("#problems li")).length, 3);
+      assert.equal((await dashboard.listTexts("#problems li")).length, 2);
       await page.locator("#run-audit").click();
       await dashboard.waitForText("#error", /Cannot run an audit/);
       await dashboard.saveScreenshot("minority");

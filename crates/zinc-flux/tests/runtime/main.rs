@@ -1,5 +1,6 @@
 //! Tests nodes in one process, with real sockets, TLS and disks.
 
+mod certificates;
 mod configuration;
 mod failures;
 mod host_loop;

@@ -114,6 +114,11 @@ fn encode_node(node: &NodeOverview) -> NodeStatus {
         is_live: node.is_live,
         is_ready: node.is_ready,
         clock_offset_ms: node.clock_offset_ms,
+        start_error: node.start_error.clone(),
+        certificate_remaining_s: node.certificate_expiry.map(|expiry| expiry.remaining_s),
+        is_certificate_expiring: node
+            .certificate_expiry
+            .is_some_and(|expiry| expiry.is_imminent),
         leader_count: node.leader_count,
         replica_count: node.replica_count,
         tick_load: node.tick_load,
@@ -163,10 +168,7 @@ fn encode_link(registry: Registry<'_>, link: &zinc_flux_cluster::DegradedLink) -
             describe_refusal(registry, refusal)
         )
     } else {
-        format!(
-            "outflow of {} is at the escrow bound",
-            throttled_quantities.join(", ")
-        )
+        DegradedLink::describe_throttling(&throttled_quantities)
     };
     DegradedLink {
         peer: link.peer.0,

@@ -41,9 +41,18 @@ async fn concurrent_players_never_overdraw_a_cell() {
 
 #[tokio::test]
 async fn duplicates_take_effect_once_across_a_leader_kill() {
+    check_duplicates_across_a_leader_kill(HttpCluster::start(3)).await;
+}
+
+#[tokio::test]
+async fn duplicates_take_effect_once_across_a_leader_kill_over_https() {
+    let enable_https = |http: &mut HttpConfig| http.url = http.url.replace("http:", "https:");
+    check_duplicates_across_a_leader_kill(HttpCluster::start_with_config(3, enable_https)).await;
+}
+
+async fn check_duplicates_across_a_leader_kill(mut cluster: HttpCluster) {
     const PLAYER_COUNT: u64 = 32;
     const COMMAND_COUNT: u64 = 30;
-    let mut cluster = HttpCluster::start(3);
     let (client, completed_count) = (&cluster.client.clone(), &Cell::new(0));
     let players = (0..PLAYER_COUNT).map(|account| async move {
         for _ in 0..COMMAND_COUNT {
