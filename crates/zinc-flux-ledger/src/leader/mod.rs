@@ -12,6 +12,8 @@ mod escrow;
 mod inbound;
 mod key_clock;
 mod messages;
+#[cfg(test)]
+mod trade_tests;
 
 use std::collections::BTreeMap;
 

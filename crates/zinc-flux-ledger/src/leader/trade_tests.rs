@@ -1,0 +1,171 @@
+//! Compares a leader's speculative state with its replica's, after trades that are partly rolled back.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::RegionLeader;
+use crate::state::StreamId;
+use crate::{
+    AccountId, AssetSelection, Command, CommandKey, CommandOutcome, Location, OfferId, OfferTerms,
+    Operation, QuantityDefinition, QuantityId, RegionDefinition, RegionId, RegionState, TickRate,
+};
+
+const ORE: QuantityId = QuantityId(0);
+const ACCOUNT_COUNT: u64 = 3;
+
+fn create_region(id: u32) -> (RegionLeader, RegionState) {
+    let definition = RegionDefinition {
+        id: RegionId(id),
+        cell_count: 1,
+        tick_rate: TickRate::from_hz(1.0).unwrap(),
+        quantities: vec![QuantityDefinition::new("ore")],
+        links: Vec::new(),
+        host_parameters: Default::default(),
+    };
+    let state = RegionState::new(&definition, Default::default()).unwrap();
+    let mut leader = RegionLeader::new(&state, Default::default());
+    leader.set_region_count(2);
+    (leader, state)
+}
+
+fn choose_operation(rng: &mut Rng) -> Operation {
+    let account = AccountId(rng.u64(..ACCOUNT_COUNT));
+    let partner = AccountId((account.0 + rng.u64(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT);
+    let (offer, key) = (OfferId(rng.u64(..2)), rng.char('a'..='b').to_string());
+    let [give, take] = [(); 2].map(|()| AssetSelection {
+        entries: (rng.u8(..4) == 0)
+            .then(|| (key.clone(), None))
+            .into_iter()
+            .collect(),
+        ..AssetSelection::from_amount(ORE, rng.u64(..2))
+    });
+    let (location, reason) = (Location::Account(account), "test".to_owned());
+    match rng.u8(..11) {
+        0 => Operation::Source {
+            to: location,
+            quantity: ORE,
+            amount: 1,
+            reason,
+        },
+        1..=3 => Operation::Sink {
+            from: location,
+            quantity: ORE,
+            amount: 1,
+            reason,
+        },
+        4 => Operation::Put {
+            account: Some(account),
+            key,
+            value: vec![0; rng.usize(..9)].into(),
+            expected_version: None,
+        },
+        5 => Operation::Carry {
+            account,
+            to_region: RegionId(rng.u32(..2)),
+        },
+        6 => Operation::Transfer {
+            account,
+            to_account: partner,
+            assets: give,
+        },
+        7 => Operation::Offer {
+            account,
+            offer,
+            to_account: partner,
+            terms: Box::new(OfferTerms {
+                give,
+                take,
+                timeout_s: 1,
+            }),
+        },
+        8 => Operation::AcceptOffer {
+            account,
+            from_account: partner,
+            offer,
+        },
+        9 => Operation::CancelOffer { account, offer },
+        _ => Operation::CloseAccount { account },
+    }
+}
+
+/// Formats everything that a command can change, with the counters that a snapshot omits.
+fn format_state(state: &RegionState) -> String {
+    let counters = (
+        state.state_version,
+        state.state_bytes,
+        state.balance_count,
+        state.command_count,
+    );
+    let accounts = (
+        Vec::from_iter(&state.accounts),
+        &state.departures,
+        &state.offer_expiries,
+    );
+    format!(
+        "{counters:?} {accounts:?} {:?} {:?}",
+        state.deliveries, state.held_messages
+    )
+}
+
+#[test]
+fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
+    let mut rng = Rng::with_seed(1);
+    let mut regions = [0, 1].map(create_region);
+    let mut applied_kinds = std::collections::HashSet::new();
+    for step in 1..20_000 {
+        regions.swap(0, 1);
+        let [(leader, state), (peer_leader, peer_state)] = &mut regions;
+        let (from_region, to_region) = (peer_state.id, state.id);
+        leader.set_time(Duration::from_millis(20 * step), 20 * step);
+        let stream = StreamId {
+            from_region,
+            to_region,
+        };
+        if let Some(batch) = peer_state.build_delivery_batch(stream, 0) {
+            let receipt = leader.receive_deliveries(&batch);
+            if rng.bool() {
+                peer_leader.release_deliveries(stream, receipt);
+            }
+        }
+        leader.expire_offers();
+        let records = state.list_delivered_accounts();
+        leader.drop_departures(records.map(|(id, pointer)| (id, pointer.version)).collect());
+        for account in (0..ACCOUNT_COUNT).map(AccountId) {
+            leader.deliver_held_messages(account, true);
+            let is_remote = peer_leader.holds_account(account);
+            leader.set_account_location(account, is_remote.then_some(from_region));
+            leader.revoke_claim(account);
+            if is_remote {
+                leader.forward_held_messages(account, from_region);
+            } else {
+                leader.add_claim(account, false);
+            }
+        }
+        let command = Command {
+            key: CommandKey::new(20 * step, 0),
+            caller: String::new(),
+            operations: (0..rng.u8(1..4))
+                .map(|_| choose_operation(&mut rng))
+                .collect(),
+        };
+        if let Ok(reply) = leader.execute_command(&command, 20 * step)
+            && matches!(reply.outcome, CommandOutcome::Applied { .. })
+        {
+            applied_kinds.extend(command.operations.iter().map(std::mem::discriminant));
+        }
+        if let Some(record) = leader.take_record() {
+            state.apply_record(step, &record).unwrap();
+        }
+        assert_eq!(
+            format_state(&leader.logged),
+            format_state(state),
+            "{command:?}"
+        );
+        if step % 200 < 2 {
+            let decoded_state = RegionState::decode_snapshot(&state.encode_snapshot()).unwrap();
+            assert_eq!(format_state(&decoded_state), format_state(state));
+        }
+    }
+    assert_eq!(applied_kinds.len(), 9);
+}
