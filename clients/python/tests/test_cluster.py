@@ -86,6 +86,29 @@ def test_every_operation_round_trips_exactly(client: zf.Client) -> None:
     assert audit in client.list_audits()
 
 
+def test_distant_accounts_trade_transfer_and_close(client: zf.Client) -> None:
+    client.execute_command(0, [zf.Move(zf.Cell(1), zf.Account(2), "ore", 5), zf.Carry(2, 3)])
+    offer = zf.Offer(1, 9, to_account=2, give_entries=[zf.Entry("sword")], take={"ore": 3})
+    client.execute_command(0, [zf.Put("sword", b"\xff", account=1), offer])
+    wait_until(lambda: bool(client.locate_account(2).offers))
+    (received,) = client.locate_account(2).offers
+    assert (received.take, received.give_entries["sword"].value) == ({"ore": 3}, b"\xff")
+    assert [made.to_account for made in client.locate_account(1).made_offers] == [2]
+
+    operations: list[zf.Operation] = [
+        zf.AcceptOffer(2, from_account=1, offer=9),
+        zf.Transfer(2, 1, {"ore": 2}, [zf.Entry("sword")]),
+        zf.CloseAccount(2),
+    ]
+    client.execute_command(3, operations)
+    wait_until(lambda: client.locate_account(1).balances == {"ore": 5})
+    assert list(client.iterate_feed(3))[-1].operations == operations
+    notice = zf.Notice("transfer_arrived", 1, {"ore": 2}, ["sword"], counterparty=2)
+    assert list(client.iterate_feed(0))[-1].operations == [notice]
+    with pytest.raises(zf.RefusedError, match="is not open"):
+        client.execute_command(0, [zf.CancelOffer(1, 9)])
+
+
 def test_duplicates_take_effect_once_across_a_leader_kill(
     client: zf.Client, cluster_path: Path
 ) -> None:
@@ -173,7 +196,9 @@ def test_responses_match_the_openapi_document(client: zf.Client, cluster_path: P
         "--suppress-health-check": "all",
     }
     arguments = [f"{name}={value}" for name, value in options.items()]
-    subprocess.run(["schemathesis", "run", document_url, *arguments], cwd=cluster_path.parent, check=True)
+    subprocess.run(
+        ["schemathesis", "run", document_url, *arguments], cwd=cluster_path.parent, check=True
+    )
 
 
 def test_the_manual_example_runs(cluster_path: Path) -> None:
