@@ -41,6 +41,8 @@ enum Role {
     Follower,
     /// This replica campaigns, or has won and has not yet committed in its term.
     Successor {
+        /// Whether no leader asked for the campaign.
+        is_failover: bool,
         vote_requests: Vec<Message>,
         /// Repeats the acknowledgement of the old leader's last entry, without which that leader
         /// defers its vote if the third replica is down.
@@ -112,6 +114,7 @@ impl Handover {
         request: Message,
     ) -> Option<Box<Self>> {
         let acknowledgement = build_acknowledgement(consensus, &request).map(Box::new);
+        let is_failover = request.msg_type != MessageType::MsgTimeoutNow;
         let message_count = consensus.raft.msgs.len();
         consensus.step_raft(request);
         let is_request = |message: &mut Message| message.msg_type == MessageType::MsgRequestVote;
@@ -125,6 +128,7 @@ impl Handover {
         // The sync of a vote alone would not advance the replica.
         writer.track_write(consensus, None);
         let role = Role::Successor {
+            is_failover,
             vote_requests,
             acknowledgement,
         };
@@ -139,6 +143,17 @@ impl Handover {
     /// Whether this replica leads and has asked a successor to campaign.
     pub fn is_outgoing(&self, consensus: &Consensus) -> bool {
         matches!(self.role, Role::Leader { .. }) && self.is_role_current(consensus)
+    }
+
+    /// Whether this replica campaigns, or has won, without a leader's request.
+    pub fn is_failover(&self) -> bool {
+        matches!(
+            self.role,
+            Role::Successor {
+                is_failover: true,
+                ..
+            }
+        )
     }
 
     fn is_role_current(&self, consensus: &Consensus) -> bool {
@@ -249,6 +264,7 @@ impl Handover {
             Role::Successor {
                 vote_requests,
                 acknowledgement,
+                ..
             } if consensus.raft.state == StateRole::Candidate => {
                 // Unlike a vote request, an acknowledgement promises a durable log.
                 let acknowledgement =

@@ -147,7 +147,8 @@ impl Replica {
         if term.is_some() {
             self.leadership = Some(Leadership::new(&self.consensus));
             context.counters.election_count += 1;
-            context.counters.failover_count += u64::from(self.handover.is_none());
+            context.counters.failover_count +=
+                u64::from(self.handover.as_deref().is_none_or(Handover::is_failover));
         } else {
             self.election_timer.await_election(context, group);
         }
