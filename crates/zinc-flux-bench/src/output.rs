@@ -152,6 +152,12 @@ fn print_performance(output: &mut impl Write, report: &Report) -> io::Result<()>
     print_latency(output, "apply_staleness_ms", performance.apply_staleness_ms)?;
     print_latency(output, "command_latency_ms", performance.command_latency_ms)?;
     print_latency(output, "carry_latency_ms", performance.carry_latency_ms)?;
+    print_latency(
+        output,
+        "teleport_latency_ms",
+        performance.teleport_latency_ms,
+    )?;
+    print_latency(output, "payment_latency_ms", performance.payment_latency_ms)?;
     print_latency(output, "audit_duration_ms", report.audit_duration_ms)?;
     print_latency(
         output,

@@ -17,6 +17,7 @@ mod generator;
 pub mod history;
 mod link_table;
 mod plan;
+mod player_operations;
 mod players;
 mod pools;
 mod random;

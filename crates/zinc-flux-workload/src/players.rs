@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::{AccountId, Command, CommandKey, Location, Operation, QuantityId, RegionId};
+use zinc_flux_ledger::{AccountId, Command, CommandKey, OfferId, Operation, QuantityId, RegionId};
 
 use crate::file::PlayerSettings;
 use crate::history::{
@@ -52,13 +52,16 @@ struct Player {
     quantile: f64,
     /// The account's region according to acknowledged commands.
     region: RegionId,
-    /// Balances according to acknowledged commands; empty until the account exists.
+    /// Balances according to acknowledged commands, without what others sent; empty until the account exists.
     balances: Vec<(QuantityId, u64)>,
+    /// Whether the latest change of region was a teleport.
+    has_teleported: bool,
 }
 
 struct PendingCommand {
     observation: CommandObservation,
-    player_index: usize,
+    /// `None` for an acceptance on behalf of another shard's player.
+    player_index: Option<usize>,
     requires_account: bool,
 }
 
@@ -74,6 +77,8 @@ pub struct Players {
     pending_commands: FxHashMap<CommandKey, PendingCommand>,
     retries: VecDeque<(Duration, CommandKey)>,
     duplicate: Option<PlayerRequest>,
+    /// The region, account and action of the acceptances that take the next arrivals.
+    acceptances: VecDeque<(RegionId, AccountId, PlayerAction)>,
 }
 
 impl Players {
@@ -92,6 +97,7 @@ impl Players {
             next_arrival: None,
             pending_commands: FxHashMap::default(),
             retries: VecDeque::new(),
+            acceptances: VecDeque::new(),
             duplicate: None,
         };
         if let Some(settings) = &plan.workload.players {
@@ -130,6 +136,7 @@ impl Players {
                 next_arrival: None,
                 pending_commands: FxHashMap::default(),
                 retries: VecDeque::new(),
+                acceptances: VecDeque::new(),
                 duplicate: None,
             };
             group.next_arrival = group.draw_arrival(settings, Duration::ZERO);
@@ -195,7 +202,30 @@ impl Players {
         }) = self.pending_commands.remove(&key)
             && outcome == ReplyOutcome::Applied
         {
-            self.players[player_index].apply_action(observation.action);
+            if let Some(index) = player_index {
+                self.players[index].apply_action(observation.action);
+            }
+            if let PlayerAction::Offer {
+                partner,
+                offer,
+                quantity,
+                amount,
+                price_quantity,
+            } = observation.action
+            {
+                let action = PlayerAction::Accept {
+                    partner: observation.account,
+                    offer,
+                    quantity,
+                    amount,
+                    price_quantity,
+                };
+                (self.acceptances).push_back((
+                    self.get_player(partner, now).region,
+                    partner,
+                    action,
+                ));
+            }
         }
         Observation::Reply(ReplyObservation {
             key,
@@ -204,7 +234,22 @@ impl Players {
         })
     }
 
-    fn add_player(&mut self, account: AccountId) {
+    fn find_player_index(&self, account: AccountId) -> Option<usize> {
+        (self
+            .players
+            .binary_search_by_key(&account, |player| player.account))
+        .ok()
+    }
+
+    /// Returns a player of any shard. One of another shard is assumed to be in its assigned region.
+    fn get_player(&self, account: AccountId, time: Duration) -> Player {
+        match self.find_player_index(account) {
+            Some(index) => self.players[index].clone(),
+            None => self.create_player(account, time),
+        }
+    }
+
+    fn create_player(&self, account: AccountId, time: Duration) -> Player {
         let mut rng = create_rng(self.plan.workload.run.seed, Stream::PlayerRegion, account.0);
         let mut remaining_fraction = rng.f64();
         let cluster_index = self.plan.workload.hot_clusters.iter().position(|cluster| {
@@ -217,8 +262,14 @@ impl Players {
             quantile: rng.f64(),
             region: RegionId(0),
             balances: Vec::new(),
+            has_teleported: false,
         };
-        player.region = self.find_assigned_region(&player, Duration::ZERO);
+        player.region = self.find_assigned_region(&player, time);
+        player
+    }
+
+    fn add_player(&mut self, account: AccountId) {
+        let player = self.create_player(account, Duration::ZERO);
         if self
             .plan
             .get_player_host_index(player.region, self.options.shard_count)
@@ -282,28 +333,38 @@ impl Players {
         now: Duration,
     ) -> PendingCommand {
         let mut rng = self.rng.fork();
-        let player_index = rng.usize(..self.players.len());
-        let player = &self.players[player_index];
-        let action = (self.draw_carry(settings, player, arrival, &mut rng))
-            .unwrap_or_else(|| self.draw_move(settings, player, &mut rng));
+        let (region, account, action, player_index) = match self.acceptances.pop_front() {
+            Some((region, account, action)) => {
+                (region, account, action, self.find_player_index(account))
+            }
+            None => {
+                let index = rng.usize(..self.players.len());
+                let player = &self.players[index];
+                let action = (self.draw_remote_action(settings, player, arrival, &mut rng))
+                    .unwrap_or_else(|| self.draw_move(settings, player, &mut rng));
+                (player.region, player.account, action, Some(index))
+            }
+        };
         let unix_time_ms = (self.options.unix_origin + now).as_millis() as u64;
         PendingCommand {
             observation: CommandObservation {
                 key: CommandKey::new(unix_time_ms, rng.u128(..)),
-                region: player.region,
-                account: player.account,
+                region,
+                account,
                 scheduled_us: to_microseconds(arrival),
                 action,
                 is_duplicated: false,
             },
             player_index,
-            requires_account: !player.balances.is_empty(),
+            requires_account: player_index
+                .is_none_or(|index| !self.players[index].balances.is_empty()),
         }
     }
 
     /// A player outside the assigned region returns with the next command, which preserves the
     /// distribution over regions. Departures are rarer by as much, which preserves the mix.
-    fn draw_carry(
+    /// The same holds for offers and their acceptances.
+    fn draw_remote_action(
         &self,
         settings: &PlayerSettings,
         player: &Player,
@@ -311,23 +372,38 @@ impl Players {
         rng: &mut Rng,
     ) -> Option<PlayerAction> {
         let mix = settings.command_mix;
-        if player.balances.is_empty() || mix.carry == 0.0 {
+        let paired_weight = mix.carry + mix.teleport + mix.trade;
+        if player.balances.is_empty() || paired_weight + mix.transfer == 0.0 {
             return None;
         }
-        let carry_fraction = mix.carry / (mix.mine + mix.deposit + mix.carry);
         let assigned_region = self.find_assigned_region(player, time);
-        let neighbors = self.plan.neighbors[player.region.0 as usize]
-            .iter()
-            .copied();
-        let destination = if player.region != assigned_region {
-            neighbors
-                .min_by_key(|&neighbor| self.plan.grid.get_distance(neighbor, assigned_region))?
-        } else if rng.f64() < carry_fraction / (2.0 - carry_fraction) {
-            rng.choice(neighbors)?
+        let neighbors = (self.plan.neighbors[player.region.0 as usize].iter()).copied();
+        if player.region != assigned_region && player.has_teleported {
+            let destination = assigned_region;
+            return Some(PlayerAction::Teleport { destination });
+        }
+        if player.region != assigned_region && mix.carry > 0.0 {
+            let destination = neighbors
+                .min_by_key(|&neighbor| self.plan.grid.get_distance(neighbor, assigned_region))?;
+            return Some(PlayerAction::Carry { destination });
+        }
+        let position = rng.f64() * (2.0 * mix.sum_weights() - paired_weight);
+        if position < mix.carry {
+            let destination = rng.choice(neighbors)?;
+            Some(PlayerAction::Carry { destination })
+        } else if position < mix.carry + mix.teleport {
+            let destination = RegionId(rng.u32(..self.plan.world.regions.len() as u32));
+            (destination != player.region).then_some(PlayerAction::Teleport { destination })
+        } else if position < paired_weight + 2.0 * mix.transfer {
+            let partner = AccountId(rng.u32(..settings.player_count).into());
+            player.draw_exchange(
+                &self.get_player(partner, time),
+                position < paired_weight,
+                rng,
+            )
         } else {
-            return None;
-        };
-        Some(PlayerAction::Carry { destination })
+            None
+        }
     }
 
     /// Draws a deposit of a held quantity, or a mine. A player who holds nothing mines.
@@ -347,9 +423,9 @@ impl Players {
             )
         };
         let mix = settings.command_mix;
-        let held_balances = player.balances.iter().filter(|(_, balance)| *balance > 0);
+
         if rng.f64() * (mix.mine + mix.deposit) < mix.deposit
-            && let Some(&(quantity, balance)) = held_balances.max_by_key(|_| rng.u32(..))
+            && let Some((quantity, balance)) = player.choose_balance(rng)
         {
             return PlayerAction::Deposit {
                 cell,
@@ -370,6 +446,33 @@ impl Players {
 }
 
 impl Player {
+    fn choose_balance(&self, rng: &mut Rng) -> Option<(QuantityId, u64)> {
+        let held_balances = self.balances.iter().filter(|(_, balance)| *balance > 0);
+        held_balances.max_by_key(|_| rng.u32(..)).copied()
+    }
+
+    /// Draws an offer or a transfer of up to half of a balance.
+    fn draw_exchange(&self, other: &Self, is_offer: bool, rng: &mut Rng) -> Option<PlayerAction> {
+        let partner = Some(other.account).filter(|&partner| partner != self.account)?;
+        let (quantity, balance) = self.choose_balance(rng)?;
+        let amount = rng.u64(1..=balance.div_ceil(2));
+        if !is_offer {
+            return Some(PlayerAction::Transfer {
+                partner,
+                quantity,
+                amount,
+            });
+        }
+        let price_quantity = other.choose_balance(rng).map_or(quantity, |held| held.0);
+        Some(PlayerAction::Offer {
+            partner,
+            offer: OfferId(rng.u64(..)),
+            quantity,
+            amount,
+            price_quantity,
+        })
+    }
+
     fn apply_action(&mut self, action: PlayerAction) {
         let (quantity, change) = match action {
             PlayerAction::Mine {
@@ -377,8 +480,16 @@ impl Player {
             } => (quantity, amount as i64),
             PlayerAction::Deposit {
                 quantity, amount, ..
+            }
+            | PlayerAction::Transfer {
+                quantity, amount, ..
+            }
+            | PlayerAction::Offer {
+                quantity, amount, ..
             } => (quantity, -(amount as i64)),
-            PlayerAction::Carry { destination } => {
+            PlayerAction::Accept { price_quantity, .. } => (price_quantity, -1),
+            PlayerAction::Carry { destination } | PlayerAction::Teleport { destination } => {
+                self.has_teleported = matches!(action, PlayerAction::Teleport { .. });
                 self.region = destination;
                 return;
             }
@@ -407,32 +518,7 @@ impl PendingCommand {
         if self.requires_account {
             operations.push(Operation::RequireAccount { account });
         }
-        operations.push(match action {
-            PlayerAction::Mine {
-                cell,
-                quantity,
-                amount,
-            } => Operation::Move {
-                from: Location::Cell(cell),
-                to: Location::Account(account),
-                quantity,
-                amount,
-            },
-            PlayerAction::Deposit {
-                cell,
-                quantity,
-                amount,
-            } => Operation::Move {
-                from: Location::Account(account),
-                to: Location::Cell(cell),
-                quantity,
-                amount,
-            },
-            PlayerAction::Carry { destination } => Operation::Carry {
-                account,
-                to_region: destination,
-            },
-        });
+        operations.push(action.build_operation(account));
         let command = Command {
             key,
             caller: "player".to_owned(),

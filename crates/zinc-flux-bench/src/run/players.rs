@@ -11,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use zinc_flux::{Location, Operation};
+use zinc_flux::{AssetSelection, Location, Operation, QuantityId};
 use zinc_flux_client::{Client, ClientConfig, api};
 use zinc_flux_workload::{Plan, PlayerOptions, PlayerRequest, Players};
 
@@ -165,6 +165,17 @@ fn convert_request(plan: &Plan, request: &PlayerRequest) -> anyhow::Result<api::
         Location::Cell(cell) => api::Location::Cell(cell),
         Location::Account(account) => api::Location::Account(account.0.into()),
     };
+    let convert_amounts = |assets: &AssetSelection| {
+        let get_name =
+            |quantity: QuantityId| plan.world.quantities[usize::from(quantity.0)].name.clone();
+        api::Amounts(
+            assets
+                .amounts
+                .iter()
+                .map(|(&quantity, &amount)| (get_name(quantity), amount.into()))
+                .collect(),
+        )
+    };
     let operations = request
         .command
         .operations
@@ -187,6 +198,40 @@ fn convert_request(plan: &Plan, request: &PlayerRequest) -> anyhow::Result<api::
             }),
             Operation::RequireAccount { account } => Ok(api::Operation::RequireAccount {
                 account: account.0.into(),
+            }),
+            Operation::Transfer {
+                account,
+                to_account,
+                ref assets,
+            } => Ok(api::Operation::Transfer {
+                account: account.0.into(),
+                to_account: to_account.0.into(),
+                amounts: convert_amounts(assets),
+                entries: Vec::new(),
+            }),
+            Operation::Offer {
+                account,
+                offer,
+                to_account,
+                ref terms,
+            } => Ok(api::Operation::Offer {
+                account: account.0.into(),
+                offer: offer.0.into(),
+                to_account: to_account.0.into(),
+                give: convert_amounts(&terms.give),
+                take: convert_amounts(&terms.take),
+                give_entries: Vec::new(),
+                take_entries: Vec::new(),
+                timeout_s: terms.timeout_s,
+            }),
+            Operation::AcceptOffer {
+                account,
+                from_account,
+                offer,
+            } => Ok(api::Operation::AcceptOffer {
+                account: account.0.into(),
+                from_account: from_account.0.into(),
+                offer: offer.0.into(),
             }),
             _ => bail!("players do not issue {operation:?}"),
         });

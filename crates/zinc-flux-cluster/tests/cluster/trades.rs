@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{HostEventKind, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, ExportLine};
 use zinc_flux_ledger::{
@@ -571,4 +571,25 @@ fn audits_report_what_a_lossy_recovery_duplicated_or_lost_until_it_is_reconciled
             balances
         );
     }
+}
+
+#[test]
+fn a_delivery_brings_the_marker_of_its_sender() {
+    let mut cluster = start_market();
+    cluster.apply_command(0, [build_carry(SELLER, 1)]);
+    cluster.is_ticking = false;
+    cluster.run_for(Duration::from_millis(100));
+    // These nodes hold the directory, or lead the neighbor of region 8.
+    for node in [0, 3, 6, 7] {
+        cluster.delay_packets(node, 8, 80);
+    }
+    let request = ControlRequest::Audit {
+        retains_state: false,
+    };
+    let id = cluster.submit_request(0, Request::Control(request));
+    cluster.run_for(Duration::from_millis(10));
+    cluster.apply_command(1, [build_carry(SELLER, 8)]);
+    let response = expect_variant!(cluster.wait_for_response(id).unwrap(), Response::Control);
+    let result = expect_variant!(response, ControlResponse::Audit).result;
+    assert_eq!(result.verdict, AuditVerdict::Balanced, "{result:?}");
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use zinc_flux_ledger::{AccountId, RegionId};
+use zinc_flux_ledger::{AccountId, QuantityId, RegionId};
 
 use super::Correctness;
 use super::cuts::Cut;
@@ -94,7 +94,24 @@ impl Accounts {
                 (Variable::Balance(quantity.0.into()), -i128::from(amount)),
                 outcome,
             ),
-            PlayerAction::Carry { destination } => {
+            PlayerAction::Transfer {
+                partner,
+                quantity,
+                amount,
+            } => self.add_payment([command.account, partner], quantity, amount, outcome),
+            // It is refunded unless it is accepted.
+            PlayerAction::Offer { .. } => {}
+            PlayerAction::Accept {
+                partner,
+                quantity,
+                amount,
+                price_quantity,
+                ..
+            } => {
+                self.add_payment([partner, command.account], quantity, amount, outcome);
+                self.add_payment([command.account, partner], price_quantity, 1, outcome);
+            }
+            PlayerAction::Carry { destination } | PlayerAction::Teleport { destination } => {
                 account.add_effect((Variable::Presence(command.region), -1), outcome);
                 account.add_effect((Variable::Presence(destination), 1), outcome);
                 let carry = (command.region, destination);
@@ -102,6 +119,19 @@ impl Accounts {
                     account.carries.push(carry);
                 }
             }
+        }
+    }
+
+    fn add_payment(
+        &mut self,
+        [payer, payee]: [AccountId; 2],
+        quantity: QuantityId,
+        amount: u64,
+        outcome: ReplyOutcome,
+    ) {
+        for (id, change) in [(payer, -i128::from(amount)), (payee, amount.into())] {
+            (self.0.entry(id).or_default())
+                .add_effect((Variable::Balance(quantity.0.into()), change), outcome);
         }
     }
 

@@ -36,7 +36,12 @@ pub(super) fn check_cuts<'a>(
     let mut final_cut = Cut::new();
     for (cut, error_units) in cuts.into_values() {
         result.conservation_error_units = result.conservation_error_units.max(error_units);
-        let escrow_units = check_escrow(&cut, result);
+        let mut escrow_units = check_escrow(&cut, result);
+        if cut.len() == plan.world.regions.len() {
+            for quantity in 0..plan.world.quantities.len() {
+                add_magnitude(&mut escrow_units, check_deliveries(&cut, quantity, result));
+            }
+        }
         if cut.len() >= final_cut.len() && cut.values().all(|region| region.is_final) {
             result.escrow_units_after_drain = escrow_units;
             final_cut = cut;
@@ -97,7 +102,11 @@ fn check_region(cut: &CutObservation, initial_totals: &[i128], result: &mut Corr
             .sum();
         let applied_total: i128 = cut.inbound.values().map(|link| link.totals[quantity]).sum();
         let expected_total = initial_total + cut.net_sources[quantity] + applied_total - sent_total;
-        let drift = cut.cell_totals[quantity] + account_total - expected_total;
+        let drift = cut.cell_totals[quantity]
+            + account_total
+            + cut.held_totals[quantity]
+            + cut.net_deliveries[quantity]
+            - expected_total;
         if drift != 0 {
             add_magnitude(&mut error_units, drift);
             result.add_finding(format_args!(
@@ -106,6 +115,22 @@ fn check_region(cut: &CutObservation, initial_totals: &[i128], result: &mut Corr
         }
     }
     error_units
+}
+
+/// Returns the units of `quantity` that are held or in transit in the complete `cut`.
+fn check_deliveries(cut: &Cut<'_>, quantity: usize, result: &mut Correctness) -> i128 {
+    let (mut held, mut in_transit, mut pending) = (0, 0, 0);
+    for region in cut.values() {
+        held += region.held_totals[quantity];
+        in_transit += region.net_deliveries[quantity];
+        pending += region.pending_deliveries[quantity];
+    }
+    if !(0..=pending).contains(&in_transit) {
+        result.duplicate_transfer_count += u64::from(in_transit < 0);
+        result.lost_transfer_count += u64::from(in_transit >= 0);
+        result.add_finding(format_args!("quantity {quantity}: deliveries have {in_transit} units in transit and {pending} pending"));
+    }
+    held + in_transit.min(pending).max(0)
 }
 
 /// Returns the number of units in escrow.

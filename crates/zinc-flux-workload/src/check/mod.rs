@@ -215,10 +215,20 @@ impl Checker {
                 }
             }
         }
+        // Any account can be the partner of a lost command.
+        let mix = self
+            .plan
+            .workload
+            .players
+            .as_ref()
+            .map(|players| players.command_mix);
+        let has_partners = mix.is_some_and(|mix| mix.transfer + mix.trade > 0.0);
         let is_truncated = |first_region: Option<RegionId>| {
             self.truncated_hosts.iter().any(|&(index, count)| {
-                first_region
-                    .is_none_or(|region| self.plan.get_player_host_index(region, count) == index)
+                has_partners
+                    || first_region.is_none_or(|region| {
+                        self.plan.get_player_host_index(region, count) == index
+                    })
             })
         };
         accounts.check_final_cut(&final_cut, is_truncated, &mut result);

@@ -336,6 +336,18 @@ pub struct CommandMix {
     pub deposit: f64,
     /// Account to a neighboring region.
     pub carry: f64,
+    /// Account to the account of any player.
+    pub transfer: f64,
+    /// An offer to any player, or its acceptance.
+    pub trade: f64,
+    /// Account to any region.
+    pub teleport: f64,
+}
+
+impl CommandMix {
+    pub(crate) fn sum_weights(self) -> f64 {
+        self.mine + self.deposit + self.carry + self.transfer + self.trade + self.teleport
+    }
 }
 
 /// An interval with a different command arrival rate.

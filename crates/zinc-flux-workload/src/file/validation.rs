@@ -271,7 +271,10 @@ impl Workload {
         require_within("command_mix.mine", mix.mine, FACTOR_RANGE)?;
         require_within("command_mix.deposit", mix.deposit, FACTOR_RANGE)?;
         require_within("command_mix.carry", mix.carry, FACTOR_RANGE)?;
-        let sum = mix.mine + mix.deposit + mix.carry;
+        require_within("command_mix.transfer", mix.transfer, FACTOR_RANGE)?;
+        require_within("command_mix.trade", mix.trade, FACTOR_RANGE)?;
+        require_within("command_mix.teleport", mix.teleport, FACTOR_RANGE)?;
+        let sum = mix.sum_weights();
         require(sum > 0.0, "command_mix (sum)", sum, "positive")?;
         require_within("retry_timeout_ms", players.retry_timeout_ms, 1.0..=1e7)?;
         require_within(

@@ -35,6 +35,12 @@ pub struct CutObservation {
     pub accounts: Vec<(AccountId, Vec<i128>)>,
     /// Sources minus sinks.
     pub net_sources: Vec<i128>,
+    /// The units in offers and held messages.
+    pub held_totals: Vec<i128>,
+    /// The units that deliveries have taken away, minus those that they have brought.
+    pub net_deliveries: Vec<i128>,
+    /// The units in unacknowledged deliveries.
+    pub pending_deliveries: Vec<i128>,
     /// The sending ends, by receiver.
     pub outbound: BTreeMap<RegionId, CutLink>,
     /// The receiving ends, by sender.
@@ -83,7 +89,13 @@ impl CutObservation {
         (links.flat_map(|link| [&link.totals, &link.lane_totals]))
             .chain(self.outbound.values().map(|link| &link.bounds))
             .chain(self.accounts.iter().map(|(_, balances)| balances))
-            .chain([&self.cell_totals, &self.net_sources])
+            .chain([
+                &self.cell_totals,
+                &self.net_sources,
+                &self.held_totals,
+                &self.net_deliveries,
+                &self.pending_deliveries,
+            ])
             .all(|amounts| amounts.len() == quantity_count)
     }
 
@@ -109,7 +121,14 @@ impl CutObservation {
                 bounds,
             })
         };
+        let deliveries = line.deliveries.clone().unwrap_or_default();
         let mut cut = Self {
+            held_totals: parse_amounts(&line.held)?,
+            net_deliveries: subtract_amounts(
+                &parse_amounts(&deliveries.sent)?,
+                &parse_amounts(&deliveries.received)?,
+            ),
+            pending_deliveries: parse_amounts(&deliveries.pending)?,
             region: RegionId(line.region),
             epoch: line.epoch,
             is_final,

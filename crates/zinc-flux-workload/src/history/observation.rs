@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_cluster::{CommitOutcome, HostEventKind};
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{
-    AccountId, CommandError, CommandKey, CommandOutcome, CommandReply, QuantityId, RegionId,
+    AccountId, CommandError, CommandKey, CommandOutcome, CommandReply, OfferId, QuantityId,
+    RegionId,
 };
 
 use super::{CutObservation, ProbeObservation};
@@ -230,6 +231,8 @@ pub enum RegionEvent {
     Held { sender: RegionId, sequence: u64 },
     /// A committed record credited `account` from a parcel.
     AccountArrived { account: AccountId },
+    /// A committed record credited a transfer to `account`.
+    TransferArrived { account: AccountId },
 }
 
 impl RegionEvent {
@@ -254,6 +257,7 @@ impl RegionEvent {
                 sequence,
             },
             HostEventKind::AccountArrived { account, .. } => Self::AccountArrived { account },
+            HostEventKind::AccountNotified { account, .. } => Self::TransferArrived { account },
             _ => return None,
         })
     }
@@ -296,6 +300,30 @@ pub enum PlayerAction {
     },
     /// Moves the account to `destination`.
     Carry { destination: RegionId },
+    /// Moves the account to `destination`, which need not be a neighbor.
+    Teleport { destination: RegionId },
+    /// Sends `amount` of `quantity` to `partner`.
+    Transfer {
+        partner: AccountId,
+        quantity: QuantityId,
+        amount: u64,
+    },
+    /// Offers `amount` of `quantity` to `partner`, for one unit of `price_quantity`.
+    Offer {
+        partner: AccountId,
+        offer: OfferId,
+        quantity: QuantityId,
+        amount: u64,
+        price_quantity: QuantityId,
+    },
+    /// Accepts such an offer of `partner`.
+    Accept {
+        partner: AccountId,
+        offer: OfferId,
+        quantity: QuantityId,
+        amount: u64,
+        price_quantity: QuantityId,
+    },
 }
 
 /// A final reply to one request.

@@ -17,6 +17,7 @@ pub(super) struct Carry {
     pub destination: RegionId,
     pub scheduled_us: u64,
     pub reply_us: u64,
+    pub is_teleport: bool,
 }
 
 /// The carries and arrivals that have not been matched.
@@ -43,10 +44,10 @@ impl CarryMatcher {
         }
     }
 
-    /// Calls `handle_latency(scheduled_us, latency_us)` for the carries whose arrival precedes
+    /// Calls `handle_latency(carry, latency_us)` for the carries whose arrival precedes
     /// `horizon_us`. A carry whose arrival is not in the history, as after the loss of a host, has
     /// no latency.
-    pub fn match_arrivals(&mut self, horizon_us: u64, mut handle_latency: impl FnMut(u64, u64)) {
+    pub fn match_arrivals(&mut self, horizon_us: u64, mut handle_latency: impl FnMut(&Carry, u64)) {
         let departures: BTreeMap<_, _> = (self.carries.iter())
             .map(|carry| {
                 (
@@ -76,7 +77,7 @@ impl CarryMatcher {
                 _ => return true,
             };
             if let Some(arrival_us) = arrival_us {
-                handle_latency(start_us, arrival_us - start_us);
+                handle_latency(carry, arrival_us - start_us);
             }
             false
         });

@@ -13,6 +13,8 @@ use super::faults::FaultMeters;
 use super::fields::{Report, SecondReport};
 use super::latency::{LatencyHistogram, to_milliseconds};
 use super::pauses::PauseFinder;
+use super::payments::PaymentMatcher;
+use super::performance::ArrivalKind;
 use super::performance::PerformanceMeter;
 use super::resources::{LatestSamples, ResourceMeter};
 use super::series::Series;
@@ -63,6 +65,7 @@ pub(super) struct Meters {
     /// The frame after each region's last effective tick.
     next_frames: Vec<u64>,
     carries: CarryMatcher,
+    payments: PaymentMatcher,
     node_samples: LatestSamples,
     client_samples: LatestSamples,
     resources: ResourceMeter,
@@ -96,6 +99,7 @@ impl Meters {
             links: LinkTable::new(&plan, LinkDelivery::new),
             next_frames: vec![0; plan.world.regions.len()],
             carries: CarryMatcher::default(),
+            payments: PaymentMatcher::default(),
             node_samples: LatestSamples::default(),
             client_samples: LatestSamples::default(),
             resources: ResourceMeter::new(
@@ -169,6 +173,9 @@ impl Meters {
         self.run_end_us = self.run_end_us.max(time_us);
         self.latencies.pause_finders[receiver.0 as usize].record_event(observation);
         self.carries.record_event(observation);
+        if let RegionEvent::TransferArrived { account } = observation.event {
+            self.payments.add_arrival(account, time_us);
+        }
         if let RegionEvent::Held { sender, sequence } = observation.event
             && let Some(delivery) = self.links.find_mut(Link { sender, receiver })
         {
@@ -195,9 +202,19 @@ impl Meters {
             let horizon_us = horizons_us[delivery.link.sender.0 as usize];
             delivery.measure_until(&self.plan, horizon_us, run_end_us, &mut self.latencies);
         }
-        (self.carries).match_arrivals(horizon_us, |scheduled_us, latency_us| {
+        (self.carries).match_arrivals(horizon_us, |carry, latency_us| {
+            let kind = if carry.is_teleport {
+                ArrivalKind::Teleport
+            } else {
+                ArrivalKind::Carry
+            };
             for window in &mut self.latencies.windows {
-                window.add_carry_latency(scheduled_us, latency_us);
+                window.add_arrival_latency(kind, carry.scheduled_us, latency_us);
+            }
+        });
+        (self.payments).match_arrivals(horizon_us, |scheduled_us, latency_us| {
+            for window in &mut self.latencies.windows {
+                window.add_arrival_latency(ArrivalKind::Payment, scheduled_us, latency_us);
             }
         });
     }
@@ -302,8 +319,15 @@ impl Listener for Meters {
             window.add_command(command.scheduled_us, end_us, outcome);
         }
         (self.latencies.faults).add_command(command.scheduled_us, end_us);
-        if let (PlayerAction::Carry { destination }, ReplyOutcome::Applied) =
+        if let (PlayerAction::Transfer { partner, .. }, ReplyOutcome::Applied) =
             (command.action, outcome)
+        {
+            self.payments.add_transfer(partner, command.scheduled_us);
+        }
+        if let (
+            PlayerAction::Carry { destination } | PlayerAction::Teleport { destination },
+            ReplyOutcome::Applied,
+        ) = (command.action, outcome)
         {
             self.carries.carries.push(Carry {
                 account: command.account,
@@ -311,6 +335,7 @@ impl Listener for Meters {
                 destination,
                 scheduled_us: command.scheduled_us,
                 reply_us: end_us,
+                is_teleport: matches!(command.action, PlayerAction::Teleport { .. }),
             });
         }
     }

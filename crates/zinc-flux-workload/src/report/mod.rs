@@ -11,6 +11,7 @@ mod fields;
 mod latency;
 mod meters;
 mod pauses;
+mod payments;
 mod performance;
 mod resources;
 mod series;

@@ -46,6 +46,10 @@ pub struct Performance {
     pub command_latency_ms: Latency,
     /// From a carry's arrival until the destination has committed the account.
     pub carry_latency_ms: Latency,
+    /// The same for teleports.
+    pub teleport_latency_ms: Latency,
+    /// From the arrival of a `transfer` command until its recipient's region has committed the credit.
+    pub payment_latency_ms: Latency,
     /// Scheduled ticks that began within one period and took effect.
     pub on_time_tick_fraction: f64,
     /// Bytes written to disk.
@@ -82,6 +86,8 @@ pub(super) struct PerformanceMeter {
     staleness: LatencyHistogram,
     command_latency: LatencyHistogram,
     carry_latency: LatencyHistogram,
+    teleport_latency: LatencyHistogram,
+    payment_latency: LatencyHistogram,
 }
 
 impl PerformanceMeter {
@@ -99,6 +105,8 @@ impl PerformanceMeter {
             staleness: LatencyHistogram::default(),
             command_latency: LatencyHistogram::default(),
             carry_latency: LatencyHistogram::default(),
+            teleport_latency: LatencyHistogram::default(),
+            payment_latency: LatencyHistogram::default(),
         }
     }
 
@@ -123,9 +131,14 @@ impl PerformanceMeter {
         }
     }
 
-    pub fn add_carry_latency(&mut self, scheduled_us: u64, latency_us: u64) {
+    pub fn add_arrival_latency(&mut self, kind: ArrivalKind, scheduled_us: u64, latency_us: u64) {
         if self.window_us.contains(&scheduled_us) {
-            self.carry_latency.record_sample(latency_us);
+            let histogram = match kind {
+                ArrivalKind::Carry => &mut self.carry_latency,
+                ArrivalKind::Teleport => &mut self.teleport_latency,
+                ArrivalKind::Payment => &mut self.payment_latency,
+            };
+            histogram.record_sample(latency_us);
         }
     }
 
@@ -194,6 +207,8 @@ impl PerformanceMeter {
             unknown_command_count: totals.unknown_command_count,
             command_latency_ms: self.command_latency.calculate_percentiles(),
             carry_latency_ms: self.carry_latency.calculate_percentiles(),
+            teleport_latency_ms: self.teleport_latency.calculate_percentiles(),
+            payment_latency_ms: self.payment_latency.calculate_percentiles(),
             on_time_tick_fraction: match scheduled_tick_count {
                 0 => 1.0,
                 count => self.on_time_tick_count as f64 / count as f64,
@@ -209,4 +224,12 @@ impl PerformanceMeter {
             stale_frames_per_s: to_rate(totals.stale_frames_per_s),
         }
     }
+}
+
+/// What a command sent to another region.
+#[derive(Clone, Copy)]
+pub(super) enum ArrivalKind {
+    Carry,
+    Teleport,
+    Payment,
 }

@@ -1,10 +1,10 @@
 //! Each test alters a correct history and expects exactly the matching fields to be non-zero.
 
-use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
+use zinc_flux_ledger::{AccountId, CommandKey, OfferId, QuantityId, RegionId};
 use zinc_flux_workload::Observation;
 use zinc_flux_workload::history::{
-    AccountSighting, CutObservation, LinkObservation, PlayerAction, ProbeObservation, RegionEvent,
-    RegionObservation, ReplyObservation, ReplyOutcome,
+    AccountSighting, CommandObservation, CutObservation, LinkObservation, PlayerAction,
+    ProbeObservation, RegionEvent, RegionObservation, ReplyObservation, ReplyOutcome,
 };
 
 use crate::reference_run::{CENTER, ReferenceRun, Scenario};
@@ -298,5 +298,76 @@ fn judges_each_kind_of_probe() {
         run.observations.push(Observation::Probe(probe));
         assert_violations(&run, expected_fields);
         run.observations.pop();
+    }
+}
+
+#[test]
+fn detects_a_doubled_transfer_and_half_a_trade() {
+    let (quantity, price_quantity, amount) = (QuantityId(0), QuantityId(1), 7);
+    for (is_trade, paid_amounts, expected_fields) in [
+        (false, [7, 0], &[][..]),
+        (false, [14, 0], &["duplicate_command_effect_count"]),
+        (true, [-7, 1], &[]),
+        (
+            true,
+            [-7, 0],
+            &[
+                "lost_acknowledged_command_count",
+                "duplicate_command_effect_count",
+            ],
+        ),
+    ] {
+        let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+        let accounts = &mut find_center_cut(&mut run).accounts;
+        for (index, paid_amount) in paid_amounts.into_iter().enumerate() {
+            accounts[0].1[index] -= paid_amount;
+            accounts[1].1[index] += paid_amount;
+        }
+        let (account, partner, offer) = (accounts[0].0, accounts[1].0, OfferId(1));
+        let action = match is_trade {
+            true => PlayerAction::Accept {
+                partner,
+                offer,
+                quantity,
+                amount,
+                price_quantity,
+            },
+            false => PlayerAction::Transfer {
+                partner,
+                quantity,
+                amount,
+            },
+        };
+        let (key, outcome) = (CommandKey(1), ReplyOutcome::Applied);
+        let command = CommandObservation {
+            key,
+            region: CENTER,
+            account,
+            scheduled_us: 0,
+            action,
+            is_duplicated: false,
+        };
+        let reply = ReplyObservation {
+            key,
+            time_us: 0,
+            outcome,
+        };
+        (run.observations).extend([Observation::Command(command), Observation::Reply(reply)]);
+        assert_violations(&run, expected_fields);
+    }
+}
+
+#[test]
+fn detects_duplicated_lost_and_undrained_deliveries() {
+    for (sent_units, pending_units, expected_field) in [
+        (-1, 0, "duplicate_transfer_count"),
+        (1, 0, "lost_transfer_count"),
+        (1, 1, "escrow_units_after_drain"),
+    ] {
+        let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+        let cut = find_center_cut(&mut run);
+        cut.cell_totals[0] -= sent_units;
+        (cut.net_deliveries[0], cut.pending_deliveries[0]) = (sent_units, pending_units);
+        assert_violations(&run, &[expected_field]);
     }
 }
