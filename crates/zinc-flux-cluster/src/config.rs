@@ -99,9 +99,8 @@ pub struct Tuning {
     /// The ticks per frame from which a node postpones background work to the middle of the frame.
     /// That costs one wake-up per frame.
     pub busy_tick_count: u32,
-    /// Ignored. Stored configuration files may contain it.
-    #[doc(hidden)]
-    #[serde(skip_serializing)]
+    /// The longest time for which a log write waits so that this node's ticks and those of its
+    /// peers share a sync; 0 syncs at once. `journal/frame-phase.md` has the trade-off.
     pub sync_merge_delay_us: u64,
     /// Whether the node reports its tick latency, so that the directory moves its fast regions
     /// away when that is an outlier.
@@ -144,7 +143,7 @@ impl Default for Tuning {
             rate_matching: true,
             frame_poll_interval_ms: 8,
             busy_tick_count: 8,
-            sync_merge_delay_us: 0,
+            sync_merge_delay_us: 2000,
             avoid_slow_nodes: true,
             max_fast_region_count: 6,
             location_report_interval_ms: 20_000,

@@ -607,6 +607,12 @@ ZfStatus zf_node_check_running(const struct ZfNode *node);
 // Declares whether the host could tick `region` now, for example with its terrain loaded.
 ZfStatus zf_node_set_region_ready(const struct ZfNode *node, uint32_t region, bool is_ready);
 
+// Writes the seconds to add to the start time of all later frames, so that the node ticks together
+// with its replica set and saves a sync per frame. The value is usually 0 and may be negative. Each shift
+// is reported once, and ignoring it only costs CPU.
+ZfStatus zf_node_take_frame_shift(const struct ZfNode *node,
+                                  double *shift_s);
+
 // Hands the leadership of `region` to another replica, if this node has it.
 ZfStatus zf_node_resign_region(const struct ZfNode *node, uint32_t region);
 

@@ -134,6 +134,20 @@ pub extern "C" fn zf_node_set_region_ready(
     })
 }
 
+/// Writes the seconds to add to the start time of all later frames, so that the node ticks together
+/// with its replica set and saves a sync per frame. The value is usually 0 and may be negative. Each shift
+/// is reported once, and ignoring it only costs CPU.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_node_take_frame_shift(
+    node: Option<&ZfNode>,
+    shift_s: Option<&mut MaybeUninit<f64>>,
+) -> ZfStatus {
+    call_node(node, |node| {
+        require_pointer("shift_s", shift_s)?.write(node.take_frame_shift_s());
+        Ok(())
+    })
+}
+
 /// Hands the leadership of `region` to another replica, if this node has it.
 #[unsafe(no_mangle)]
 pub extern "C" fn zf_node_resign_region(node: Option<&ZfNode>, region: u32) -> ZfStatus {

@@ -27,6 +27,9 @@ pub struct ReplicationConfig {
     /// The minimum interval between appends to a follower outside the commit quorum. Zero sends
     /// every entry to every follower at once.
     pub lazy_follower_delay: Duration,
+    /// The longest time, besides a transit, for which a write waits so that staged and received
+    /// entries share a sync.
+    pub sync_merge_delay: Duration,
     /// When a failed voter is demoted. With `None`, no replica can restart while another is down.
     pub demotion_delays: Option<DemotionDelays>,
     /// The readiness of a replica's host before the first call of `set_host_ready`.
@@ -34,12 +37,13 @@ pub struct ReplicationConfig {
 }
 
 impl ReplicationConfig {
-    /// Returns the defaults, with eager followers.
+    /// Returns the defaults, with eager followers and immediate syncs.
     pub fn new(node_id: NodeId, seed: u64) -> Self {
         Self {
             node_id,
             seed,
             lazy_follower_delay: Duration::ZERO,
+            sync_merge_delay: Duration::ZERO,
             demotion_delays: Some(DemotionDelays {
                 after_disconnection: Duration::from_millis(250),
                 after_silence: Duration::from_millis(1500),

@@ -49,6 +49,10 @@ pub(crate) struct Disk {
     synced_batch: u64,
     /// The batch of the most recent write through this type.
     last_written_batch: u64,
+    /// The latest batch with a write that something waits for.
+    urgent_batch: u64,
+    /// Whether nothing waits for the entries that are now written.
+    pub has_lazy_entries: bool,
     backlog_bytes: usize,
 }
 
@@ -61,17 +65,24 @@ impl Disk {
             sync_meter: SyncMeter::default(),
             synced_batch: 0,
             last_written_batch: 0,
+            urgent_batch: 0,
+            has_lazy_entries: false,
             backlog_bytes: 0,
         }
     }
 
     fn count_write(&mut self, size_bytes: usize) {
         self.last_written_batch = self.wal.get_open_batch_number();
+        self.urgent_batch = self.last_written_batch;
         self.backlog_bytes += size_bytes;
     }
 
     pub fn write_entry(&mut self, group: GroupId, entry: &Entry) {
+        let urgent_batch = self.urgent_batch;
         self.count_write(entry.data.len());
+        if self.has_lazy_entries {
+            self.urgent_batch = urgent_batch;
+        }
         let kind = is_membership_entry(entry).into();
         self.wal
             .append_entry(group.0, entry.term, entry.index, kind, &entry.data);
@@ -124,6 +135,11 @@ impl Disk {
         if waiters.messages.len() < MAX_HELD_MESSAGE_COUNT {
             waiters.messages.push((node, message));
         }
+    }
+
+    /// Returns whether a commit, a vote or a snapshot waits for the open batch.
+    pub fn has_urgent_write(&self) -> bool {
+        self.urgent_batch == self.wal.get_open_batch_number()
     }
 
     pub fn take_batch(

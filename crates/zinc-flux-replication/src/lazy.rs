@@ -63,6 +63,10 @@ impl LazyScheduler {
         std::mem::replace(&mut peer.hedge_until, now + HEDGE_DURATION) <= now
     }
 
+    pub fn is_hedging(&self, now: Duration, node: NodeId) -> bool {
+        (self.peers.get(&node)).is_some_and(|peer| now < peer.hedge_until)
+    }
+
     /// Makes each large flush that is due by `deadline` due at once. Returns whether there is one.
     pub fn expedite_large_flushes(&mut self, deadline: Duration) -> bool {
         let mut has_flush = false;

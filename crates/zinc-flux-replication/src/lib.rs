@@ -13,6 +13,7 @@ mod context;
 mod detector;
 mod disk;
 mod event;
+mod frame_phase;
 mod ids;
 mod lazy;
 mod log;

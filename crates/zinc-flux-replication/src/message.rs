@@ -86,6 +86,10 @@ pub(crate) enum NodeMessage<Data = Bytes> {
         node: NodeId,
         timeout_ms: u32,
     },
+    /// The packet holds the entries of a frame of the sender's host.
+    FrameEnd,
+    /// No commit waits for the packet's entries, because the receiver is their lazy follower.
+    LazyEntries,
 }
 
 /// A probe of the failure detector or its answer, with the state of its sender.

@@ -53,6 +53,11 @@ impl FrameLoop {
         self.queue.push(Reverse((frame, region)));
     }
 
+    /// Postpones all later ticks by `shift_s`, as the node suggests.
+    pub fn shift_frames(&mut self, shift_s: f64) {
+        self.timing.shift_frames(shift_s);
+    }
+
     /// Stops scheduling `region`.
     pub fn remove_region(&mut self, region: RegionId) {
         self.queue

@@ -31,7 +31,12 @@ pub struct NodeTiming {
 impl NodeTiming {
     /// Returns the run time at which the node starts `frame`.
     pub fn get_frame_time(&self, frame: u64) -> Duration {
-        Duration::from_secs_f64(self.first_frame_s + frame as f64 * self.frame_period_s)
+        Duration::from_secs_f64((self.first_frame_s + frame as f64 * self.frame_period_s).max(0.0))
+    }
+
+    /// Postpones every frame by `shift_s`, which may be negative.
+    pub fn shift_frames(&mut self, shift_s: f64) {
+        self.first_frame_s += shift_s;
     }
 
     /// Returns the first frame that starts at or after run time `time`.
@@ -123,10 +128,11 @@ impl Plan {
 
     /// Returns the run time by which the load has ended on all `nodes`. A negative `clock_drift`
     /// delays it past [`get_load_end`](Self::get_load_end), and zero escrow is final only after it.
+    /// One more frame covers the nodes that have shifted their phase.
     pub fn get_latest_load_end(&self, nodes: impl Iterator<Item = u32>) -> Duration {
         let drain_frame = self.schedule.to_frame(self.get_load_end());
         nodes
-            .map(|node| self.get_node_timing(node).get_frame_time(drain_frame))
+            .map(|node| self.get_node_timing(node).get_frame_time(drain_frame + 1))
             .fold(self.get_load_end(), Ord::max)
     }
 

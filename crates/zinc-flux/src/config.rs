@@ -234,6 +234,13 @@ impl NodeConfig {
             open_tick_timeout_ms,
             "1 to 3600000",
         )?;
+        let delay_us = self.tuning.sync_merge_delay_us;
+        check_value(
+            delay_us <= 5000,
+            "tuning.sync_merge_delay_us",
+            delay_us,
+            "0 to 5000",
+        )?;
         let interval_ms = self.tuning.frame_poll_interval_ms;
         check_value(
             interval_ms <= 50,

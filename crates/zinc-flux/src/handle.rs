@@ -133,6 +133,15 @@ impl NodeHandle {
         Batch::new(self.clone())
     }
 
+    /// Returns the seconds to add to the start time of all later frames, so that the node ticks
+    /// together with its replica set and saves a sync per frame. Each shift is returned once.
+    ///
+    /// A host with its own loop may call it after each frame. The result is usually 0, may be
+    /// negative, and is at most an eighth of a frame in 16 frames. Ignoring it only costs CPU.
+    pub fn take_frame_shift_s(&self) -> f64 {
+        self.get_driver().lock_state().core.take_frame_shift_s()
+    }
+
     /// Declares whether the host could tick `region` now, for example with its terrain loaded.
     pub fn set_region_ready(&self, region: RegionId, is_ready: bool) {
         self.apply_input(FlushMode::Immediate, |state, now| {

@@ -52,6 +52,9 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_node_set_region_ready(nint node, uint region, bool isReady);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_node_take_frame_shift(nint node, double* shiftS);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_node_resign_region(nint node, uint region);
 
     [DllImport(LibraryName, ExactSpelling = true)]

@@ -146,6 +146,25 @@ unsafe partial class Node
         return NativeMethods.zf_node_set_region_ready(lease.Pointer, region, isReady);
     }
 
+    /// <summary>Writes the seconds to add to the start time of all later frames, so that the node ticks together
+    /// with its replica set and saves a sync per frame. The value is usually 0 and may be negative. Each shift
+    /// is reported once, and ignoring it only costs CPU.</summary>
+    public double TakeFrameShift()
+    {
+        TryTakeFrameShift(out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="TakeFrameShift"/>, but returns the status instead of throwing it.</summary>
+    public Status TryTakeFrameShift(out double shiftS)
+    {
+        using var lease = _handle.Acquire();
+        double output;
+        Status status = NativeMethods.zf_node_take_frame_shift(lease.Pointer, &output);
+        shiftS = status == Status.Ok ? output : default!;
+        return status;
+    }
+
     /// <summary>Hands the leadership of <c>region</c> to another replica, if this node has it.</summary>
     public void ResignRegion(uint region)
     {

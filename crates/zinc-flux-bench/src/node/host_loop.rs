@@ -66,6 +66,8 @@ impl<'a> HostLoop<'a> {
             if is_stopped {
                 return Ok(());
             }
+            let shift_s = self.node.take_frame_shift_s();
+            self.threads.lock_frame_loop().shift_frames(shift_s);
             let wake_time = self
                 .threads
                 .lock_frame_loop()

@@ -58,6 +58,7 @@ impl NodeCore {
         let node_values = recovered.node_values.clone();
         let replication_config = ReplicationConfig {
             lazy_follower_delay: Duration::from_millis(config.tuning.lazy_follower_delay_ms),
+            sync_merge_delay: Duration::from_micros(config.tuning.sync_merge_delay_us),
             is_host_initially_ready: !config.requires_region_ready,
             ..ReplicationConfig::new(config.node_id, random.u64(..))
         };
@@ -223,6 +224,11 @@ impl NodeCore {
     pub fn get_frame_poll_interval(&self) -> Duration {
         let latency = self.regions.commit_latency.get_upper_estimate();
         self.context.config.tuning.get_frame_poll_interval(latency)
+    }
+
+    /// Removes the seconds by which the host should postpone its frames. They may be negative.
+    pub fn take_frame_shift_s(&mut self) -> f64 {
+        self.context.replication.take_frame_shift_s()
     }
 
     /// Removes the next packet to send.

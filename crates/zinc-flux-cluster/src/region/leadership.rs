@@ -24,6 +24,7 @@ use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
 use super::writes::{
     FULL_RECORD_BYTES, MAX_BATCH_BYTES, WriteExecutor, find_batch_deadline, is_pipeline_full,
+    select_propose_function,
 };
 use crate::clocks::GroupClock;
 use crate::context::Context;
@@ -152,13 +153,13 @@ impl Leadership {
     }
 
     /// Proposes the open record between ticks. The responses of an empty one may count as reads.
-    fn flush_open_record(&mut self, context: &mut Context) {
+    fn flush_open_record(&mut self, context: &mut Context, propose: ProposeFunction) {
         let Some(leader) = &mut self.leader else {
             return;
         };
         let deferrable = leader.get_deferrable_record();
         if let Some(record) = leader.take_record() {
-            self.propose_record(context, Replication::propose, record, deferrable);
+            self.propose_record(context, propose, record, deferrable);
         } else {
             for (reply_to, response) in self.commit_queue.skip_empty_record() {
                 (self.reads).push(context, get_group_id(self.region), reply_to, response);
@@ -244,7 +245,7 @@ impl Leadership {
         if let (Handover::Requested { successor }, Some(leader)) = (self.handover, &mut self.leader)
         {
             leader.checkpoint_fields();
-            self.flush_open_record(context);
+            self.flush_open_record(context, Replication::propose);
             self.handover = Handover::begin_drain(context, get_group_id(self.region), successor);
         }
         (self.handover).advance(now, self.commit_queue.count_records() == 0);
@@ -275,7 +276,7 @@ impl Leadership {
                 self.batch_deadline = find_batch_deadline(context, tick_time);
             }
             if self.batch_deadline.is_none() {
-                self.flush_open_record(context);
+                self.flush_open_record(context, select_propose_function(context, tick_time));
             }
             if record_bytes < FULL_RECORD_BYTES {
                 return;

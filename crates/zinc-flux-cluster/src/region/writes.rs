@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zinc_flux_ledger::{RegionLeader, RegionState};
+use zinc_flux_replication::Replication;
 
 use super::account_gate::AccountGate;
 use super::cell_reads::CellReads;
-use super::commit_queue::{CommitQueue, DeferredResponse};
+use super::commit_queue::{CommitQueue, DeferredResponse, ProposeFunction};
 use super::delivery_sender::DeliverySender;
 use super::message_router::MessageRouter;
 use crate::clocks::GroupClock;
@@ -179,6 +180,21 @@ pub(super) fn find_batch_deadline(
     let tick_time = tick_time.filter(|&time| is_imminent(context, time))?;
     (context.command_traffic.is_busy(context.now.monotonic))
         .then_some(tick_time + MAX_TICK_LATENESS)
+}
+
+/// Stages the record of a region whose tick at `tick_time` is distant, if the node batches commands
+/// anyway. It then shares the sync and the packets of the node's next frame.
+pub(super) fn select_propose_function(
+    context: &Context,
+    tick_time: Option<Duration>,
+) -> ProposeFunction {
+    let now = context.now.monotonic;
+    let is_distant = tick_time.is_some_and(|time| time > now + MAX_BATCH_DELAY);
+    if is_distant && context.command_traffic.is_busy(now) {
+        Replication::stage_entry
+    } else {
+        Replication::propose
+    }
 }
 
 fn is_imminent(context: &Context, tick_time: Duration) -> bool {

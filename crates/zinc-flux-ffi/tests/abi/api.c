@@ -100,6 +100,7 @@ static ZfNode* test_start_and_creation(const char* data_dir) {
   CHECK_OK(zf_node_check_running(node));
   CHECK_OK(zf_node_set_region_ready(node, 0, true));
   CHECK_OK(zf_node_reload_certificates(node));
+  CHECK_FAILURE(zf_node_take_frame_shift(NULL, NULL), INVALID_ARGUMENT, "node is NULL");
   CHECK_FAILURE(zf_node_resign_region(NULL, 0), INVALID_ARGUMENT, "node is NULL");
   return node;
 }

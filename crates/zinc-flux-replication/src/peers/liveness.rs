@@ -64,6 +64,10 @@ impl Peers {
         self.peers.get(&node)?.return_time
     }
 
+    pub fn get_round_trip(&self, node: NodeId) -> Duration {
+        (self.peers.get(&node)).map_or(Duration::ZERO, |peer| peer.detector.get_round_trip())
+    }
+
     /// Returns the time that a message to `node`, its sync there and the reply take at present.
     pub fn get_response_time(&self, now: Duration, node: NodeId) -> Duration {
         self.peers.get(&node).map_or(Duration::ZERO, |peer| {
@@ -190,7 +194,7 @@ impl Peers {
         }
     }
 
-    fn send_probe(&mut self, now: Duration, node: NodeId, sync_meter: &SyncMeter) {
+    pub fn send_probe(&mut self, now: Duration, node: NodeId, sync_meter: &SyncMeter) {
         let Some(session) = self.get_session(node) else {
             return self.start_handshake(now, node);
         };

@@ -61,6 +61,19 @@ impl Replication {
                 self.stop_superseded(peer)
             }
             NodeMessage::Superseded { .. } => {}
+            NodeMessage::LazyEntries => self.lazy_sender = Some(peer),
+            NodeMessage::FrameEnd => {
+                let transit_time = peers.get_round_trip(peer) / 2;
+                let is_reference = peer < self.context.config.node_id;
+                (self.frame_phase).record_leader_frame(
+                    self.context.now,
+                    transit_time,
+                    is_reference,
+                );
+                if self.frame_phase.poll_probe() {
+                    peers.send_probe(now, peer, sync_meter);
+                }
+            }
         }
         self.apply_peer_changes();
         Ok(())

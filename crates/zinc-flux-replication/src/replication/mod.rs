@@ -19,6 +19,7 @@ pub use self::operations::GroupError;
 use self::periodic::PeriodicChecks;
 use crate::context::Context;
 use crate::disk::{Disk, GroupMetadata};
+use crate::frame_phase::FramePhase;
 use crate::peers::Peers;
 use crate::replica::{InitialState, Replica};
 use crate::{
@@ -27,6 +28,8 @@ use crate::{
 
 /// The key of the node value that holds the peers' incarnations. Callers use other keys.
 const INCARNATION_HISTORY_KEY: u32 = u32::MAX;
+/// A larger batch is written at once, because it would lengthen the sync that it joined.
+const MAX_WAITING_BATCH_BYTES: usize = 256 << 10;
 /// Further replicas would evict the first ones from the CPU cache before their use.
 const MAX_PREFETCHED_GROUP_COUNT: usize = 128;
 
@@ -87,6 +90,9 @@ pub struct Replication {
     staged_groups: Vec<GroupId>,
     /// Leaders whose staged entries the next `process` writes and sends.
     flushed_groups: Vec<GroupId>,
+    frame_phase: FramePhase,
+    /// The leader whose entries since the last `process` may wait for the next frame's sync.
+    lazy_sender: Option<NodeId>,
     are_checkpoints_paused: bool,
     /// Leaders that wait for a reply.
     retransmit_groups: Vec<GroupId>,
@@ -123,10 +129,12 @@ impl Replication {
             counters: Default::default(),
         };
         let mut replication = Self {
+            frame_phase: FramePhase::new(context.config.sync_merge_delay),
             context,
             groups: ReplicaSet::default(),
             staged_groups: Vec::new(),
             flushed_groups: Vec::new(),
+            lazy_sender: None,
             are_checkpoints_paused: false,
             retransmit_groups: Vec::new(),
             snapshot_senders: Vec::new(),
@@ -237,9 +245,34 @@ impl Replication {
         &mut self.context.peers.outbox
     }
 
-    /// Removes the next batch to write, unless nothing is pending or a batch is in flight.
+    /// Removes the seconds by which the host should postpone its frames, so that they coincide with
+    /// those of the node's replica set. A negative result advances them.
+    pub fn take_frame_shift_s(&mut self) -> f64 {
+        self.frame_phase.take_shift_s()
+    }
+
+    /// Removes the next batch to write, unless nothing is pending, a batch is in flight, or the
+    /// batch waits to share a frame's sync.
     pub fn take_write_batch(&mut self, now: Duration) -> Option<WriteBatch> {
+        if self.get_write_deadline(now.max(self.context.now)).is_some() {
+            return None;
+        }
         (self.context.disk).take_batch(now, self.are_checkpoints_paused)
+    }
+
+    /// Returns until when the open batch waits: for the other half of a frame, or for the next frame
+    /// if it holds only lazy entries and timely checkpoints.
+    fn get_write_deadline(&self, now: Duration) -> Option<Duration> {
+        let disk = &self.context.disk;
+        let can_wait = !disk.has_urgent_write() && !disk.wal.is_compaction_overdue();
+        let frame_deadline = self
+            .frame_phase
+            .get_frame_deadline(now)
+            .filter(|_| can_wait);
+        (self.frame_phase.get_merge_deadline(now).max(frame_deadline)).filter(|_| {
+            disk.wal.has_pending_writes()
+                && disk.wal.get_open_batch_bytes() < MAX_WAITING_BATCH_BYTES
+        })
     }
 
     /// Stores a value of this node in the next batch. `key` must be below `u32::MAX`.

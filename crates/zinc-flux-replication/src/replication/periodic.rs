@@ -55,14 +55,17 @@ impl Replication {
     }
 
     pub(super) fn run_periodic_checks(&mut self) {
-        // The checks flush the staged entries, which would split the host's batch into two syncs.
-        let max_advance = RETRANSMIT_INTERVAL / 5 * u32::from(self.staged_groups.is_empty());
         let now = self.context.now;
+        let needs_flush = !self.staged_groups.is_empty() && !self.has_frames();
+        // An early flush would split the host's batch into two syncs.
+        let max_advance = RETRANSMIT_INTERVAL / 5 * u32::from(!needs_flush);
         if now + max_advance < self.periodic_checks.next_check_at {
             return;
         }
         self.periodic_checks.next_check_at = now + RETRANSMIT_INTERVAL;
-        self.flush_staged_entries();
+        if needs_flush {
+            self.flush_staged_entries();
+        }
         self.update_monitored_nodes();
         self.check_disk();
         let context = &mut self.context;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Replication;
 use crate::GroupId;
+use crate::message::NodeMessage;
 
 /// A node starts no further snapshot transfer while either limit is reached.
 const MAX_SNAPSHOT_TRANSFER_COUNT: usize = 16;
@@ -19,7 +20,9 @@ impl Replication {
         let context = &mut self.context;
         (context.peers).run_detectors(context.now, &context.disk.sync_meter);
         self.apply_peer_changes();
+        self.announce_frame();
         self.advance_dirty_replicas();
+        (self.lazy_sender, self.context.disk.has_lazy_entries) = (None, false);
         self.run_periodic_checks();
         self.advance_dirty_replicas();
         self.flush_lazy_followers();
@@ -75,10 +78,36 @@ impl Replication {
         let timer = self.context.timers.first().map(|(deadline, _)| *deadline);
         let timeouts = timer
             .into_iter()
+            .chain(self.get_write_deadline(self.context.now))
             .chain(self.context.peers.get_next_timeout());
         (timeouts.chain([self.get_next_check_time()]).min())
             .filter(|_| !self.is_superseded)
             .unwrap_or(self.context.now + Duration::from_secs(1))
+    }
+
+    /// Whether the host's next flush is expected within one short frame.
+    pub(super) fn has_frames(&self) -> bool {
+        self.frame_phase
+            .get_frame_deadline(self.context.now)
+            .is_some()
+    }
+
+    /// Marks the packet that will carry the flushed entries to their eager follower.
+    fn announce_frame(&mut self) {
+        let Some(replica) =
+            (self.flushed_groups.first()).and_then(|group| self.groups.replicas.get(group))
+        else {
+            return;
+        };
+        self.frame_phase.record_host_frame(self.context.now);
+        let leader = self.context.config.node_id;
+        let followers = replica.iter_nodes().filter(|&node| node != leader);
+        if let Some(node) = followers.min_by_key(|node| node.0.wrapping_sub(leader.0))
+            && self.has_frames()
+            && self.context.peers.is_reachable(node)
+        {
+            (self.context.peers).push_message(node, &NodeMessage::FrameEnd);
+        }
     }
 
     fn advance_dirty_replicas(&mut self) {
@@ -98,6 +127,8 @@ impl Replication {
                 continue;
             };
             replica.is_dirty = false;
+            self.context.disk.has_lazy_entries =
+                self.lazy_sender.is_some() && self.lazy_sender == replica.get_leader_node();
             replica.advance(&mut self.context);
             if replica.is_initialized() && !replica.get_membership().contains(replica.get_id()) {
                 let membership = replica.get_membership().clone();
@@ -114,6 +145,7 @@ impl Replication {
     }
 
     fn flush_lazy_followers(&mut self) {
+        let has_frames = self.has_frames();
         let context = &mut self.context;
         while let Some(check) = context.lazy_scheduler.poll_commit_check(context.now) {
             let replica = self.groups.replicas.get(&check.group);
@@ -126,6 +158,9 @@ impl Replication {
             .lazy_scheduler
             .poll_flush(context.now, context.config.lazy_follower_delay)
         {
+            if has_frames && !context.lazy_scheduler.is_hedging(context.now, node) {
+                context.peers.push_message(node, &NodeMessage::LazyEntries);
+            }
             for group in groups {
                 if let Some(replica) = self.groups.mark_dirty(group) {
                     replica.flush_deferred_entries(context, node);

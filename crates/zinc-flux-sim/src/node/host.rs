@@ -118,6 +118,7 @@ impl Host {
             .extract_if(.., |running| running.end_time <= run_time)
         {
             running.finish(environment, context, core, now);
+            self.frame_loop.shift_frames(core.take_frame_shift_s());
         }
     }
 

@@ -31,9 +31,18 @@ pub(super) struct Pause {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
-    Acquired { node: u32, term: u64 },
-    Released { node: u32 },
-    Committed { frame: u64, term: u64 },
+    Acquired {
+        node: u32,
+        term: u64,
+    },
+    Released {
+        node: u32,
+    },
+    Committed {
+        frame: u64,
+        term: u64,
+        scheduled_us: u64,
+    },
     RunEnd,
 }
 
@@ -47,7 +56,9 @@ pub(super) struct PauseFinder {
     leader: u32,
     timing: NodeTiming,
     proof_us: u64,
-    next_frame: u64,
+    /// `None` until the leader has committed a tick.
+    next_frame: Option<u64>,
+    acquisition_us: u64,
     release_us: u64,
 }
 
@@ -73,7 +84,8 @@ impl PauseFinder {
             leader,
             timing: plan.get_node_timing(leader),
             proof_us: 0,
-            next_frame: 0,
+            next_frame: Some(0),
+            acquisition_us: 0,
             release_us: u64::MAX,
         }
     }
@@ -103,8 +115,15 @@ impl PauseFinder {
         let presumed_commit = (tick.is_unpolled).then_some((true, tick.observation.begin_us));
         if let Some((true, time_us)) = tick.resolution.or(presumed_commit) {
             let (frame, term) = (tick.observation.frame, tick.observation.term);
-            self.evidence
-                .push((time_us, Evidence::Committed { frame, term }));
+            let scheduled_us = tick.observation.scheduled_us;
+            self.evidence.push((
+                time_us,
+                Evidence::Committed {
+                    frame,
+                    term,
+                    scheduled_us,
+                },
+            ));
         }
     }
 
@@ -156,7 +175,24 @@ impl PauseFinder {
         evidence: Evidence,
     ) -> Option<Pause> {
         let previous_leader = self.leader;
-        let due_frame = plan.schedule.find_due_frame(self.region, self.next_frame);
+        // A node shifts its frames to those of its replica set, which only its ticks show.
+        if let Evidence::Committed {
+            frame,
+            term,
+            scheduled_us,
+        } = evidence
+            && !self.is_deposed(term, end_us)
+        {
+            let expected_us = to_microseconds(self.timing.get_frame_time(frame));
+            self.timing
+                .shift_frames((scheduled_us as f64 - expected_us as f64) / 1e6);
+        }
+        let first_frame = self
+            .timing
+            .find_next_frame(Duration::from_micros(self.acquisition_us));
+        let due_frame = plan
+            .schedule
+            .find_due_frame(self.region, self.next_frame.unwrap_or(first_frame));
         let mut start_us =
             to_microseconds(self.timing.get_frame_time(due_frame)).min(self.release_us);
         match evidence {
@@ -172,7 +208,7 @@ impl PauseFinder {
                 return None;
             }
             Evidence::Committed { .. } if self.release_us < end_us => return None,
-            Evidence::Committed { frame, .. } => self.next_frame = frame + 1,
+            Evidence::Committed { frame, .. } => self.next_frame = Some(frame + 1),
             Evidence::Acquired { node, .. } => {
                 let leader_failures = faults.filter(|fault| {
                     can_disable_leader(plan, fault)
@@ -183,7 +219,7 @@ impl PauseFinder {
                     leader_failures.fold(start_us, |time_us, fault| time_us.min(fault.start_us));
                 (self.leader, self.release_us) = (node, u64::MAX);
                 self.timing = plan.get_node_timing(node);
-                self.next_frame = self.timing.find_next_frame(Duration::from_micros(end_us));
+                (self.next_frame, self.acquisition_us) = (None, end_us);
             }
             Evidence::RunEnd => {}
         }

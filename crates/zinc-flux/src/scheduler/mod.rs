@@ -65,8 +65,8 @@ pub struct TickContext {
 pub struct SchedulerOptions {
     /// The number of regions that can tick at the same time. 0 counts as 1.
     pub thread_count: usize,
-    /// A monotonic time at which a frame begins. By default frames begin on whole seconds of Unix
-    /// time, so that nodes tick together and their records share syncs.
+    /// A monotonic time at which a frame begins. By default frames start on whole seconds of Unix
+    /// time and then follow the node's replica set, so that their records share syncs.
     pub frame_origin: Option<Duration>,
     /// How long a thread collects finished ticks in one batch while more are due.
     pub max_batch_duration: Duration,

@@ -78,6 +78,21 @@ impl Timetable {
         }
     }
 
+    /// Postpones the grid by `shift_s`, which may be negative.
+    pub fn shift_frames(&mut self, shift_s: f64) {
+        // Due times are whole microseconds, and must not drift off the grid.
+        let shift_s = (shift_s * 1e6).round() / 1e6;
+        self.origin_s += shift_s;
+        for (&region, timing) in &mut self.regions {
+            let is_queued = self.queue.remove(&(timing.due_time, region));
+            timing.origin_s += shift_s;
+            let due_time_us = (timing.due_time.as_secs_f64() + shift_s) * 1e6;
+            timing.due_time = Duration::from_micros(due_time_us.round() as u64);
+            self.queue
+                .extend(is_queued.then_some((timing.due_time, region)));
+        }
+    }
+
     pub fn remove_region(&mut self, region: RegionId) {
         if let Some(timing) = self.regions.remove(&region) {
             self.queue.remove(&(timing.due_time, region));
@@ -178,6 +193,24 @@ mod tests {
         let frames = ticks.chunk_by(|left, right| left.scheduled_time == right.scheduled_time);
         assert_eq!((ticks.len(), frames.clone().count()), (180, 60));
         assert_eq!(frames.map(<[_]>::len).max(), Some(1 + REGIONS_PER_PHASE));
+    }
+
+    #[test]
+    fn shifts_move_every_tick_and_repeat_none() {
+        for shift_s in [-0.001_234_4, 0.001_234_4] {
+            let mut timetable = build_timetable(1.0, &[60.0, 1.0]);
+            collect_ticks(&mut timetable, 1);
+            let mut expected_ticks = collect_ticks(&mut build_timetable(1.0, &[60.0, 1.0]), 3);
+            expected_ticks.retain(|tick| tick.scheduled_time > Duration::from_secs(1));
+            (0..10).for_each(|_| timetable.shift_frames(shift_s));
+            let ticks = collect_ticks(&mut timetable, 4);
+            for (tick, expected) in ticks[..expected_ticks.len()].iter().zip(expected_ticks) {
+                let delay_s =
+                    tick.scheduled_time.as_secs_f64() - expected.scheduled_time.as_secs_f64();
+                assert_eq!(tick.region, expected.region);
+                assert!((delay_s - 10.0 * shift_s).abs() < 1e-5, "delay_s {delay_s}");
+            }
+        }
     }
 
     #[test]

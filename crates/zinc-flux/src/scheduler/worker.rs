@@ -192,6 +192,10 @@ impl<K: Kernel> WorkerPool<K> {
         let mut batch = None;
         let mut state = self.lock_state();
         self.dispatch_events(&mut state);
+        let shift_s = self.node.take_frame_shift_s();
+        if shift_s != 0.0 && self.options.frame_origin.is_none() {
+            state.timetable.shift_frames(shift_s);
+        }
         let mut now = self.node.get_time().monotonic;
         let end_time = now.saturating_add(self.options.max_batch_duration);
         while now <= end_time
