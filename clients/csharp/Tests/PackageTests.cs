@@ -85,6 +85,35 @@ internal static class PackageTests
         Assert.Equal(0UL, tick.GetState(null, stateKey).Version);
     }
 
+    public static void AccountsTradeTransferAndClose(EmbeddedLake lake)
+    {
+        static Assets SelectWater(ulong amount) => new() { Amounts = new[] { amount } };
+        var sword = new Assets { Entries = new EntrySelector[] { new() { Key = "sword" } } };
+        using Reply offers = ExecuteCommand(lake.Node,
+        [
+            Operation.Source(s_account, Water, 1, "rain"),
+            Operation.Source(Location.Account(8), Water, 10, "rain"),
+            Operation.Put(s_account, "sword", "iron"u8.ToArray()),
+            Operation.Offer(7, offer: 1, toAccount: 8, give: sword, take: SelectWater(4)),
+            Operation.Offer(7, offer: 2, toAccount: 8, give: SelectWater(1), take: SelectWater(2)),
+            Operation.CancelOffer(7, offer: 2),
+        ]);
+        offers.CheckApplied(0);
+        using Reply buyer = lake.Node.ReadAccount(region: 0, 8);
+        buyer.Wait(TimeoutMs);
+        Assert.Equal((1UL, 7UL, Status.NotFound), (buyer.GetOffer(0).Id, buyer.GetOffer(0).FromAccount, buyer.TryGetOffer(1, out _)));
+        OfferEntry entry = buyer.GetOfferEntry(0, 0);
+        Assert.Equal(true, entry.Key.SequenceEqual("sword"u8) && entry.View.Value.SequenceEqual("iron"u8));
+
+        using Reply trade = ExecuteCommand(lake.Node,
+            [Operation.AcceptOffer(8, fromAccount: 7, offer: 1), Operation.Transfer(7, 8, SelectWater(5)), Operation.CloseAccount(7)]);
+        trade.CheckApplied(0);
+        using Tick tick = lake.BeginTick(0);
+        var balances = new ulong[1];
+        tick.GetBalances(8, balances);
+        Assert.Equal((11UL, 4, Status.NotFound), (balances[0], tick.GetState(8, "sword").Value.Length, tick.TryGetBalances(7, balances)));
+    }
+
     public static void UnsafeArgumentsAreRefused(EmbeddedLake lake)
     {
         using Tick tick = lake.BeginTick(0);

@@ -37,8 +37,12 @@ public readonly partial record struct Location
     public static Location Account(ulong id) => new() { Kind = LocationKind.Account, Id = id };
 }
 
+[StructLayout(LayoutKind.Auto)]
 public readonly partial record struct Operation
 {
+    /// <summary>The parameters of a transfer or an offer.</summary>
+    public Trade? Trade { get; init; }
+
     /// <summary>Moves units between two cells or accounts of the region.</summary>
     public static Operation Move(Location from, Location to, ushort quantity, ulong amount) =>
         new() { Kind = OperationKind.Move, Location = from, Destination = to, Quantity = quantity, Amount = amount };
@@ -76,6 +80,41 @@ public readonly partial record struct Operation
     public static Operation Delete(Location owner, string key, ulong? expectedVersion = null) =>
         Get(owner, key, expectedVersion) with { Kind = OperationKind.Delete };
 
+    /// <summary>Deletes an account that has no balance and no unsettled offer.</summary>
+    public static Operation CloseAccount(ulong account) => CreateForAccount(OperationKind.CloseAccount, account);
+
+    /// <summary>Sends assets to another account, wherever that is.</summary>
+    public static Operation Transfer(ulong account, ulong toAccount, Assets assets) =>
+        CreateTrade(OperationKind.Transfer, account, toAccount, new() { Give = assets });
+
+    /// <summary>Offers <paramref name="give"/> to another account for the price <paramref name="take"/>.</summary>
+    public static Operation Offer(ulong account, ulong offer, ulong toAccount, Assets give, Assets take, uint timeoutS = 600) =>
+        CreateTrade(OperationKind.Offer, account, toAccount, new() { Offer = offer, Give = give, Take = take, TimeoutS = timeoutS });
+
+    /// <summary>Accepts an offer that the account has received.</summary>
+    public static Operation AcceptOffer(ulong account, ulong fromAccount, ulong offer) =>
+        CreateTrade(OperationKind.AcceptOffer, account, fromAccount, new() { Offer = offer });
+
+    /// <summary>Requests the refund of an offer that the account has made.</summary>
+    public static Operation CancelOffer(ulong account, ulong offer) =>
+        CreateForAccount(OperationKind.CancelOffer, account) with { Trade = new() { Offer = offer } };
+
     private static Operation CreateForAccount(OperationKind kind, ulong account) =>
         new() { Kind = kind, Location = Location.Account(account) };
+
+    private static Operation CreateTrade(OperationKind kind, ulong account, ulong counterparty, Trade trade) =>
+        CreateForAccount(kind, account) with { Destination = Location.Account(counterparty), Trade = trade };
+}
+
+internal unsafe partial struct ZfOperation
+{
+    // Except in a put, the library reads `value` as a struct with pointers, so it never gets the host's bytes.
+    partial void FinishConversion(in Operation input, ref Arena arena)
+    {
+        if (input.Kind != OperationKind.Put)
+        {
+            value = input.Trade is Trade trade ? (byte*)arena.ConvertArray<Trade, ZfTrade>([trade]) : null;
+            value_length = value is null ? 0 : (nuint)sizeof(ZfTrade);
+        }
+    }
 }

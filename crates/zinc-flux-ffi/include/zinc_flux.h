@@ -524,6 +524,39 @@ typedef struct ZfWorld {
   size_t quantity_count;
 } ZfWorld;
 
+// An entry of application state that changes its account.
+typedef struct ZfEntrySelector {
+  // The entry's key, in both accounts.
+  const char *key;
+  // The version that the entry must have, or 0 for any.
+  uint64_t expected_version;
+} ZfEntrySelector;
+
+// What an account gives up.
+typedef struct ZfAssets {
+  // The units, indexed by quantity.
+  const uint64_t *amounts;
+  // The number of `amounts`.
+  size_t amount_count;
+  // The entries of application state.
+  const struct ZfEntrySelector *entries;
+  // The number of `entries`.
+  size_t entry_count;
+} ZfAssets;
+
+// The parameters of a transfer or an offer. Zero it, then set the fields that the operation uses.
+// Pass its address as the operation's `value`, and its size as `value_length`.
+typedef struct ZfTrade {
+  // The ID of the offer among those of the offering account.
+  uint64_t offer;
+  // What the sender gives up.
+  struct ZfAssets give;
+  // The price of an offer.
+  struct ZfAssets take;
+  // The time after which an offer expires.
+  uint32_t timeout_s;
+} ZfTrade;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus

@@ -23,7 +23,7 @@ public readonly partial record struct Operation
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfOperation : INativeInput<Operation, ZfOperation>
+internal unsafe partial struct ZfOperation : INativeInput<Operation, ZfOperation>
 {
     public uint kind;
     public ushort quantity;
@@ -38,21 +38,28 @@ internal unsafe struct ZfOperation : INativeInput<Operation, ZfOperation>
     public bool has_expected_version;
     public ulong expected_version;
 
-    public static ZfOperation Convert(in Operation input, ref Arena arena) => new()
+    public static ZfOperation Convert(in Operation input, ref Arena arena)
     {
-        kind = (uint)input.Kind,
-        quantity = input.Quantity,
-        amount = input.Amount,
-        location = input.Location,
-        destination = input.Destination,
-        to_region = input.ToRegion,
-        reason = arena.CopyString(input.Reason),
-        key = arena.CopyString(input.Key),
-        value = arena.CopyArray(input.Value.Span),
-        value_length = (nuint)input.Value.Length,
-        has_expected_version = input.HasExpectedVersion,
-        expected_version = input.ExpectedVersion,
-    };
+        ZfOperation output = new()
+        {
+            kind = (uint)input.Kind,
+            quantity = input.Quantity,
+            amount = input.Amount,
+            location = input.Location,
+            destination = input.Destination,
+            to_region = input.ToRegion,
+            reason = arena.CopyString(input.Reason),
+            key = arena.CopyString(input.Key),
+            value = arena.CopyArray(input.Value.Span),
+            value_length = (nuint)input.Value.Length,
+            has_expected_version = input.HasExpectedVersion,
+            expected_version = input.ExpectedVersion,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in Operation input, ref Arena arena);
 }
 
 /// <summary>A list of operations that takes effect whole or not at all, and at most once per key.</summary>
@@ -67,44 +74,27 @@ public readonly partial record struct Command
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfCommand : INativeInput<Command, ZfCommand>
+internal unsafe partial struct ZfCommand : INativeInput<Command, ZfCommand>
 {
     public CommandKey key;
     public byte* caller;
     public ZfOperation* operations;
     public nuint operation_count;
 
-    public static ZfCommand Convert(in Command input, ref Arena arena) => new()
+    public static ZfCommand Convert(in Command input, ref Arena arena)
     {
-        key = input.Key,
-        caller = arena.CopyString(input.Caller),
-        operations = arena.ConvertArray<Operation, ZfOperation>(input.Operations.Span),
-        operation_count = (nuint)input.Operations.Length,
-    };
-}
+        ZfCommand output = new()
+        {
+            key = input.Key,
+            caller = arena.CopyString(input.Caller),
+            operations = arena.ConvertArray<Operation, ZfOperation>(input.Operations.Span),
+            operation_count = (nuint)input.Operations.Length,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
 
-/// <summary>An entry of application state in an offer. It borrows from the reply that returned it.</summary>
-public readonly partial record struct OfferEntry
-{
-    /// <summary>The key in UTF-8, without a terminator.</summary>
-    public ReadOnlyMemory<byte> Key { get; init; }
-    /// <summary>The offered entry. For one of the price, only the required <c>version</c>, or 0 for any.</summary>
-    public StateView View { get; init; }
-}
-
-[StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfOfferEntry : INativeInput<OfferEntry, ZfOfferEntry>
-{
-    public byte* key;
-    public nuint key_length;
-    public ZfStateView view;
-
-    public static ZfOfferEntry Convert(in OfferEntry input, ref Arena arena) => new()
-    {
-        key = arena.CopyArray(input.Key.Span),
-        key_length = (nuint)input.Key.Length,
-        view = ZfStateView.Convert(input.View, ref arena),
-    };
+    partial void FinishConversion(in Command input, ref Arena arena);
 }
 
 /// <summary>A conserved quantity of a new world.</summary>
@@ -119,18 +109,25 @@ public readonly partial record struct Quantity
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfQuantity : INativeInput<Quantity, ZfQuantity>
+internal unsafe partial struct ZfQuantity : INativeInput<Quantity, ZfQuantity>
 {
     public byte* name;
     public ulong escrow_bound;
     public ulong* initial_cells;
 
-    public static ZfQuantity Convert(in Quantity input, ref Arena arena) => new()
+    public static ZfQuantity Convert(in Quantity input, ref Arena arena)
     {
-        name = arena.CopyString(input.Name),
-        escrow_bound = input.EscrowBound,
-        initial_cells = arena.CopyArray(input.InitialCells.Span),
-    };
+        ZfQuantity output = new()
+        {
+            name = arena.CopyString(input.Name),
+            escrow_bound = input.EscrowBound,
+            initial_cells = arena.CopyArray(input.InitialCells.Span),
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in Quantity input, ref Arena arena);
 }
 
 /// <summary>A grid of equal, rectangular regions, numbered in row-major order.</summary>
@@ -157,7 +154,7 @@ public readonly partial record struct World
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfWorld : INativeInput<World, ZfWorld>
+internal unsafe partial struct ZfWorld : INativeInput<World, ZfWorld>
 {
     public byte* name;
     public uint node_count;
@@ -170,17 +167,124 @@ internal unsafe struct ZfWorld : INativeInput<World, ZfWorld>
     public ZfQuantity* quantities;
     public nuint quantity_count;
 
-    public static ZfWorld Convert(in World input, ref Arena arena) => new()
+    public static ZfWorld Convert(in World input, ref Arena arena)
     {
-        name = arena.CopyString(input.Name),
-        node_count = input.NodeCount,
-        topology = (uint)input.Topology,
-        column_count = input.ColumnCount,
-        row_count = input.RowCount,
-        region_width = input.RegionWidth,
-        region_height = input.RegionHeight,
-        tick_hz = input.TickHz,
-        quantities = arena.ConvertArray<Quantity, ZfQuantity>(input.Quantities.Span),
-        quantity_count = (nuint)input.Quantities.Length,
-    };
+        ZfWorld output = new()
+        {
+            name = arena.CopyString(input.Name),
+            node_count = input.NodeCount,
+            topology = (uint)input.Topology,
+            column_count = input.ColumnCount,
+            row_count = input.RowCount,
+            region_width = input.RegionWidth,
+            region_height = input.RegionHeight,
+            tick_hz = input.TickHz,
+            quantities = arena.ConvertArray<Quantity, ZfQuantity>(input.Quantities.Span),
+            quantity_count = (nuint)input.Quantities.Length,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in World input, ref Arena arena);
+}
+
+/// <summary>An entry of application state that changes its account.</summary>
+public readonly partial record struct EntrySelector
+{
+    /// <summary>The entry's key, in both accounts.</summary>
+    public string? Key { get; init; }
+    /// <summary>The version that the entry must have, or 0 for any.</summary>
+    public ulong ExpectedVersion { get; init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe partial struct ZfEntrySelector : INativeInput<EntrySelector, ZfEntrySelector>
+{
+    public byte* key;
+    public ulong expected_version;
+
+    public static ZfEntrySelector Convert(in EntrySelector input, ref Arena arena)
+    {
+        ZfEntrySelector output = new()
+        {
+            key = arena.CopyString(input.Key),
+            expected_version = input.ExpectedVersion,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in EntrySelector input, ref Arena arena);
+}
+
+/// <summary>What an account gives up.</summary>
+public readonly partial record struct Assets
+{
+    /// <summary>The units, indexed by quantity.</summary>
+    public ReadOnlyMemory<ulong> Amounts { get; init; }
+    /// <summary>The entries of application state.</summary>
+    public ReadOnlyMemory<EntrySelector> Entries { get; init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe partial struct ZfAssets : INativeInput<Assets, ZfAssets>
+{
+    public ulong* amounts;
+    public nuint amount_count;
+    public ZfEntrySelector* entries;
+    public nuint entry_count;
+
+    public static ZfAssets Convert(in Assets input, ref Arena arena)
+    {
+        ZfAssets output = new()
+        {
+            amounts = arena.CopyArray(input.Amounts.Span),
+            amount_count = (nuint)input.Amounts.Length,
+            entries = arena.ConvertArray<EntrySelector, ZfEntrySelector>(input.Entries.Span),
+            entry_count = (nuint)input.Entries.Length,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in Assets input, ref Arena arena);
+}
+
+/// <summary>The parameters of a transfer or an offer. Zero it, then set the fields that the operation uses.
+/// Pass its address as the operation's <c>value</c>, and its size as <c>value_length</c>.</summary>
+public readonly partial record struct Trade
+{
+    /// <summary>The ID of the offer among those of the offering account.</summary>
+    public ulong Offer { get; init; }
+    /// <summary>What the sender gives up.</summary>
+    public Assets Give { get; init; }
+    /// <summary>The price of an offer.</summary>
+    public Assets Take { get; init; }
+    /// <summary>The time after which an offer expires.</summary>
+    public uint TimeoutS { get; init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe partial struct ZfTrade : INativeInput<Trade, ZfTrade>
+{
+    public ulong offer;
+    public ZfAssets give;
+    public ZfAssets take;
+    public uint timeout_s;
+
+    public static ZfTrade Convert(in Trade input, ref Arena arena)
+    {
+        ZfTrade output = new()
+        {
+            offer = input.Offer,
+            give = ZfAssets.Convert(input.Give, ref arena),
+            take = ZfAssets.Convert(input.Take, ref arena),
+            timeout_s = input.TimeoutS,
+        };
+        output.FinishConversion(input, ref arena);
+        return output;
+    }
+
+    partial void FinishConversion(in Trade input, ref Arena arena);
 }

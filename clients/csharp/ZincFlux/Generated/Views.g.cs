@@ -14,7 +14,7 @@ public readonly ref struct StateView
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfStateView
+internal unsafe partial struct ZfStateView
 {
     public ulong version;
     public byte* value;
@@ -24,6 +24,29 @@ internal unsafe struct ZfStateView
     {
         Version = version,
         Value = new(value, checked((int)value_length)),
+    };
+}
+
+/// <summary>An entry of application state in an offer. It borrows from the reply that returned it.</summary>
+public readonly ref struct OfferEntry
+{
+    /// <summary>The key in UTF-8, without a terminator.</summary>
+    public ReadOnlySpan<byte> Key { get; internal init; }
+    /// <summary>The offered entry. For one of the price, only the required <c>version</c>, or 0 for any.</summary>
+    public StateView View { get; internal init; }
+}
+
+[StructLayout(LayoutKind.Sequential)]
+internal unsafe partial struct ZfOfferEntry
+{
+    public byte* key;
+    public nuint key_length;
+    public ZfStateView view;
+
+    public readonly OfferEntry ToView() => new()
+    {
+        Key = new(key, checked((int)key_length)),
+        View = view.ToView(),
     };
 }
 
@@ -47,7 +70,7 @@ public readonly ref struct RegionView
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfRegionView
+internal unsafe partial struct ZfRegionView
 {
     public uint region;
     public uint cell_count;
@@ -82,7 +105,7 @@ public readonly ref struct LinkView
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfLinkView
+internal unsafe partial struct ZfLinkView
 {
     public uint peer;
     public nuint pair_count;
@@ -98,7 +121,7 @@ internal unsafe struct ZfLinkView
 }
 
 [StructLayout(LayoutKind.Sequential)]
-internal unsafe struct ZfColumnView
+internal unsafe partial struct ZfColumnView
 {
     public ulong* values;
     public nuint length;

@@ -5,7 +5,7 @@
 //! - A first parameter that is a handle is the receiver.
 //! - Pointers before a `size_t` are arrays of that length. `const char *` is a string.
 //! - A last mutable pointer without a length is the result. A constant one is an optional value.
-//! - A struct whose name ends in `View` borrows from the library. Any other pointer is an input.
+//! - The pointers in a result borrow from the library. Those in any other struct are inputs.
 
 mod methods;
 mod model;

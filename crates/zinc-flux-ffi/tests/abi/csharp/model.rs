@@ -42,6 +42,14 @@ impl<'a> Abi<'a> {
         types.any(|ty| get_pointee(ty).is_some() || self.needs_conversion(ty))
     }
 
+    /// Returns whether a function writes `item` as its result.
+    pub fn is_view(self, item: &Struct) -> bool {
+        let mut arguments = self.0.functions.iter().flat_map(|function| &function.args);
+        arguments.any(|argument| {
+            matches!(get_pointee(&argument.ty), Some((Type::Path(path), false)) if path.export_name() == item.export_name)
+        })
+    }
+
     pub fn format_native_type(self, ty: &Type) -> String {
         match (ty, get_pointee(ty)) {
             _ if self.find_handle(ty).is_some() => "nint".to_owned(),
@@ -68,16 +76,12 @@ impl<'a> Abi<'a> {
             return None;
         };
         let (element, _) =
-            get_pointee(&array.ty).filter(|_| is_view(item) && is_size(&length.ty))?;
+            get_pointee(&array.ty).filter(|_| self.is_view(item) && is_size(&length.ty))?;
         Some(format!(
             "ReadOnlySpan<{}>",
             self.format_public_type(element)
         ))
     }
-}
-
-pub fn is_view(item: &Struct) -> bool {
-    item.export_name.ends_with("View")
 }
 
 /// Returns the target of a pointer, and whether it is constant.

@@ -6,7 +6,7 @@ use cbindgen::ir::{Field, ItemContainer, Struct};
 use heck::ToUpperCamelCase;
 
 use super::model::{
-    Abi, format_item_name, format_literal, format_summary, get_pointee, is_size, is_string, is_view,
+    Abi, format_item_name, format_literal, format_summary, get_pointee, is_size, is_string,
 };
 
 const HANDWRITTEN_STRUCTS: [&str; 1] = ["ZfCommandKey"];
@@ -20,7 +20,7 @@ pub fn generate_types(abi: Abi) -> BTreeMap<String, String> {
         let (file_name, code) = match abi.has_pointer(item) {
             _ if HANDWRITTEN_STRUCTS.contains(&item.export_name.as_str()) => continue,
             false => ("Values", generate_value_struct(abi, item)),
-            true if is_view(item) => ("Views", generate_view(abi, item)),
+            true if abi.is_view(item) => ("Views", generate_view(abi, item)),
             true => ("Inputs", generate_input_struct(abi, item)),
         };
         *files.entry(file_name.to_owned()).or_default() += &code;
@@ -132,7 +132,7 @@ fn format_native_struct(abi: Abi, item: &Struct, interface: &str, conversion: &s
         .collect();
     format!(
         "[StructLayout(LayoutKind.Sequential)]
-        internal unsafe struct {}{interface}\n{{\n{fields}\n{conversion};\n}}\n\n",
+        internal unsafe partial struct {}{interface}\n{{\n{fields}\n{conversion};\n}}\n\n",
         item.export_name
     )
 }
@@ -160,6 +160,10 @@ fn generate_view(abi: Abi, item: &Struct) -> String {
     {
         let ty;
         (ty, last_value) = match get_pointee(&field.ty) {
+            None if abi.needs_conversion(&field.ty) => (
+                abi.format_public_type(&field.ty),
+                format!("{}.ToView()", field.name),
+            ),
             None => (abi.format_public_type(&field.ty), field.name.clone()),
             Some((element, _)) => {
                 let mut candidates = item
@@ -234,7 +238,14 @@ fn generate_input_struct(abi: Abi, item: &Struct) -> String {
     }
     let (native_name, name) = (&item.export_name, format_item_name(&item.export_name));
     let conversion = format!(
-        "public static {native_name} Convert(in {name} input, ref Arena arena) => new()\n{{\n{initializers}}}"
+        "public static {native_name} Convert(in {name} input, ref Arena arena)
+        {{
+        {native_name} output = new()\n{{\n{initializers}}};
+        output.FinishConversion(input, ref arena);
+        return output;
+        }}
+
+        partial void FinishConversion(in {name} input, ref Arena arena)"
     );
     format_public_struct(item, "partial record struct", &properties)
         + &format_native_struct(
