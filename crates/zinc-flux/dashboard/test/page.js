@@ -62,7 +62,10 @@ export async function visitDashboard(browserName, cluster, url, checkPage) {
     page.setDefaultTimeout(TIMEOUT_MS);
     /** @type {unknown[]} */
     const errors = [];
-    page.on("pageerror", (error) => errors.push(error));
+    page.on("pageerror", (error) => {
+      // Firefox reports each refused connection to another node this way, although the page handles it.
+      if (!`${error}`.includes("(Reason: CORS request did not succeed)")) errors.push(error);
+    });
     await page.goto(url);
     await checkPage(new DashboardPage(page, browserName));
     assert.deepEqual(errors, []);
