@@ -118,8 +118,7 @@ function createProblemItem({ severity, message, nodes, regions, groups, links })
       createRegionButton(region, `${region}→${peer}`),
     ),
   ];
-  const heading = subjects.length > 0 ? [createElement("div", subjects, "subjects")] : [];
-  return createElement("li", [...heading, message], severity);
+  return createElement("li", [...subjects, message], severity);
 }
 
 /**
@@ -131,11 +130,12 @@ function createProblemItem({ severity, message, nodes, regions, groups, links })
 function listSubjects(noun, subjects, createSubject) {
   if (subjects.length === 0) return [];
   const omittedCount = subjects.length - MAX_LISTED_SUBJECT_COUNT;
-  return [
+  const parts = [
     subjects.length === 1 ? noun : `${noun}s`,
     ...subjects.slice(0, MAX_LISTED_SUBJECT_COUNT).map(createSubject),
     omittedCount > 0 ? `and ${omittedCount} more` : "",
   ];
+  return [createElement("div", parts, "subjects")];
 }
 
 /**
