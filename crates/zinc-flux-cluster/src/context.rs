@@ -1,6 +1,7 @@
 //! The services that region hosting and the control plane share.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::Serialize;
 use zinc_flux_ledger::RegionId;
@@ -112,6 +113,12 @@ impl Context {
         let key = (peer, self.get_path_kind(peer, channel));
         self.relay
             .check_path(self.replication.get_outbox_mut(), self.now.monotonic, key);
+    }
+
+    /// Returns the time by which busy relays lengthen a timeout for a response from `peer`.
+    pub(crate) fn get_relay_allowance(&self, peer: NodeId) -> Duration {
+        let key = (peer, self.get_path_kind(peer, Channel::Request));
+        self.relay.get_delay_allowance(self.now.monotonic, key)
     }
 
     fn get_path_kind(&self, peer: NodeId, channel: Channel) -> PathKind {

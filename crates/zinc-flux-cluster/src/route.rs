@@ -236,7 +236,7 @@ impl Context {
             now + compute_backoff(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL, route.query_count);
         // A recovered group may continue from a lower term, so the replies alone decide.
         route.term = 0;
-        let candidates = route.get_candidates();
+        let (candidates, is_repeated) = (route.get_candidates(), route.query_count > 1);
         self.replication.probe_leader(group);
         let local_update = self.get_local_route(group);
         self.routes.apply_update(node, &local_update);
@@ -244,7 +244,9 @@ impl Context {
             return;
         }
         for peer in candidates.into_iter().filter(|&peer| peer != node) {
-            self.check_path(peer, Channel::Route);
+            if is_repeated {
+                self.check_path(peer, Channel::Route);
+            }
             self.send_message(peer, Channel::Route, &RouteMessage::Query(group));
         }
     }

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a message only advances to a later position of its path, so it cannot circulate.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{NodeId, Outbox};
 
@@ -15,8 +17,18 @@ pub(super) enum Content {
         channel: u8,
         is_detour: bool,
     },
-    Probe,
-    ProbeReply,
+    /// The destination returns `send_time`. If `needs_receipt`, the last relay also answers.
+    Probe {
+        send_time: Duration,
+        needs_receipt: bool,
+    },
+    ProbeReply {
+        send_time: Duration,
+    },
+    /// A probe has reached the last relay before `destination`.
+    Receipt {
+        destination: NodeId,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

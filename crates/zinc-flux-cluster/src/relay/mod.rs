@@ -19,16 +19,13 @@ use zinc_flux_replication::{NodeId, Outbox};
 
 use self::envelope::{Content, Envelope};
 use self::overlay::{Overlay, Path};
-use self::search::Searches;
+use self::search::{Round, Searches};
 use crate::error::PacketError;
 
 /// The channel of a packet that carries envelopes.
 pub(crate) const RELAY_CHANNEL: u8 = 32;
 
 const RANDOM_PATH_COUNT_PER_ROUND: usize = 3;
-/// An overlay search also tries a new connection from this age on, because many relays may be down.
-/// A node that is merely slow must not receive one from every other.
-const DIRECT_PROBE_DELAY: Duration = Duration::from_millis(1500);
 /// The node that chose a detour probes the default path at this interval while it sends.
 const DEFAULT_PATH_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The other node follows the detour for this long after each message on it.
@@ -95,6 +92,12 @@ impl Relay {
         self.searches.get_next_timeout()
     }
 
+    /// Returns the time to add to a timeout for an answer from `peer`, because the overlay is slow.
+    pub fn get_delay_allowance(&self, now: Duration, (peer, kind): PathKey) -> Duration {
+        let uses_overlay = self.build_key(peer, kind).1 == PathKind::Overlay;
+        self.searches.get_delay_allowance(now) * u32::from(uses_overlay)
+    }
+
     fn build_key(&self, peer: NodeId, kind: PathKind) -> PathKey {
         if self.is_member && self.overlay.is_full_mesh() {
             (peer, PathKind::Direct)
@@ -117,7 +120,7 @@ impl Relay {
             Some((path, DetourRole::Chosen { probe_time })) => {
                 if now >= *probe_time {
                     *probe_time = now + DEFAULT_PATH_PROBE_INTERVAL;
-                    send_control(outbox, default_path, key.1, Content::Probe);
+                    send_control(outbox, default_path, key.1, build_probe(now, false));
                 }
                 return (path.clone(), true);
             }
@@ -158,23 +161,33 @@ impl Relay {
         let key = self.build_key(peer, kind);
         if self.is_member && peer != self.node && self.searches.start_search(now, key) {
             let (path, _) = self.select_path(outbox, now, key);
-            send_control(outbox, path, key.1, Content::Probe);
+            send_control(outbox, path, key.1, build_probe(now, false));
         }
     }
 
     pub fn run_timers(&mut self, outbox: &mut Outbox, now: Duration) {
-        while let Some((key @ (peer, kind), age)) = self.searches.poll_round(now) {
+        while let Some(Round {
+            key,
+            tries_direct_path,
+        }) = self.searches.poll_round(now)
+        {
+            let (peer, kind) = key;
             let mut paths = vec![self.find_default_path(key)];
             for _ in 0..RANDOM_PATH_COUNT_PER_ROUND {
                 paths.extend(self.overlay.draw_path(&mut self.random, self.node, peer));
             }
-            if age >= DIRECT_PROBE_DELAY {
+            if tries_direct_path {
                 paths.push(self.find_default_path((peer, PathKind::Direct)));
             }
             paths.sort_unstable();
             paths.dedup();
             for path in paths {
-                send_control(outbox, path, kind, Content::Probe);
+                send_control(
+                    outbox,
+                    path,
+                    kind,
+                    build_probe(now, kind == PathKind::Overlay),
+                );
             }
         }
     }
@@ -189,11 +202,28 @@ impl Relay {
     ) -> Result<Option<Delivery<'a>>, PacketError> {
         let (envelope, payload) = postcard::take_from_bytes::<Envelope>(message)?;
         let remaining_nodes = envelope.find_remaining_nodes(sender, self.node);
-        if let [next_node, ..] = *remaining_nodes.ok_or(PacketError::InvalidPath { sender })? {
+        if let [next_node, ref later_nodes @ ..] =
+            *remaining_nodes.ok_or(PacketError::InvalidPath { sender })?
+        {
             self.forwarded_message_count += 1;
             outbox.push(next_node, RELAY_CHANNEL, |packet| {
                 packet.extend_from_slice(message)
             });
+            if later_nodes.is_empty()
+                && let Content::Probe {
+                    needs_receipt: true,
+                    ..
+                } = envelope.content
+            {
+                let path = envelope.path.iter().rev().skip(1).copied().collect();
+                let destination = next_node;
+                send_control(
+                    outbox,
+                    path,
+                    envelope.kind,
+                    Content::Receipt { destination },
+                );
+            }
             return Ok(None);
         }
         let Envelope {
@@ -214,8 +244,17 @@ impl Relay {
                     payload,
                 }));
             }
-            Content::Probe => send_control(outbox, path, kind, Content::ProbeReply),
-            Content::ProbeReply => self.handle_probe_reply(now, (source, kind), path),
+            Content::Probe { send_time, .. } => {
+                send_control(outbox, path, kind, Content::ProbeReply { send_time })
+            }
+            Content::ProbeReply { send_time } => {
+                self.searches
+                    .record_round_trip(now, now.saturating_sub(send_time));
+                self.handle_probe_reply(now, (source, kind), path);
+            }
+            Content::Receipt { destination } => {
+                self.searches.record_receipt(now, (destination, kind))
+            }
         }
         Ok(None)
     }
@@ -243,6 +282,13 @@ impl Relay {
             self.detours
                 .insert(key, (path, DetourRole::Chosen { probe_time }));
         }
+    }
+}
+
+fn build_probe(send_time: Duration, needs_receipt: bool) -> Content {
+    Content::Probe {
+        send_time,
+        needs_receipt,
     }
 }
 

@@ -365,12 +365,13 @@ impl Context {
             let byte_count = self.send_request_message(peer, &message) as u64;
             delay += Duration::from_nanos(byte_count * RETRANSMIT_NANOSECONDS_PER_BYTE);
         }
+        let start_time = self.now.monotonic
+            + target.map_or(Duration::ZERO, |peer| self.get_relay_allowance(peer));
         let is_first_remote_attempt = local_request.is_none() && pending.unanswered_count == 1;
         pending.retransmit_time = (is_first_remote_attempt && group.is_some())
-            .then(|| self.now.monotonic + std::mem::replace(&mut delay, ROUTE_QUERY_DELAY));
+            .then(|| start_time + std::mem::replace(&mut delay, ROUTE_QUERY_DELAY));
         self.outbound_requests.pending.insert(id, pending);
-        self.outbound_requests
-            .set_timer(id, self.now.monotonic + delay);
+        self.outbound_requests.set_timer(id, start_time + delay);
         if let Some(request) = local_request {
             self.accept_request(InboundRequest {
                 reply_to: ReplyTo { node, id },

@@ -53,6 +53,7 @@ pub(super) struct Connection {
     pub is_polled: bool,
     pub traffic: TrafficSample,
     pub phase_start_time: Duration,
+    pub retirement_timeout: Duration,
     pub last_read_time: Duration,
     last_write_time: Duration,
     /// When the first packet after the last read was sent.
@@ -80,6 +81,7 @@ impl Connection {
             is_polled: false,
             traffic: TrafficSample::default(),
             phase_start_time: now,
+            retirement_timeout: RETIREMENT_TIMEOUT,
             last_read_time: now,
             last_write_time: now,
             unanswered_packet_time: None,
@@ -111,7 +113,7 @@ impl Connection {
             Phase::Handshaking => self.phase_start_time + HANDSHAKE_TIMEOUT,
             Phase::Contending => self.phase_start_time + IDENTITY_PROBE_TIMEOUT,
             Phase::Active => self.last_read_time + IDLE_TIMEOUT,
-            Phase::Retired => self.phase_start_time + RETIREMENT_TIMEOUT,
+            Phase::Retired => self.phase_start_time + self.retirement_timeout,
         }
     }
 

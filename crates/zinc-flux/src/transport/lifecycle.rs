@@ -25,8 +25,11 @@ use crate::poller::SocketEvent;
 const MAX_ACCEPT_COUNT: usize = 16;
 /// Beyond this many connections, the least recently used ones have a short idle timeout. Every node
 /// that joins, or starts on an empty disk, connects to the directory's leader once.
-pub(super) const MAX_IDLE_CONNECTION_COUNT: usize = 64;
-const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const MAX_IDLE_CONNECTION_COUNT: usize = 56;
+/// Longer than the interval between a node's reports.
+const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// An idle connection has at most a round trip of packets in flight when it is retired.
+const SURPLUS_RETIREMENT_TIMEOUT: Duration = Duration::from_millis(500);
 const RESOLVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -167,10 +170,11 @@ impl Transport {
         read_times.sort_unstable();
         for (read_time, token) in read_times.into_iter().rev().skip(MAX_IDLE_CONNECTION_COUNT) {
             if now >= read_time + SURPLUS_IDLE_TIMEOUT {
+                self.get_connection(token).retirement_timeout = SURPLUS_RETIREMENT_TIMEOUT;
                 self.send_control(token, &Control::Retire);
                 self.retire_connection(now, token);
             } else {
-                self.schedule_sweep(now + SURPLUS_IDLE_TIMEOUT / 2);
+                self.schedule_sweep(now + SURPLUS_IDLE_TIMEOUT / 4);
             }
         }
     }
