@@ -80,7 +80,7 @@ impl RegionState {
     /// Returns whether the region holds every account that `command` names.
     pub fn holds_accounts(&self, command: &Command) -> bool {
         (command.operations.iter().flat_map(Operation::list_accounts))
-            .all(|(account, _)| self.accounts.contains_key(&account))
+            .all(|(account, _)| self.accounts.holds_account(account))
     }
 
     /// Returns whether `command` accepts an offer that has not reached its resident account.
@@ -90,7 +90,7 @@ impl RegionState {
                 account,
                 from_account,
                 offer,
-            } => (self.accounts.get(&account)).is_some_and(|contents| {
+            } => (self.accounts.get_account(account)).is_some_and(|contents| {
                 !contents
                     .offers
                     .get_received()
@@ -104,7 +104,7 @@ impl RegionState {
 impl RegionLeader {
     /// Returns whether the region holds `account`, uncommitted changes included.
     pub fn holds_account(&self, account: AccountId) -> bool {
-        self.logged.accounts.contains_key(&account)
+        self.logged.accounts.holds_account(account)
     }
 
     /// Returns `None` if the region holds `account`, has claimed it or has its parcel on a link. A command
@@ -117,7 +117,7 @@ impl RegionLeader {
         if self.holds_account(account) {
             return None;
         }
-        let departure = self.logged.departures.get(&account);
+        let departure = self.logged.accounts.departures.get(&account);
         let is_known = match departure {
             // A delivery is retained long after its arrival.
             Some(pointer) => {
@@ -141,7 +141,8 @@ impl RegionLeader {
         };
         MissingAccount {
             needs_claim: false,
-            departure: (self.logged.departures.contains_key(&account)).then_some(own_region),
+            departure: (self.logged.accounts.departures.contains_key(&account))
+                .then_some(own_region),
         }
     }
 
@@ -185,7 +186,7 @@ impl RegionLeader {
     pub fn add_claim(&mut self, account: AccountId, is_for_host: bool) {
         let claims = &mut self.registry_facts.claims;
         if claims.len() >= 2 * MAX_CLAIM_COUNT {
-            claims.retain(|account, _| !self.logged.accounts.contains_key(account));
+            claims.retain(|account, _| !self.logged.accounts.holds_account(*account));
             while claims.len() > MAX_CLAIM_COUNT {
                 claims.pop_first();
             }
@@ -204,7 +205,7 @@ impl RegionLeader {
             .flatten();
         match held_region
             .or(known_region)
-            .or(self.logged.find_departure_region(account))
+            .or(self.logged.accounts.find_departure_region(account))
         {
             Some(region) => ClaimStatus::Exists { region },
             None if self.registry_facts.claims.contains_key(&account) => ClaimStatus::Claimed,
@@ -282,7 +283,14 @@ impl RegionLeader {
         match self.registry_facts.locations.get(&account) {
             Some(&Some(to_region)) => Ok(Refusal::AccountMoved { account, to_region }),
             Some(None) if !missing.needs_claim => Ok(refusal),
-            _ if self.logged.find_departure_region(account).is_some() => Ok(refusal),
+            _ if self
+                .logged
+                .accounts
+                .find_departure_region(account)
+                .is_some() =>
+            {
+                Ok(refusal)
+            }
             _ => Err(CommandError::AccountUnresolved { account }),
         }
     }
@@ -290,7 +298,8 @@ impl RegionLeader {
     /// Drops the forwarding records that have the given versions, which the registry has committed.
     pub fn drop_departures(&mut self, mut departures: Vec<(AccountId, u64)>) {
         departures.retain(|(account, version)| {
-            (self.logged.departures.get(account)).is_some_and(|record| record.version == *version)
+            (self.logged.accounts.departures.get(account))
+                .is_some_and(|record| record.version == *version)
         });
         let accounts: Vec<_> = departures.into_iter().map(|(account, _)| account).collect();
         for &account in &accounts {

@@ -171,7 +171,7 @@ impl RegionLeader {
         let step = received.sequence - self.logged.links[link].inbound.counters.sequence;
         write_transfers_header(link, Direction::Inbound, step, &mut self.record);
         self.record.extend_from_slice(received.lanes.as_section());
-        self.logged.advance_sequence(link, Direction::Inbound, step);
+        self.logged.links[link].advance_sequence(Direction::Inbound, step);
         credit_lanes(
             received.lanes.as_section(),
             &mut self.logged.links[link],

@@ -172,7 +172,7 @@ impl RegionLeader {
     /// Refunds the expired offers. Returns the milliseconds until the next one expires.
     pub fn expire_offers(&mut self) -> Option<u64> {
         loop {
-            let &(expiry_unix_ms, key) = self.logged.offer_expiries.first()?;
+            let &(expiry_unix_ms, key) = self.logged.accounts.get_offer_expiries().first()?;
             let remaining_ms = expiry_unix_ms.saturating_sub(self.get_unix_time_ms());
             if remaining_ms > 0
                 || self.get_open_record_bytes() >= FULL_RECORD_BYTES

@@ -92,15 +92,15 @@ fn choose_operation(rng: &mut Rng) -> Operation {
 /// Formats everything that a command can change, with the counters that a snapshot omits.
 fn format_state(state: &RegionState) -> String {
     let counters = (
-        state.state_version,
-        state.state_bytes,
-        state.balance_count,
+        state.accounts.state_version,
+        state.accounts.get_state_bytes(),
+        state.accounts.get_balance_count(),
         state.command_count,
     );
     let accounts = (
-        Vec::from_iter(&state.accounts),
-        &state.departures,
-        &state.offer_expiries,
+        Vec::from_iter(state.accounts.get_table()),
+        &state.accounts.departures,
+        state.accounts.get_offer_expiries(),
     );
     format!(
         "{counters:?} {accounts:?} {:?} {:?}",

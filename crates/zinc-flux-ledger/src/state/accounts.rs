@@ -1,16 +1,24 @@
-//! Writes to accounts and application state.
+//! The accounts and the application state of a region.
 //!
-//! Invariant: `balance_count` and `state_bytes` always equal a recount.
+//! Invariant: `balance_count`, `state_bytes` and `offer_expiries` always equal a recount.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 
-use super::offers::list_expiries;
-use super::sizes::{measure_account, measure_entry};
-use super::{RegionState, Undo};
-use crate::limits::{MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT};
+use super::departures::{Departures, FORMAT_1_VERSION};
+use super::offers::{OfferKey, list_expiries};
+use super::sizes::{
+    MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_state,
+};
+use super::{AccountTable, Undo};
+use crate::limits::{
+    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
+};
 use crate::record::Sign;
+use crate::trade::OfferMaps;
 use crate::{
-    Account, AccountId, AccountPointer, Assets, Location, QuantityId, Refusal, StateEntry,
+    Account, AccountId, AccountPointer, ApplicationState, Assets, Location, MadeOffer, Offer,
+    OfferId, QuantityId, Refusal, RegionId, StateEntry,
 };
 
 pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Result<(), Refusal> {
@@ -85,9 +93,79 @@ impl Account {
     }
 }
 
-impl RegionState {
+/// A region's accounts, forwarding records and application state.
+#[derive(Clone, Debug)]
+pub(crate) struct AccountStore {
+    table: AccountTable,
+    pub departures: Departures,
+    application_state: ApplicationState,
+    /// At least the greatest version that any application state entry has had here. It also orders
+    /// carries.
+    pub state_version: u64,
+    /// The expiry time of each offer that an account holds.
+    offer_expiries: BTreeSet<(u64, OfferKey)>,
+    state_bytes: usize,
+    /// The number of non-zero balances.
+    balance_count: usize,
+}
+
+impl AccountStore {
+    pub(super) fn new(
+        table: AccountTable,
+        departures: Departures,
+        application_state: ApplicationState,
+        state_version: u64,
+    ) -> Self {
+        let account_bytes: usize = table.values().map(measure_account).sum();
+        let expiries = table
+            .iter()
+            .flat_map(|(&id, account)| list_expiries(id, account));
+        Self {
+            offer_expiries: expiries.collect(),
+            state_bytes: account_bytes + measure_state(&application_state),
+            balance_count: table.values().map(|account| account.balances.len()).sum(),
+            table,
+            departures,
+            application_state,
+            state_version,
+        }
+    }
+
+    pub fn get_table(&self) -> &AccountTable {
+        &self.table
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Option<&Account> {
+        self.table.get(&account)
+    }
+
+    pub fn holds_account(&self, account: AccountId) -> bool {
+        self.table.contains_key(&account)
+    }
+
+    pub fn get_application_state(&self) -> &ApplicationState {
+        &self.application_state
+    }
+
+    pub fn get_offer_expiries(&self) -> &BTreeSet<(u64, OfferKey)> {
+        &self.offer_expiries
+    }
+
+    pub fn get_state_bytes(&self) -> usize {
+        self.state_bytes
+    }
+
+    pub fn get_balance_count(&self) -> usize {
+        self.balance_count
+    }
+
+    #[cfg(test)]
+    pub(super) fn set_usage(&mut self, balance_count: usize, state_bytes: usize) {
+        (self.balance_count, self.state_bytes) = (balance_count, state_bytes);
+    }
+
     pub(super) fn require_account(&self, account: AccountId) -> Result<&Account, Refusal> {
-        self.accounts
+        self.table
             .get(&account)
             .ok_or_else(|| self.explain_missing_account(account))
     }
@@ -126,14 +204,11 @@ impl RegionState {
         &mut self,
         account: AccountId,
         min_version: u64,
+        own_region: RegionId,
     ) -> Result<Undo, Refusal> {
-        check_limit(
-            "the account count",
-            self.accounts.len() + 1,
-            MAX_ACCOUNT_COUNT,
-        )?;
-        if self.accounts.contains_key(&account) {
-            let to_region = self.id;
+        check_limit("the account count", self.table.len() + 1, MAX_ACCOUNT_COUNT)?;
+        if self.table.contains_key(&account) {
+            let to_region = own_region;
             return Err(Refusal::AccountMoved { account, to_region });
         }
         let undo = self.move_account(account, Some(Account::default()), None);
@@ -189,15 +264,13 @@ impl RegionState {
                 .extend(list_expiries(account_id, account));
             self.balance_count += account.balances.len();
         }
-        self.accounts
-            .replace(account_id, account)
-            .inspect(|previous| {
-                for expiry in list_expiries(account_id, previous) {
-                    self.offer_expiries.remove(&expiry);
-                }
-                self.state_bytes -= measure_account(previous);
-                self.balance_count -= previous.balances.len();
-            })
+        self.table.replace(account_id, account).inspect(|previous| {
+            for expiry in list_expiries(account_id, previous) {
+                self.offer_expiries.remove(&expiry);
+            }
+            self.state_bytes -= measure_account(previous);
+            self.balance_count -= previous.balances.len();
+        })
     }
 
     #[inline]
@@ -208,7 +281,7 @@ impl RegionState {
         sign: Sign,
         amount: u64,
     ) -> Result<Undo, Refusal> {
-        let Some(account) = self.accounts.get_mut(account_id) else {
+        let Some(account) = self.table.get_mut(account_id) else {
             return Err(self.explain_missing_account(account_id));
         };
         let add_amount =
@@ -248,7 +321,7 @@ impl RegionState {
         quantity: QuantityId,
         balance: u64,
     ) {
-        let account = (self.accounts.get_mut(account_id)).expect("later writes are reverted");
+        let account = (self.table.get_mut(account_id)).expect("later writes are reverted");
         self.balance_count -= account.balances.len();
         account.set_balance(quantity, balance);
         self.balance_count += account.balances.len();
@@ -262,7 +335,7 @@ impl RegionState {
         entry: Option<StateEntry>,
     ) -> Result<Undo, Refusal> {
         let state = match account {
-            Some(account_id) => match self.accounts.get_mut(account_id) {
+            Some(account_id) => match self.table.get_mut(account_id) {
                 Some(account) => &mut account.state,
                 None => return Err(self.explain_missing_account(account_id)),
             },
@@ -286,5 +359,117 @@ impl RegionState {
             entry: previous,
             state_version,
         })
+    }
+
+    pub(super) fn find_offer(&self, key: OfferKey) -> Result<&Offer, Refusal> {
+        let OfferKey {
+            account,
+            from_account,
+            offer,
+        } = key;
+        let offers = self.require_account(account)?.offers.get_received();
+        (offers.get(&(from_account, offer))).ok_or(Refusal::OfferNotFound {
+            from_account,
+            offer,
+        })
+    }
+
+    fn update_offers<T>(
+        &mut self,
+        account: AccountId,
+        update: impl FnOnce(&mut OfferMaps) -> T,
+    ) -> T {
+        let account = (self.table.get_mut(account)).expect("the caller has found the account");
+        account.offers.update_maps(update)
+    }
+
+    /// Inserts or removes an offer of a resident account. Returns the previous one.
+    pub(super) fn replace_offer(&mut self, key: OfferKey, offer: Option<Offer>) -> Option<Offer> {
+        let map_key = (key.from_account, key.offer);
+        let previous = self.update_offers(key.account, |maps| maps.received.remove(&map_key));
+        if let Some(previous) = &previous {
+            self.state_bytes -= measure_offer(previous);
+            self.offer_expiries.remove(&(previous.expiry_unix_ms, key));
+        }
+        if let Some(offer) = offer {
+            self.state_bytes += measure_offer(&offer);
+            self.offer_expiries.insert((offer.expiry_unix_ms, key));
+            self.update_offers(key.account, |maps| maps.received.insert(map_key, offer));
+        }
+        previous
+    }
+
+    pub(super) fn write_made_offer(
+        &mut self,
+        account: AccountId,
+        id: OfferId,
+        offer: Option<MadeOffer>,
+    ) -> Result<Undo, Refusal> {
+        self.require_account(account)?;
+        let (previous, state_version) = (
+            self.replace_made_offer(account, id, offer),
+            self.state_version,
+        );
+        self.state_version = state_version.max(offer.map_or(0, |offer| offer.nonce));
+        Ok(Undo::from_closure(move |state| {
+            state.accounts.replace_made_offer(account, id, previous);
+            state.accounts.state_version = state_version;
+        }))
+    }
+
+    fn replace_made_offer(
+        &mut self,
+        account: AccountId,
+        id: OfferId,
+        offer: Option<MadeOffer>,
+    ) -> Option<MadeOffer> {
+        let previous = self.update_offers(account, |maps| match offer {
+            Some(offer) => maps.made.insert(id, offer),
+            None => maps.made.remove(&id),
+        });
+        self.state_bytes += usize::from(offer.is_some()) * MADE_OFFER_BYTES;
+        self.state_bytes -= usize::from(previous.is_some()) * MADE_OFFER_BYTES;
+        previous
+    }
+
+    /// Returns the version of a pointer to an account that the region holds now.
+    pub(super) fn get_pointer_version(&self) -> u64 {
+        self.state_version.saturating_add(FORMAT_1_VERSION + 1)
+    }
+
+    /// Returns the region to which the forwarding record of `account` leads.
+    pub(crate) fn find_departure_region(&self, account: AccountId) -> Option<RegionId> {
+        let pointer = self.departures.get(&account)?;
+        (!pointer.is_closure()).then_some(pointer.region)
+    }
+
+    pub(super) fn check_arrival_limits(&self, account: &Account) -> Result<(), Refusal> {
+        let balance_count = self.balance_count + account.balances.len();
+        let state_bytes = self.state_bytes + measure_account(account);
+        [
+            ("the account count", self.table.len() + 1, MAX_ACCOUNT_COUNT),
+            (
+                "the region's balance count",
+                balance_count,
+                MAX_BALANCE_COUNT,
+            ),
+            (
+                "the region's state bytes",
+                state_bytes,
+                MAX_REGION_STATE_BYTES,
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(parameter, size, limit)| {
+            check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
+        })
+    }
+
+    pub(super) fn sum_balances(&self, quantity_count: usize) -> Vec<u128> {
+        let mut totals = vec![0; quantity_count];
+        for (quantity, &balance) in self.table.values().flat_map(|account| &account.balances) {
+            totals[usize::from(quantity.0)] += u128::from(balance);
+        }
+        totals
     }
 }

@@ -7,14 +7,11 @@ use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use zinc_flux_prefetch::prefetch_slice;
 
-use super::link::adjust_total;
 use super::{Link, RegionState};
-use crate::codec::{DecodeError, PackedVector, Reader, check_field, for_each_section_vector};
+use crate::codec::{DecodeError, Reader, check_field, for_each_section_vector};
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Entry, Event, ReasonWrite, Sign};
-use crate::{
-    AccountId, CutMarker, Direction, LinkId, QuantityId, ReconcileError, Refusal, RegionId,
-};
+use crate::record::{Entry, Event, ReasonWrite};
+use crate::{AccountId, CutMarker, LinkId, QuantityId, ReconcileError, Refusal, RegionId};
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
 const MIN_BUSY_LINK_BYTES: usize = 64;
@@ -78,7 +75,7 @@ fn apply_entries(
                 step,
                 section,
             } => {
-                state.advance_sequence(link, direction, step);
+                state.links[link].advance_sequence(direction, step);
                 let link = &mut state.links[link];
                 for_each_section_vector(
                     section,
@@ -103,10 +100,12 @@ fn apply_entries(
                 total,
             } => {
                 state.fields.write_total(quantity, sign, total);
-                state.add_reason_total(reason, QuantityId(quantity as u16), sign, total);
+                state
+                    .reasons
+                    .add_total(reason, QuantityId(quantity as u16), sign, total);
             }
             Entry::Acknowledge { link, lag, escrow } => {
-                state.apply_acknowledgement(link, lag, escrow)
+                state.links[link].apply_acknowledgement(lag, escrow)
             }
             Entry::Checkpoint {
                 quantity,
@@ -187,47 +186,8 @@ impl RegionState {
             amounts,
         } = write;
         let total = self.fields.write_cells(quantity, first_cell, sign, amounts);
-        self.add_reason_total(reason, QuantityId(quantity as u16), sign, total);
-    }
-
-    /// Adds `amount`, modulo 2^128, to the sources (`Sign::Credit`) or sinks of `reason`.
-    pub(crate) fn add_reason_total(
-        &mut self,
-        reason: &str,
-        quantity: QuantityId,
-        sign: Sign,
-        amount: u128,
-    ) {
-        let quantities = match self.reasons.get_mut(reason) {
-            Some(quantities) => quantities,
-            None => self.reasons.entry(reason.to_owned()).or_default(),
-        };
-        let totals = quantities.entry(quantity).or_default();
-        let total = match sign {
-            Sign::Credit => &mut totals.source_total,
-            Sign::Debit => &mut totals.sink_total,
-        };
-        adjust_total(total, Sign::Credit, amount);
-        // Zero totals are absent, so that adding the negated amount restores the exact state.
-        if *totals == Default::default() {
-            quantities.remove(&quantity);
-            if quantities.is_empty() {
-                self.reasons.remove(reason);
-            }
-        }
-    }
-
-    pub(crate) fn advance_sequence(&mut self, link: usize, direction: Direction, step: u64) {
-        let counters = &mut self.links[link].get_end_mut(direction).counters;
-        counters.sequence = counters.sequence.wrapping_add(step);
-    }
-
-    fn apply_acknowledgement(&mut self, link: usize, lag: u64, escrow: PackedVector) {
-        let (link, escrow) = (&mut self.links[link], escrow.to_vec());
-        for row in link.outbound.counters.lanes.get_rows_mut() {
-            row.escrow = escrow.get(row.quantity).copied().unwrap_or(0);
-        }
-        link.acknowledge_sequence(link.outbound.counters.sequence.wrapping_sub(lag));
+        self.reasons
+            .add_total(reason, QuantityId(quantity as u16), sign, total);
     }
 
     fn apply_event(
@@ -262,7 +222,7 @@ impl RegionState {
             Event::SkipNumbers(skip) => self.skip_numbers(skip),
             Event::DropDepartures(accounts) => {
                 for account in accounts {
-                    self.departures.remove(&account);
+                    self.accounts.departures.remove(&account);
                 }
             }
             Event::SetReportedRecoveryCount(count) => self.reported_recovery_count = count,

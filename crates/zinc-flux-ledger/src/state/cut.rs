@@ -3,13 +3,15 @@
 //! Invariant: cut `e` is the state at the first marker with an epoch of at least `e`. A leader logs
 //! that marker before it uses any message from a region that has passed its own (Lai-Yang).
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::link::add_to_totals;
 use super::{RecordError, RegionState};
 use crate::QuantityId;
-use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut, ReasonTotal};
+use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut};
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 use crate::record::Sign;
 
@@ -43,6 +45,53 @@ pub enum CutError {
     Evicted { epoch: u64 },
 }
 
+/// The recent cuts of one replica. Snapshots omit them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RetainedCuts {
+    cuts: VecDeque<Cut>,
+    omits_snapshots: bool,
+}
+
+impl RetainedCuts {
+    /// An audit never evicts a snapshot, because a download may outlast any number of audits.
+    fn push_cut(&mut self, cut: Cut) {
+        self.cuts.push_back(cut);
+        let mut cuts_with_snapshot = self.cuts.iter_mut().filter(|cut| cut.snapshot.is_some());
+        if let Some(cut) = cuts_with_snapshot.nth_back(MAX_CUT_SNAPSHOT_COUNT) {
+            cut.snapshot = None;
+        }
+        let first_recent_epoch = self.cuts[self.cuts.len().saturating_sub(MAX_CUT_COUNT)]
+            .report
+            .epoch;
+        self.cuts
+            .retain(|cut| cut.snapshot.is_some() || cut.report.epoch >= first_recent_epoch);
+    }
+
+    fn find_cut(&self, epoch: u64) -> Result<&Cut, CutError> {
+        (self.cuts.iter())
+            .find(|cut| cut.previous_epoch < epoch && epoch <= cut.report.epoch)
+            .ok_or(CutError::Evicted { epoch })
+    }
+
+    fn measure_snapshots(&self) -> usize {
+        self.cuts
+            .iter()
+            .flat_map(|cut| &cut.snapshot)
+            .map(Bytes::len)
+            .sum()
+    }
+
+    fn release_snapshots(&mut self, last_epoch: u64) {
+        for cut in self
+            .cuts
+            .iter_mut()
+            .filter(|cut| cut.report.epoch <= last_epoch)
+        {
+            cut.snapshot = None;
+        }
+    }
+}
+
 impl RegionState {
     /// Returns the epoch of the latest committed marker, or 0.
     pub fn get_epoch(&self) -> u64 {
@@ -57,39 +106,27 @@ impl RegionState {
                 region_epoch: self.marker.epoch,
             });
         }
-        (self.cuts.iter())
-            .find(|cut| cut.previous_epoch < epoch && epoch <= cut.report.epoch)
-            .ok_or(CutError::Evicted { epoch })
+        self.cuts.find_cut(epoch)
     }
 
     /// Returns the size of the retained cut snapshots.
     pub fn get_cut_snapshot_bytes(&self) -> usize {
-        self.cuts
-            .iter()
-            .flat_map(|cut| &cut.snapshot)
-            .map(Bytes::len)
-            .sum()
+        self.cuts.measure_snapshots()
     }
 
     /// Sets whether later markers retain only their report, even if they request a snapshot.
     pub fn set_omits_cut_snapshots(&mut self, omits_cut_snapshots: bool) {
-        self.omits_cut_snapshots = omits_cut_snapshots;
+        self.cuts.omits_snapshots = omits_cut_snapshots;
     }
 
     /// Frees the retained snapshots of the markers up to `last_epoch`. Recent reports remain.
     pub fn release_cut_snapshots(&mut self, last_epoch: u64) {
-        for cut in self
-            .cuts
-            .iter_mut()
-            .filter(|cut| cut.report.epoch <= last_epoch)
-        {
-            cut.snapshot = None;
-        }
+        self.cuts.release_snapshots(last_epoch);
     }
 
     /// Returns the raw balances of this state. For an export, decode a [`Cut::snapshot`] first.
     pub fn get_cut_contents(&self) -> CutContents {
-        let accounts = self.accounts.iter().map(|(id, account)| {
+        let accounts = self.accounts.get_table().iter().map(|(id, account)| {
             let balances = account
                 .balances
                 .iter()
@@ -106,14 +143,6 @@ impl RegionState {
 
     /// Recomputes the sums of this state from its cells and accounts.
     pub fn build_cut_report(&self) -> CutReport {
-        let reason_totals = self.reasons.iter().flat_map(|(reason, quantities)| {
-            quantities.iter().map(|(&quantity, totals)| ReasonTotal {
-                quantity,
-                reason: reason.clone(),
-                source_total: totals.source_total,
-                sink_total: totals.sink_total,
-            })
-        });
         let outbound = self.links.iter().map(|link| OutboundCut {
             to: link.peer,
             sequence: link.outbound.counters.sequence,
@@ -134,11 +163,11 @@ impl RegionState {
             epoch: self.marker.epoch,
             tick: self.tick,
             cell_totals: self.fields.sum_cells(&self.links),
-            account_totals: self.sum_accounts(),
+            account_totals: self.accounts.sum_balances(self.quantities.len()),
             held_totals: self.sum_held_units(),
             deliveries: self.deliveries.build_cut(),
             initial_totals: self.initial_totals.clone(),
-            reason_totals: reason_totals.collect(),
+            reason_totals: self.reasons.list_totals().collect(),
             outbound: outbound.collect(),
             inbound: inbound.collect(),
         }
@@ -147,49 +176,28 @@ impl RegionState {
     /// Advances to `marker` and retains its cut.
     pub(super) fn take_cut(&mut self, marker: CutMarker) -> Result<(), RecordError> {
         let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
-        let snapshot = (marker.retains_state && !self.omits_cut_snapshots)
+        let snapshot = (marker.retains_state && !self.cuts.omits_snapshots)
             .then(|| Bytes::from(self.encode_snapshot()));
         let report = self.build_cut_report();
         self.fields.check_totals(&report.cell_totals)?;
-        self.cuts.push_back(Cut {
+        self.cuts.push_cut(Cut {
             report,
             snapshot,
             previous_epoch,
         });
-        self.evict_cuts();
         Ok(())
-    }
-
-    /// An audit never evicts a snapshot, because a download may outlast any number of audits.
-    fn evict_cuts(&mut self) {
-        let mut cuts_with_snapshot = self.cuts.iter_mut().filter(|cut| cut.snapshot.is_some());
-        if let Some(cut) = cuts_with_snapshot.nth_back(MAX_CUT_SNAPSHOT_COUNT) {
-            cut.snapshot = None;
-        }
-        let first_recent_epoch = self.cuts[self.cuts.len().saturating_sub(MAX_CUT_COUNT)]
-            .report
-            .epoch;
-        self.cuts
-            .retain(|cut| cut.snapshot.is_some() || cut.report.epoch >= first_recent_epoch);
     }
 
     fn sum_held_units(&self) -> Vec<u128> {
         let messages = self.held_messages.get_messages().values();
         let units = (self
             .accounts
+            .get_table()
             .values()
             .flat_map(|account| account.list_offered_units()))
         .chain(messages.flat_map(|message| message.assets.list_units()));
         let mut totals = Vec::new();
         add_to_totals(&mut totals, Sign::Credit, units);
-        totals
-    }
-
-    pub(super) fn sum_accounts(&self) -> Vec<u128> {
-        let mut totals = vec![0; self.quantities.len()];
-        for (quantity, &balance) in self.accounts.values().flat_map(|account| &account.balances) {
-            totals[usize::from(quantity.0)] += u128::from(balance);
-        }
         totals
     }
 }

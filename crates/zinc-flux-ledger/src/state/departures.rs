@@ -115,17 +115,6 @@ pub struct KnownAccount {
 }
 
 impl RegionState {
-    /// Returns the version of a pointer to an account that the region holds now.
-    pub(super) fn get_pointer_version(&self) -> u64 {
-        self.state_version.saturating_add(FORMAT_1_VERSION + 1)
-    }
-
-    /// Returns the region to which the forwarding record of `account` leads.
-    pub(crate) fn find_departure_region(&self, account: AccountId) -> Option<RegionId> {
-        let pointer = self.departures.get(&account)?;
-        (!pointer.is_closure()).then_some(pointer.region)
-    }
-
     /// Returns the parcel of `account` that `to_region` has not acknowledged.
     pub(crate) fn find_parcel(
         &self,
@@ -178,7 +167,7 @@ impl RegionState {
 
     /// Returns the number of forwarding records.
     pub fn count_departed_accounts(&self) -> usize {
-        self.departures.len()
+        self.accounts.departures.len()
     }
 
     /// Returns `account`, or where the region's forwarding record says that it went.
@@ -203,13 +192,13 @@ impl RegionState {
         version: u64,
         parcel: Option<ParcelId>,
     ) -> AccountTrace {
-        if let Some(contents) = self.accounts.get(&account) {
+        if let Some(contents) = self.accounts.get_account(account) {
             return AccountTrace::Present(contents.clone());
         }
         if parcel.is_some_and(|parcel| self.is_parcel_pending(parcel)) {
             return AccountTrace::ParcelPending;
         }
-        match self.departures.get(&account) {
+        match self.accounts.departures.get(&account) {
             Some(&pointer) if pointer.version > version && pointer.is_closure() => {
                 AccountTrace::Closed(pointer)
             }
@@ -226,7 +215,7 @@ impl RegionState {
     /// reported, so the registry never points ahead of an account.
     pub fn list_delivered_accounts(&self) -> impl Iterator<Item = (AccountId, AccountPointer)> {
         let parcel_accounts = self.list_parcel_accounts();
-        (self.departures.iter())
+        (self.accounts.departures.iter())
             .filter(move |(account, _)| !parcel_accounts.contains(account))
             .map(|(&account, &pointer)| (account, pointer))
     }
@@ -240,22 +229,25 @@ impl RegionState {
         is_selected: impl Fn(AccountId) -> bool,
     ) -> Vec<KnownAccount> {
         let parcel_accounts = self.list_parcel_accounts();
-        let held = (self.accounts.range(first_account..)).map(|(&account, _)| KnownAccount {
-            account,
-            version: self.get_pointer_version(),
-            presence: AccountPresence::Held,
-        });
-        let departed =
-            (self.departures.range(first_account..)).map(|(&account, pointer)| KnownAccount {
+        let held =
+            (self.accounts.get_table().range(first_account..)).map(|(&account, _)| KnownAccount {
                 account,
-                version: pointer.version.saturating_sub(1),
-                presence: if pointer.is_closure() {
-                    AccountPresence::Closed
-                } else if parcel_accounts.contains(&account) {
-                    AccountPresence::InParcel
-                } else {
-                    AccountPresence::Delivered
-                },
+                version: self.accounts.get_pointer_version(),
+                presence: AccountPresence::Held,
+            });
+        let departed =
+            (self.accounts.departures.range(first_account..)).map(|(&account, pointer)| {
+                KnownAccount {
+                    account,
+                    version: pointer.version.saturating_sub(1),
+                    presence: if pointer.is_closure() {
+                        AccountPresence::Closed
+                    } else if parcel_accounts.contains(&account) {
+                        AccountPresence::InParcel
+                    } else {
+                        AccountPresence::Delivered
+                    },
+                }
             });
         let is_listed = |known: &KnownAccount| is_selected(known.account);
         let mut accounts: Vec<_> = (held.filter(is_listed).take(max_count))

@@ -106,10 +106,10 @@ impl RegionState {
         is_continuation: bool,
     ) -> Result<Undo, Refusal> {
         self.check_delivery_capacity(to_region, payload.measure_bytes())?;
-        let state_version = self.state_version;
-        self.state_version = state_version.saturating_add(1);
+        let state_version = self.accounts.state_version;
+        self.accounts.state_version = state_version.saturating_add(1);
         let id = DeliveryId {
-            sequence: self.state_version,
+            sequence: self.accounts.state_version,
             epoch: self.deliveries.get_current_epoch(self.marker.epoch),
         };
         let stream = self.get_stream_to(to_region);
@@ -123,7 +123,7 @@ impl RegionState {
         );
         Ok(Undo::from_closure(move |state| {
             state.deliveries.pop_delivery(stream);
-            state.state_version = state_version;
+            state.accounts.state_version = state_version;
         }))
     }
 
@@ -133,15 +133,15 @@ impl RegionState {
         to_region: RegionId,
         is_continuation: bool,
     ) -> Result<Undo, Refusal> {
-        let payload = Payload::Account(account, self.require_account(account)?.clone());
+        let payload = Payload::Account(account, self.accounts.require_account(account)?.clone());
         let send_undo = self.send_payload(to_region, payload, is_continuation)?;
         let pointer = AccountPointer {
             region: to_region,
-            version: self.get_pointer_version(),
+            version: self.accounts.get_pointer_version(),
         };
         Ok(Undo::Pair(Box::new([
             send_undo,
-            self.move_account(account, None, Some(pointer)),
+            self.accounts.move_account(account, None, Some(pointer)),
         ])))
     }
 
@@ -160,7 +160,8 @@ impl RegionState {
             },
             surplus.unsigned_abs(),
         );
-        self.add_reason_total(RECONCILIATION_REASON, quantity, sign, total);
+        self.reasons
+            .add_total(RECONCILIATION_REASON, quantity, sign, total);
         self.deliveries.count_discrepancy(quantity, sign, total);
         self.deliveries.reconciled_epoch = self.marker.epoch;
         Ok(())

@@ -6,7 +6,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::accounts::check_limit;
 use super::deliveries::{Delivery, Payload, StreamId};
 use super::held_messages::MessageKey;
 use super::message::Message;
@@ -14,7 +13,6 @@ use super::offers::OfferKey;
 use super::{RegionState, Undo};
 use crate::codec::{FORMAT_VERSION, mix_bits};
 use crate::fields::FieldStore;
-use crate::limits::MAX_REASON_COUNT;
 use crate::record::Sign;
 use crate::{
     AccountId, Assets, Location, MadeOffer, Notice, Offer, OfferId, QuantityId, Refusal, RegionId,
@@ -123,7 +121,9 @@ impl RegionState {
         let column = self.check_quantity(quantity)?;
         match location {
             Location::Cell(cell) => self.write_cell(live_fields, column, cell, sign, amount),
-            Location::Account(account) => self.write_balance(account, quantity, sign, amount),
+            Location::Account(account) => {
+                self.accounts.write_balance(account, quantity, sign, amount)
+            }
         }
     }
 
@@ -143,7 +143,8 @@ impl RegionState {
             } => {
                 imbalance.add_units(quantity, sign.invert(), amount);
                 self.check_quantity(quantity)?;
-                self.add_reason_total(&reason, quantity, sign, amount.into());
+                self.reasons
+                    .add_total(&reason, quantity, sign, amount.into());
                 Undo::ReasonTotal {
                     reason,
                     quantity,
@@ -154,8 +155,10 @@ impl RegionState {
             Effect::CreateAccount {
                 account,
                 min_version,
-            } => self.create_account(account, min_version)?,
-            Effect::CloseAccount(account) => self.close_account(account)?,
+            } => self
+                .accounts
+                .create_account(account, min_version, self.id)?,
+            Effect::CloseAccount(account) => self.accounts.close_account(account)?,
             Effect::PutEntry {
                 account,
                 key,
@@ -165,13 +168,14 @@ impl RegionState {
             } => {
                 // The copy keeps the entry from pinning the buffer of a whole request.
                 let value = Bytes::copy_from_slice(&value);
-                self.write_entry(account, key, Some(StateEntry { version, value }))?
+                self.accounts
+                    .write_entry(account, key, Some(StateEntry { version, value }))?
             }
             Effect::SetEntry {
                 account,
                 key,
                 entry,
-            } => self.write_entry(account, key, entry)?,
+            } => self.accounts.write_entry(account, key, entry)?,
             Effect::SendParcel { account, to_region } => {
                 self.send_parcel(account, to_region, FORMAT_VERSION)?
             }
@@ -204,17 +208,17 @@ impl RegionState {
                 Undo::from_closure(move |state| state.held_messages.insert(key, message))
             }
             Effect::SetOffer(key, offer) => {
-                self.require_account(key.account)?;
+                self.accounts.require_account(key.account)?;
                 if let Some(offer) = &offer {
                     self.check_quantities(offer.give.list_units())?;
                     imbalance.add_assets(Sign::Credit, &offer.give);
                 }
-                let previous = (self.replace_offer(key, offer.map(|offer| *offer)))
+                let previous = (self.accounts.replace_offer(key, offer.map(|offer| *offer)))
                     .inspect(|offer| imbalance.add_assets(Sign::Debit, &offer.give));
-                Undo::from_closure(move |state| drop(state.replace_offer(key, previous)))
+                Undo::from_closure(move |state| drop(state.accounts.replace_offer(key, previous)))
             }
             Effect::SetMadeOffer(account, id, offer) => {
-                self.write_made_offer(account, id, offer)?
+                self.accounts.write_made_offer(account, id, offer)?
             }
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);
@@ -272,12 +276,5 @@ impl RegionState {
         } else {
             Err(Refusal::UnknownCell { cell, cell_count })
         }
-    }
-
-    pub(crate) fn check_reason_count(&self, reason: &str) -> Result<(), Refusal> {
-        if self.reasons.contains_key(reason) {
-            return Ok(());
-        }
-        check_limit("the reason count", self.reasons.len() + 1, MAX_REASON_COUNT)
     }
 }

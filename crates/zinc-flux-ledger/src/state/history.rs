@@ -69,7 +69,7 @@ impl RegionState {
         let history = &mut self.history;
         self.deliveries.is_epoch_stale |= skip.recovery_count > history.recovery_count;
         (history.is_restored, history.recovery_count) = (false, skip.recovery_count);
-        self.state_version = self.state_version.max(skip.state_version);
+        self.accounts.state_version = self.accounts.state_version.max(skip.state_version);
         if skip.last_sequence <= self.command_count {
             return;
         }
@@ -102,7 +102,7 @@ impl RegionLeader {
         self.append_event(&Event::SkipNumbers(NumberSkip {
             recovery_count: context.recovery_count,
             last_sequence,
-            state_version: context.choose_number(state.state_version),
+            state_version: context.choose_number(state.accounts.state_version),
         }));
     }
 }

@@ -11,7 +11,7 @@ use zinc_flux_prefetch::prefetch_slice;
 
 use super::lanes::LaneTable;
 use super::sizes::measure_parcel;
-use crate::codec::{PackedVector, mix_bits};
+use crate::codec::{PackedVector, Update, mix_bits};
 use crate::limits::{MAX_LANE_COUNT, MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
 use crate::record::Sign;
 use crate::{Account, AccountId, LinkDefinition, QuantityId, RegionId};
@@ -329,6 +329,30 @@ impl Link {
             .pop_front_if(|parcel| parcel.sequence <= sequence)
         {
             self.parcel_bytes -= measure_parcel(&parcel.account);
+        }
+    }
+
+    pub fn advance_sequence(&mut self, direction: Direction, step: u64) {
+        let counters = &mut self.get_end_mut(direction).counters;
+        counters.sequence = counters.sequence.wrapping_add(step);
+    }
+
+    /// Applies a logged acknowledgement of all but the latest `lag` sends.
+    pub fn apply_acknowledgement(&mut self, lag: u64, escrow: PackedVector) {
+        let escrow = escrow.to_vec();
+        for row in self.outbound.counters.lanes.get_rows_mut() {
+            row.escrow = escrow.get(row.quantity).copied().unwrap_or(0);
+        }
+        self.acknowledge_sequence(self.outbound.counters.sequence.wrapping_sub(lag));
+    }
+
+    /// Subtracts a leader's uncommitted `amounts` from the counters of one end.
+    pub fn revert_amounts(&mut self, direction: Direction, quantity: usize, amounts: PackedVector) {
+        let (row, lanes) = (self.get_end_mut(direction).counters.lanes).get_or_insert_row(quantity);
+        let sum = amounts.update_targets(Update::Subtract, lanes);
+        adjust_total(&mut row.total, Sign::Debit, sum);
+        if direction == Direction::Outbound {
+            row.escrow -= sum as u64;
         }
     }
 }

@@ -25,13 +25,12 @@ mod link;
 mod message;
 mod offers;
 mod parcel;
+mod reasons;
 mod reconcile;
 mod replay;
 mod sizes;
 mod snapshot;
 mod undo;
-
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use account_table::AccountTable;
 pub use apply::{AppliedRecord, Arrival, RecordError};
@@ -50,20 +49,12 @@ pub(crate) use lanes::LaneTable;
 pub use link::{Direction, HaltCause, LinkCounters};
 pub(crate) use link::{Link, Parcel};
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
-use serde::{Deserialize, Serialize};
 pub(crate) use undo::Undo;
 
 use crate::fields::{LoggedColumn, LoggedFields};
 use crate::{
     ApplicationState, FeedPage, LinkId, QuantityDefinition, QuantityId, RegionId, TickRate,
 };
-
-/// The cumulative sources and sinks of one quantity with one reason.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ReasonTotals {
-    source_total: u128,
-    sink_total: u128,
-}
 
 /// A region's state at one log index. Its cells exclude the interior flow since the latest field
 /// checkpoint; see [`LoggedColumn`].
@@ -81,29 +72,18 @@ pub struct RegionState {
     pub(crate) marker: CutMarker,
     pub(crate) fields: LoggedFields,
     pub(crate) links: Vec<Link>,
-    pub(crate) accounts: AccountTable,
-    pub(crate) departures: departures::Departures,
+    pub(crate) accounts: accounts::AccountStore,
     pub(crate) deliveries: deliveries::Deliveries,
     pub(crate) held_messages: held_messages::HeldMessages,
-    /// The expiry time of each offer that `accounts` hold.
-    pub(crate) offer_expiries: BTreeSet<(u64, offers::OfferKey)>,
     reported_recovery_count: u64,
-    pub(crate) application_state: ApplicationState,
-    /// At least the greatest version that any application state entry has had here. It also orders
-    /// carries.
-    pub(crate) state_version: u64,
-    pub(crate) state_bytes: usize,
-    /// The number of non-zero balances in `accounts`.
-    pub(crate) balance_count: usize,
     pub(crate) initial_totals: Vec<u128>,
-    pub(crate) reasons: BTreeMap<String, BTreeMap<QuantityId, ReasonTotals>>,
+    pub(crate) reasons: reasons::ReasonTable,
     pub(crate) keys: keys::KeyTable,
     /// The greatest sequence number of the feed that was assigned or skipped.
     pub(crate) command_count: u64,
     pub(crate) feed: feed::Feed,
     pub(crate) history: history::History,
-    pub(crate) cuts: VecDeque<Cut>,
-    omits_cut_snapshots: bool,
+    pub(crate) cuts: cut::RetainedCuts,
 }
 
 /// Replicas store equal contents in different forms, so states compare by their snapshots.
@@ -197,12 +177,12 @@ impl RegionState {
 
     /// Returns the accounts that the region holds.
     pub fn get_accounts(&self) -> &AccountTable {
-        &self.accounts
+        self.accounts.get_table()
     }
 
     /// Returns the region's own application state.
     pub fn get_application_state(&self) -> &ApplicationState {
-        &self.application_state
+        self.accounts.get_application_state()
     }
 
     /// Returns the sequence number of the feed's latest entry. It is the number of committed

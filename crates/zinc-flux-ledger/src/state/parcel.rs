@@ -2,14 +2,9 @@
 //!
 //! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
 
-use super::accounts::check_limit;
 use super::departures::FORMAT_1_VERSION;
-use super::sizes::measure_account;
 use super::{Parcel, RegionState, Undo};
-use crate::limits::{
-    ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_OUTBOUND_BYTES,
-    MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES,
-};
+use crate::limits::{MAX_OUTBOUND_BYTES, MAX_STATE_KEY_BYTES};
 use crate::record::Sign;
 use crate::{Account, AccountId, AccountPointer, ApplicationState, Location, Refusal, RegionId};
 
@@ -21,7 +16,7 @@ impl RegionState {
         to_region: RegionId,
         format_version: u8,
     ) -> Result<Undo, Refusal> {
-        let account = self.require_account(account_id)?;
+        let account = self.accounts.require_account(account_id)?;
         let link = usize::from(
             self.find_link(to_region)
                 .ok_or(Refusal::NotNeighbor { to_region })?
@@ -33,22 +28,25 @@ impl RegionState {
         if !self.links[link].has_parcel_capacity(account) || !self.has_outbound_capacity() {
             return Err(Refusal::ParcelEscrowFull { to_region });
         }
-        let state_version = self.state_version;
+        let state_version = self.accounts.state_version;
         let account = self
+            .accounts
             .replace_account(account_id, None)
             .expect("the account was found above");
         let mut version = FORMAT_1_VERSION;
         if format_version > 1 {
-            self.state_version = self.state_version.saturating_add(1);
-            version = self.get_pointer_version();
+            self.accounts.state_version = self.accounts.state_version.saturating_add(1);
+            version = self.accounts.get_pointer_version();
         }
         let region = to_region;
-        (self.departures).insert(account_id, AccountPointer { region, version });
-        self.links[link].push_parcel(account_id, account, self.state_version);
+        (self.accounts.departures).insert(account_id, AccountPointer { region, version });
+        self.links[link].push_parcel(account_id, account, self.accounts.state_version);
         Ok(Undo::from_closure(move |state| {
             let parcel = state.links[link].pop_parcel();
-            state.move_account(account_id, Some(parcel.account), None);
-            state.state_version = state_version;
+            state
+                .accounts
+                .move_account(account_id, Some(parcel.account), None);
+            state.accounts.state_version = state_version;
         }))
     }
 
@@ -75,9 +73,13 @@ impl RegionState {
         account: &Account,
         state_version: u64,
     ) -> Result<Undo, Refusal> {
-        self.check_arrival_limits(account)?;
+        self.accounts.check_arrival_limits(account)?;
         self.check_quantities(account.list_units())?;
-        let mut merged = self.accounts.get(&account_id).cloned().unwrap_or_default();
+        let mut merged = self
+            .accounts
+            .get_account(account_id)
+            .cloned()
+            .unwrap_or_default();
         for (&quantity, &amount) in &account.balances {
             let (location, balance) = (Location::Account(account_id), merged.get_balance(quantity));
             merged.set_balance(
@@ -87,35 +89,9 @@ impl RegionState {
         }
         merge_state(&mut merged.state, &account.state);
         merge_offers(&mut merged, account)?;
-        let undo = self.move_account(account_id, Some(merged), None);
-        self.state_version = self.state_version.max(state_version);
+        let undo = self.accounts.move_account(account_id, Some(merged), None);
+        self.accounts.state_version = self.accounts.state_version.max(state_version);
         Ok(undo)
-    }
-
-    fn check_arrival_limits(&self, account: &Account) -> Result<(), Refusal> {
-        let balance_count = self.balance_count + account.balances.len();
-        let state_bytes = self.state_bytes + measure_account(account);
-        [
-            (
-                "the account count",
-                self.accounts.len() + 1,
-                MAX_ACCOUNT_COUNT,
-            ),
-            (
-                "the region's balance count",
-                balance_count,
-                MAX_BALANCE_COUNT,
-            ),
-            (
-                "the region's state bytes",
-                state_bytes,
-                MAX_REGION_STATE_BYTES,
-            ),
-        ]
-        .into_iter()
-        .try_for_each(|(parameter, size, limit)| {
-            check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
-        })
     }
 }
 
@@ -161,6 +137,7 @@ fn merge_state(resident: &mut ApplicationState, arriving: &ApplicationState) {
 mod tests {
     use super::super::execution::Execution;
     use super::*;
+    use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES};
     use crate::{
         FORMAT_VERSION, LinkDefinition, Operation, QuantityDefinition, QuantityId,
         RegionDefinition, TickRate,
@@ -201,7 +178,7 @@ mod tests {
     #[test]
     fn full_region_refuses_only_new_balances() {
         let mut state = create_state();
-        state.balance_count = MAX_BALANCE_COUNT - 1;
+        state.accounts.set_usage(MAX_BALANCE_COUNT - 1, 0);
         credit_account(&mut state, 1).unwrap();
         credit_account(&mut state, 1).unwrap();
         assert!(matches!(
@@ -230,9 +207,9 @@ mod tests {
                 .send_parcel(AccountId(1), RegionId(1), FORMAT_VERSION)
                 .unwrap();
             let parcel = state.links[link].pop_parcel();
-            (state.balance_count, state.state_bytes) = (balance_count, state_bytes);
+            state.accounts.set_usage(balance_count, state_bytes);
             assert_eq!(state.credit_parcel(link, parcel).is_ok(), is_accepted);
-            assert_eq!(state.accounts.len(), usize::from(is_accepted));
+            assert_eq!(state.accounts.get_table().len(), usize::from(is_accepted));
         }
     }
 }

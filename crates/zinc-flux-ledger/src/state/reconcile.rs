@@ -250,7 +250,8 @@ impl RegionState {
 
     fn log_discrepancies(&mut self, sign: Sign, totals: &[u128]) {
         for (quantity, &total) in (0..).map(QuantityId).zip(totals) {
-            self.add_reason_total(RECONCILIATION_REASON, quantity, sign, total);
+            self.reasons
+                .add_total(RECONCILIATION_REASON, quantity, sign, total);
         }
     }
 }

@@ -4,12 +4,12 @@
 
 use std::collections::BTreeSet;
 
+use super::accounts::AccountStore;
 use super::dense_link::DenseLink;
 use super::departures::decode_departures;
 use super::format_1_account::decode_accounts;
 use super::keys::KeyTable;
-use super::offers::list_expiries;
-use super::sizes::{measure_account, measure_parcel, measure_state};
+use super::sizes::measure_parcel;
 
 use super::{Link, RegionState};
 use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
@@ -57,16 +57,15 @@ impl RegionState {
             marker: CutMarker::default(),
             fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
-            state_version,
-            accounts: Vec::from_iter(accounts).into(),
-            departures: Default::default(),
+            accounts: AccountStore::new(
+                Vec::from_iter(accounts).into(),
+                Default::default(),
+                application_state,
+                state_version,
+            ),
             deliveries: Default::default(),
             held_messages: Default::default(),
-            offer_expiries: Default::default(),
             reported_recovery_count: 0,
-            application_state,
-            state_bytes: 0,
-            balance_count: 0,
             initial_totals: vec![0; definition.quantities.len()],
             reasons: Default::default(),
             keys: Default::default(),
@@ -74,7 +73,6 @@ impl RegionState {
             feed: Default::default(),
             history: Default::default(),
             cuts: Default::default(),
-            omits_cut_snapshots: false,
         };
         state.check_shape()?;
         let cell_count = state.cell_count as usize;
@@ -96,9 +94,8 @@ impl RegionState {
             .fields
             .sum_cells(&state.links)
             .into_iter()
-            .zip(state.sum_accounts());
+            .zip(state.accounts.sum_balances(state.quantities.len()));
         state.initial_totals = totals.map(|(cells, accounts)| cells + accounts).collect();
-        state.recount_bytes();
         Ok(state)
     }
 
@@ -136,11 +133,11 @@ impl RegionState {
         write_value(&self.tick_rate, &mut snapshot);
         write_value(&self.marker, &mut snapshot);
         write_value(&self.links, &mut snapshot);
-        write_value(&self.accounts, &mut snapshot);
-        write_value(&self.departures, &mut snapshot);
+        write_value(self.accounts.get_table(), &mut snapshot);
+        write_value(&self.accounts.departures, &mut snapshot);
+        write_value(self.accounts.get_application_state(), &mut snapshot);
+        write_value(&self.accounts.state_version, &mut snapshot);
         write_value(&self.reported_recovery_count, &mut snapshot);
-        write_value(&self.application_state, &mut snapshot);
-        write_value(&self.state_version, &mut snapshot);
         write_value(&self.initial_totals, &mut snapshot);
         write_value(&self.reasons, &mut snapshot);
         write_value(&self.keys, &mut snapshot);
@@ -169,11 +166,13 @@ impl RegionState {
             tick_rate: reader.read_value()?,
             marker: reader.read_value()?,
             links: read_links(&mut reader)?,
-            accounts: decode_accounts(&mut reader)?,
-            departures: decode_departures(&mut reader)?,
+            accounts: AccountStore::new(
+                decode_accounts(&mut reader)?,
+                decode_departures(&mut reader)?,
+                reader.read_value()?,
+                reader.read_value()?,
+            ),
             reported_recovery_count: read_format_2_value(&mut reader)?,
-            application_state: reader.read_value()?,
-            state_version: reader.read_value()?,
             initial_totals: reader.read_value()?,
             reasons: reader.read_value()?,
             keys: KeyTable::begin_decoding(&mut reader)?,
@@ -182,12 +181,8 @@ impl RegionState {
             history: read_format_2_value(&mut reader)?,
             deliveries: read_format_2_value(&mut reader)?,
             held_messages: read_format_2_value(&mut reader)?,
-            offer_expiries: Default::default(),
             fields: LoggedFields::default(),
-            state_bytes: 0,
-            balance_count: 0,
             cuts: Default::default(),
-            omits_cut_snapshots: false,
         };
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
@@ -202,7 +197,7 @@ impl RegionState {
     pub fn reset_for_restore(&mut self) {
         self.applied_index = 0;
         self.marker = CutMarker::default();
-        self.cuts.clear();
+        self.cuts = Default::default();
         self.history.is_restored = true;
         self.deliveries.reset_epochs();
         self.reported_recovery_count = 0;
@@ -250,6 +245,7 @@ impl RegionState {
         let parcels = self.links.iter().flat_map(|link| &link.parcels);
         let accounts = self
             .accounts
+            .get_table()
             .values()
             .chain(parcels.map(|parcel| &parcel.account));
         let messages = self.held_messages.get_messages().values();
@@ -259,24 +255,12 @@ impl RegionState {
                 (self.deliveries.list_pending()).flat_map(|delivery| delivery.payload.list_units()),
             )
             .map(|(quantity, _)| quantity)
-            .chain((self.reasons.values()).flat_map(|totals| totals.keys().copied()))
+            .chain(self.reasons.list_totals().map(|total| total.quantity))
             .map(|quantity| usize::from(quantity.0))
             .try_for_each(|quantity| check_field(quantity < quantity_count, "quantity", quantity))
     }
 
     fn recount_bytes(&mut self) {
-        self.balance_count = self
-            .accounts
-            .values()
-            .map(|account| account.balances.len())
-            .sum();
-        let account_bytes: usize = self.accounts.values().map(measure_account).sum();
-        self.state_bytes = account_bytes + measure_state(&self.application_state);
-        self.offer_expiries = (self
-            .accounts
-            .iter()
-            .flat_map(|(&id, account)| list_expiries(id, account)))
-        .collect();
         self.deliveries.recount_bytes();
         self.held_messages.recount_bytes();
         for link in &mut self.links {

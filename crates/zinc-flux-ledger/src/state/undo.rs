@@ -6,12 +6,11 @@
 
 use super::RegionState;
 use super::keys::KeyUndo;
-use super::link::adjust_total;
 
-use crate::codec::{Reader, Update, for_each_section_vector};
+use crate::codec::{Reader, for_each_section_vector};
 use crate::fields::FieldStore;
 use crate::record::{Entry, Sign};
-use crate::{Account, AccountId, AccountPointer, Direction, QuantityId, StateEntry};
+use crate::{Account, AccountId, AccountPointer, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.
 pub(crate) enum Undo {
@@ -91,14 +90,15 @@ impl RegionState {
                 sign,
                 amount,
             } => {
-                self.add_reason_total(&reason, quantity, sign, amount.wrapping_neg());
+                self.reasons
+                    .add_total(&reason, quantity, sign, amount.wrapping_neg());
             }
             Undo::Balance {
                 account_id,
                 quantity,
                 balance,
             } => {
-                self.restore_balance(account_id, quantity, balance);
+                self.accounts.restore_balance(account_id, quantity, balance);
             }
             Undo::Account {
                 id,
@@ -106,8 +106,9 @@ impl RegionState {
                 departure,
                 state_version,
             } => {
-                self.move_account(id, account.map(|account| *account), departure);
-                self.state_version = state_version;
+                self.accounts
+                    .move_account(id, account.map(|account| *account), departure);
+                self.accounts.state_version = state_version;
             }
             Undo::StateEntry {
                 account,
@@ -115,8 +116,9 @@ impl RegionState {
                 entry,
                 state_version,
             } => {
-                (self.write_entry(account, key, entry)).expect("later writes are reverted");
-                self.state_version = state_version;
+                (self.accounts.write_entry(account, key, entry))
+                    .expect("later writes are reverted");
+                self.accounts.state_version = state_version;
             }
             Undo::Closure(revert) => revert(self),
             Undo::Pair(pair) => {
@@ -151,8 +153,15 @@ impl RegionState {
                     step,
                     section,
                 } => {
-                    self.advance_sequence(link, direction, step.wrapping_neg());
-                    self.revert_section(link, direction, section, fields);
+                    let (link, sign) = (&mut self.links[link], direction.get_sign().invert());
+                    link.advance_sequence(direction, step.wrapping_neg());
+                    for_each_section_vector(section, link.get_pair_count(), |quantity, amounts| {
+                        let field = fields.get_field_mut(quantity);
+                        for (&cell, amount) in link.local_cells.iter().zip(amounts.to_vec()) {
+                            field.write_transfer(cell, sign, amount);
+                        }
+                        link.revert_amounts(direction, quantity, amounts);
+                    });
                 }
                 Entry::Tick => self.tick -= 1,
                 Entry::Reason(_)
@@ -166,32 +175,5 @@ impl RegionState {
                 }
             }
         }
-    }
-
-    fn revert_section(
-        &mut self,
-        link: usize,
-        direction: Direction,
-        section: &[u8],
-        fields: &mut FieldStore,
-    ) {
-        let (link, sign) = (&mut self.links[link], direction.get_sign().invert());
-        for_each_section_vector(section, link.get_pair_count(), |quantity, amounts| {
-            for (&cell, amount) in link.local_cells.iter().zip(amounts.to_vec()) {
-                fields
-                    .get_field_mut(quantity)
-                    .write_transfer(cell, sign, amount);
-            }
-            let (row, lanes) = link
-                .get_end_mut(direction)
-                .counters
-                .lanes
-                .get_or_insert_row(quantity);
-            let sum = amounts.update_targets(Update::Subtract, lanes);
-            adjust_total(&mut row.total, Sign::Debit, sum);
-            if direction == Direction::Outbound {
-                row.escrow -= sum as u64;
-            }
-        });
     }
 }

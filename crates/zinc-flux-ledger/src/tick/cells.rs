@@ -116,7 +116,7 @@ impl OpenTick {
         }
         let leader = &mut *self.leader;
         leader.check_record_size()?;
-        leader.logged.check_reason_count(reason)?;
+        leader.logged.reasons.check_capacity(reason)?;
         let (fields, links, range) = (
             &mut leader.fields,
             &leader.logged.links,
@@ -143,7 +143,8 @@ impl OpenTick {
         }
         leader
             .logged
-            .add_reason_total(reason, quantity, sign, total);
+            .reasons
+            .add_total(reason, quantity, sign, total);
         leader.undo_log.push(Undo::ReasonTotal {
             reason: reason.to_owned(),
             quantity,

@@ -82,12 +82,12 @@ impl OpenTick {
 
     /// Returns the accounts that the region holds.
     pub fn get_accounts(&self) -> &AccountTable {
-        &self.leader.logged.accounts
+        self.leader.logged.accounts.get_table()
     }
 
     /// Returns the region's own application state.
     pub fn get_application_state(&self) -> &ApplicationState {
-        &self.leader.logged.application_state
+        self.leader.logged.accounts.get_application_state()
     }
 
     /// Returns the number of borders. Link IDs count from 0.

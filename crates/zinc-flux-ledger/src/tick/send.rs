@@ -165,7 +165,7 @@ impl OpenTick {
             (leader.undo_log).push(leader.logged.save_bounds(link_index, quantity));
             leader.logged.links[link_index].bounds_at_send[quantity] = bound;
         }
-        (leader.logged).advance_sequence(link_index, Direction::Outbound, step);
+        leader.logged.links[link_index].advance_sequence(Direction::Outbound, step);
         leader
             .fields
             .count_logged_units(quantity, totals.units.into());

@@ -22,7 +22,7 @@ impl Execution<'_> {
     /// Starts the transfer or the offer of a command, which is refused if that is certain to fail.
     pub(super) fn submit_message(&mut self, message: Message) -> Result<(), Refusal> {
         let account = message.to_account;
-        if self.state.accounts.contains_key(&account) {
+        if self.state.accounts.holds_account(account) {
             self.check_message(&message)?;
             return self.apply_message(message);
         }
@@ -43,7 +43,7 @@ impl Execution<'_> {
         let location = self.leader.as_ref()?.registry_facts.locations.get(&account);
         location
             .copied()
-            .unwrap_or_else(|| self.state.find_departure_region(account))
+            .unwrap_or_else(|| self.state.accounts.find_departure_region(account))
     }
 
     fn send_message(&mut self, to_region: RegionId, message: Message) -> Result<(), Refusal> {
@@ -67,7 +67,7 @@ impl Execution<'_> {
 
     /// A cancellation is not repeated at once, because it would circulate until its offer arrives.
     fn can_process(&self, message: &Message) -> bool {
-        self.state.accounts.contains_key(&message.to_account)
+        self.state.accounts.holds_account(message.to_account)
             && match message.kind {
                 MessageKind::Return | MessageKind::Settlement { .. } => {
                     self.check_message(message).is_ok()
@@ -88,7 +88,7 @@ impl Execution<'_> {
     }
 
     fn find_made_offer(&self, account: AccountId, offer: OfferId, nonce: u64) -> Option<MadeOffer> {
-        let made_offers = self.state.accounts.get(&account)?.offers.get_made();
+        let made_offers = self.state.accounts.get_account(account)?.offers.get_made();
         made_offers
             .get(&offer)
             .copied()
@@ -98,7 +98,7 @@ impl Execution<'_> {
     /// Checks that the account of `message` can take it.
     fn check_message(&self, message: &Message) -> Result<(), Refusal> {
         let (account, from_account) = (message.to_account, message.from_account);
-        let contents = self.state.require_account(account)?;
+        let contents = self.state.accounts.require_account(account)?;
         let offers = contents.offers.get_received();
         match message.kind {
             MessageKind::Offer { offer, .. } if offers.contains_key(&(from_account, offer)) => {
@@ -135,8 +135,8 @@ impl Execution<'_> {
     }
 
     pub(super) fn check_credit(&self, account: AccountId, assets: &Assets) -> Result<(), Refusal> {
-        let contents = self.state.require_account(account)?;
-        let mut balance_count = self.state.balance_count;
+        let contents = self.state.accounts.require_account(account)?;
+        let mut balance_count = self.state.accounts.get_balance_count();
         for (quantity, amount) in assets.list_units() {
             let balance = contents.get_balance(quantity);
             Sign::Credit.apply_checked(Location::Account(account), quantity, balance, amount)?;
@@ -167,7 +167,7 @@ impl Execution<'_> {
             self.write_balance(Location::Account(account), quantity, Sign::Credit, amount)?;
         }
         for (key, mut entry) in assets.entries {
-            entry.version = self.state.state_version.saturating_add(1);
+            entry.version = self.state.accounts.state_version.saturating_add(1);
             self.emit_effect(Effect::SetEntry {
                 account: Some(account),
                 key,

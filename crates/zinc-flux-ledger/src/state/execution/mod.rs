@@ -61,7 +61,7 @@ pub(crate) struct Execution<'a> {
 impl<'a> Execution<'a> {
     pub fn new(state: &'a mut RegionState, leader: Option<LeaderParts<'a>>) -> Self {
         Self {
-            initial_state_version: state.state_version,
+            initial_state_version: state.accounts.state_version,
             carried_bytes: 0,
             state,
             leader,
@@ -156,7 +156,7 @@ impl<'a> Execution<'a> {
             // No valid command has one.
             Operation::Notice(_) => {}
             Operation::RequireAccount { account } => {
-                self.state.require_account(account)?;
+                self.state.accounts.require_account(account)?;
             }
             Operation::Get {
                 account,
@@ -165,6 +165,7 @@ impl<'a> Execution<'a> {
             } => {
                 let entry = self
                     .state
+                    .accounts
                     .read_entry(account, key, expected_version)?
                     .cloned();
                 return Ok(Some(OperationOutput::Read {
@@ -179,7 +180,7 @@ impl<'a> Execution<'a> {
                 expected_version,
             } => {
                 self.prepare_put(account, key, value, expected_version)?;
-                let version = self.state.state_version.saturating_add(1);
+                let version = self.state.accounts.state_version.saturating_add(1);
                 self.emit_effect(Effect::PutEntry {
                     account,
                     key: key.clone(),
@@ -197,7 +198,9 @@ impl<'a> Execution<'a> {
                 ref key,
                 expected_version,
             } => {
-                self.state.read_entry(account, key, expected_version)?;
+                self.state
+                    .accounts
+                    .read_entry(account, key, expected_version)?;
                 self.emit_effect(Effect::SetEntry {
                     account,
                     key: key.clone(),
@@ -242,7 +245,7 @@ impl<'a> Execution<'a> {
             return self.state.send_parcel(account, to_region, 1).map(drop);
         };
         let is_first = self.carried_bytes == 0;
-        self.carried_bytes += measure_parcel(self.state.require_account(account)?);
+        self.carried_bytes += measure_parcel(self.state.accounts.require_account(account)?);
         if !is_first {
             check_limit(
                 "the bytes carried by the command",
@@ -304,7 +307,7 @@ impl<'a> Execution<'a> {
         amount: u64,
         reason: &str,
     ) -> Result<(), Refusal> {
-        self.state.check_reason_count(reason)?;
+        self.state.reasons.check_capacity(reason)?;
         self.write_balance(location, quantity, sign, amount)?;
         self.emit_effect(Effect::ReasonTotal {
             reason: reason.to_owned(),
@@ -315,11 +318,11 @@ impl<'a> Execution<'a> {
     }
 
     fn create_missing_account(&mut self, account: AccountId) -> Result<(), Refusal> {
-        let Err(refusal) = self.state.require_account(account) else {
+        let Err(refusal) = self.state.accounts.require_account(account) else {
             return Ok(());
         };
         let facts = self.leader.as_ref().map(|leader| leader.registry_facts);
-        if self.state.departures.contains_key(&account)
+        if self.state.accounts.departures.contains_key(&account)
             || facts.is_some_and(|facts| !facts.claims.contains_key(&account))
         {
             return Err(refusal);
@@ -342,7 +345,10 @@ impl<'a> Execution<'a> {
         if let Some(account_id) = account {
             self.create_missing_account(account_id)?;
         }
-        let previous = self.state.read_entry(account, key, expected_version)?;
+        let previous = self
+            .state
+            .accounts
+            .read_entry(account, key, expected_version)?;
         let previous_bytes = previous.map_or(0, |entry| measure_entry(key, &entry.value));
         let added_bytes = measure_entry(key, value).saturating_sub(previous_bytes);
         self.check_state_bytes(account, added_bytes)
@@ -355,7 +361,7 @@ impl<'a> Execution<'a> {
         added_bytes: usize,
     ) -> Result<(), Refusal> {
         if added_bytes > 0 {
-            let region_bytes = self.state.state_bytes + added_bytes;
+            let region_bytes = self.state.accounts.get_state_bytes() + added_bytes;
             check_limit(
                 "the region's state bytes",
                 region_bytes,
@@ -363,7 +369,8 @@ impl<'a> Execution<'a> {
             )?;
             if let Some(account_id) = account {
                 let account_bytes =
-                    measure_state(&self.state.accounts[&account_id].state) + added_bytes;
+                    measure_state(&self.state.accounts.get_table()[&account_id].state)
+                        + added_bytes;
                 check_limit(
                     "the account's state bytes",
                     account_bytes,

@@ -25,7 +25,7 @@ impl Execution<'_> {
         account: AccountId,
         selection: &AssetSelection,
     ) -> Result<Assets, Refusal> {
-        self.state.require_account(account)?;
+        self.state.accounts.require_account(account)?;
         let mut assets = Assets {
             amounts: selection.amounts.clone(),
             ..Assets::default()
@@ -34,9 +34,10 @@ impl Execution<'_> {
             self.write_balance(Location::Account(account), quantity, Sign::Debit, amount)?;
         }
         for (key, &expected_version) in &selection.entries {
-            let Some(entry) = self
-                .state
-                .read_entry(Some(account), key, expected_version)?
+            let Some(entry) =
+                self.state
+                    .accounts
+                    .read_entry(Some(account), key, expected_version)?
             else {
                 return Err(Refusal::EntryNotFound {
                     account,
@@ -75,7 +76,12 @@ impl Execution<'_> {
         to_account: AccountId,
         terms: &OfferTerms,
     ) -> Result<(), Refusal> {
-        let made_offers = self.state.require_account(from_account)?.offers.get_made();
+        let made_offers = self
+            .state
+            .accounts
+            .require_account(from_account)?
+            .offers
+            .get_made();
         if made_offers.contains_key(&offer) {
             return Err(Refusal::OfferExists {
                 from_account,
@@ -92,7 +98,7 @@ impl Execution<'_> {
         }
         let assets = self.debit_assets(from_account, &terms.give)?;
         // The effect raises the state version to this, and an account never sees a version twice.
-        let nonce = self.state.state_version.saturating_add(1);
+        let nonce = self.state.accounts.state_version.saturating_add(1);
         let made_offer = MadeOffer {
             to_account,
             is_cancelling: false,
@@ -116,7 +122,7 @@ impl Execution<'_> {
     }
 
     pub(super) fn accept_offer(&mut self, key: OfferKey) -> Result<(), Refusal> {
-        let offer = self.state.find_offer(key)?.clone();
+        let offer = self.state.accounts.find_offer(key)?.clone();
         if offer.expiry_unix_ms <= self.get_unix_time_ms() {
             let OfferKey {
                 from_account,
@@ -140,7 +146,12 @@ impl Execution<'_> {
         from_account: AccountId,
         offer: OfferId,
     ) -> Result<(), Refusal> {
-        let made_offers = self.state.require_account(from_account)?.offers.get_made();
+        let made_offers = self
+            .state
+            .accounts
+            .require_account(from_account)?
+            .offers
+            .get_made();
         let mut made_offer = *(made_offers.get(&offer)).ok_or(Refusal::OfferNotFound {
             from_account,
             offer,
@@ -187,7 +198,7 @@ impl Execution<'_> {
 
     /// Removes an offer that was cancelled or has expired, and refunds it.
     pub fn withdraw_offer(&mut self, key: OfferKey, outcome: NoticeKind) -> Result<(), Refusal> {
-        let refund = self.state.find_offer(key)?.give.clone();
+        let refund = self.state.accounts.find_offer(key)?.give.clone();
         self.emit_effect(Effect::SetOffer(key, None))?;
         self.emit_notice(Notice {
             counterparty: Some(key.from_account),
