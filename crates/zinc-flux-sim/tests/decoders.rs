@@ -1,10 +1,19 @@
 //! Runs each fuzz target on a fixed sample of random inputs.
+//!
+//! `ZINC_FLUX_FUZZ_FACTOR=N` makes each sample N times as large.
 
 use rayon::prelude::*;
 use zinc_flux_sim::fuzz;
 
+fn get_sample_factor() -> u16 {
+    let factor = std::env::var("ZINC_FLUX_FUZZ_FACTOR");
+    factor.map_or(1, |text| {
+        text.parse().expect("ZINC_FLUX_FUZZ_FACTOR is an integer")
+    })
+}
+
 fn check_target(target: fn(&[u8])) {
-    for seed in 0..20_000 {
+    for seed in 0..20_000 * u64::from(get_sample_factor()) {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut input = vec![0; rng.usize(2..=18)];
         rng.fill(&mut input);
@@ -21,7 +30,8 @@ fn check_cluster_target(target: fn(&[u8]) -> usize, input_count: u16, min_copy_c
         let result = std::panic::catch_unwind(|| target(&input.to_le_bytes()));
         result.unwrap_or_else(|_| panic!("input {input}"))
     };
-    let copy_count: usize = (0..input_count).into_par_iter().map(run_input).sum();
+    let inputs = 0..input_count.saturating_mul(get_sample_factor());
+    let copy_count: usize = inputs.into_par_iter().map(run_input).sum();
     assert!(copy_count >= min_copy_count, "copy_count {copy_count}");
 }
 

@@ -1,0 +1,68 @@
+# Demoting a failed voter
+
+## Problem
+
+A restarted replica cannot know whether its disk is old, so it reads the state of every other voter before it votes. With one
+of three nodes lost, any later restart of another therefore stopped every region until an operator ran `region recover`. On
+larger clusters the same held for the 11 s until the replacement. A rolling restart with one node down was refused.
+
+## Options
+
+With two voters, every commit is on both, so either can rejoin through the other. The price is that the third replica cannot
+stand in for one of them. The question was when to make that exchange.
+
+`tests/groups/outages.rs` in the replication crate applies the same random faults under each policy: two to four isolations,
+restarts, old disks, empty disks or machine losses, 0.1 to 8 s long and apart, on three or four nodes. Half of the schedules
+damage one disk. Faults are this dense only to make overlaps common, so the ratios matter and the rates do not. These are seeds
+1,000 to 100,999:
+
+| Demotion after a kill, after silence | Need an operator | Of those, none without demotion | Outage in schedules that never need one, s | Demotions |
+|---|---|---|---|---|
+| Never | 14,613 | | 108,137 | 0 |
+| 250 ms, never | 10,540 | 17 | 101,232 | 38,035 |
+| **250 ms, 1.5 s** | 8,918 | 251 | 99,723 | 67,776 |
+| At once | 6,351 | 894 | 91,553 | 108,602 |
+
+Every recovery in every policy was lossless, and no schedule with intact disks needed one.
+
+Immediate demotion needs the fewest operators here, which we had not expected. It also turns 3.6 times as many harmless
+schedules into blocked ones, and costs four membership entries per group for every pause above the detection timeout. We chose
+the longest delays that still cover a restart 1 s after a kill and 2 s after a silent loss. They remove 5,946 interventions and
+add 251. What remains is a disk loss that overlaps another fault, so that no demotion of the lost replica can commit.
+
+## Rules that the cost required
+
+- **The other follower must confirm.** Otherwise a cut between the leader and one follower demotes the only replica that could
+  succeed the leader together with the third.
+- **An empty disk of one of two voters is restored under its old ID**, by the ordinary rejoin. An empty disk is only the oldest
+  possible one. The survivor must not have restarted since, because it cannot rule out that its own disk is old.
+- **A silent second voter is never dropped automatically**, even if the demoted replica is back. The survivor does hold every
+  commit. But if it then lost its disk, the silent voter would restore it, and two histories would exist.
+- **`region recover all` restarts from one of two voters** without the marks of a lossy recovery, so feeds skip nothing and the
+  registry is not rebuilt. A restarted survivor that reaches neither other node is refused: its disk could date from a demotion
+  that ended long ago.
+- **`check-restart` waits 15 s.** Passing as soon as the partner is demoted would let the documented loop stop the second node
+  while the first is still starting.
+
+## What failed
+
+- Seed 63,749 needed two recoveries. The leader was lost with an uncommitted demotion of a node that then returned. The
+  survivors were a quorum, so the recovery only released their rejoin; they committed the demotion and needed the lost leader
+  again. A recovery now checks the latest configuration too.
+- We planted six bugs, and the tests catch five. The sixth let a replica that has not finished its rejoin restore the other
+  voter. No test noticed, because such a replica never learns that the other is missing while it still probes. It is not among
+  the patches.
+- Three faults within 11 s paused 0.1 Hz regions for 2 s more. Two successive leaders had died before their first tick, which
+  looks like crashing physics. Commands continue in that pause, so we left the rule, and `loss_and_restart.toml` spaces its restarts by 13 s.
+
+## Results on real processes
+
+Time from the start of the restarted process until its last region resumes, one run each on a heavily loaded machine:
+
+| Workload | Restart 2 s after a silent loss | Old disk | Later kill |
+|---|---|---|---|
+| `loss_and_restart.toml`, 3 nodes | 0.91 s | 0.77 s | 0.82 s |
+| `loss_and_restart_zirconia.toml`, 200 nodes | 0.58 s | 0.18 s | |
+
+In virtual time, where reading the log is free, it is 0.2 s. The 200-node run did not pass as a whole, because the starved
+load generator could not send its commands.
