@@ -47,7 +47,6 @@ pub struct TickGenerator {
     pools: Arc<Pools>,
     /// The first frame without load.
     drain_frame: u64,
-    /// Indexed by link, active quantity and cell pair.
     accepted_amounts: Vec<u64>,
     fluxes: Vec<Flux>,
     sink_amounts: Vec<u64>,
@@ -88,7 +87,7 @@ impl TickGenerator {
             drain_frame: plan.schedule.to_frame(plan.get_load_end()),
             plan,
             pools: Arc::new(pools),
-            accepted_amounts: vec![0; LINK_COUNT * lane_count],
+            accepted_amounts: vec![0; pair_count],
             fluxes: Vec::new(),
             sink_amounts: Vec::new(),
         }
@@ -123,7 +122,6 @@ impl TickGenerator {
             let stream_index = due.frame << 20 | u64::from(due.region.0);
             let mut rng = create_rng(self.plan.workload.run.seed, Stream::Tick, stream_index);
             self.send_transfers(tick, &mut rng, &mut observation)?;
-            timer.measure_work(|| self.digest_accepted_amounts(&mut observation));
             for &quantity in &self.plan.active_quantities {
                 timer.measure_work(|| {
                     draw_fluxes(
@@ -218,12 +216,17 @@ impl TickGenerator {
                 windows.push(window);
             }
         }
-        let mut sends = windows
-            .into_iter()
-            .zip(self.accepted_amounts.chunks_mut(pair_count));
+        let (mut windows, accepted_amounts) = (windows.into_iter(), &mut self.accepted_amounts);
         for (link, end) in tick.list_links().zip(&mut observation.links) {
-            for (&quantity, (amounts, accepted_amounts)) in quantities.iter().zip(&mut sends) {
+            let lanes = quantities
+                .iter()
+                .zip(self.pools.lane_weights.chunks(pair_count));
+            for ((&quantity, weights), amounts) in lanes.zip(&mut windows) {
                 let summary = tick.send(link, quantity, amounts, accepted_amounts)?;
+                // A wrong count of zero would show as a difference from the receiver's digest.
+                if summary.transfer_count > 0 {
+                    end.sent = end.sent + digest_lanes(accepted_amounts, weights);
+                }
                 end.transfer_count += summary.transfer_count;
                 end.refused_units = end
                     .refused_units
@@ -232,17 +235,6 @@ impl TickGenerator {
             end.sent_sequence = tick.get_outbound_sequence(link);
         }
         Ok(())
-    }
-
-    fn digest_accepted_amounts(&self, observation: &mut TickObservation) {
-        let weights = &self.pools.lane_weights;
-        for (end, amounts) in observation
-            .links
-            .iter_mut()
-            .zip(self.accepted_amounts.chunks(weights.len()))
-        {
-            end.sent = digest_lanes(amounts, weights);
-        }
     }
 
     fn digest_applied_counters(&self, tick: &OpenTick, observation: &mut TickObservation) {

@@ -159,6 +159,24 @@ fn repair_takes_placed_units_when_nothing_else_is_left() {
 }
 
 #[test]
+fn repair_debits_a_new_inflow_before_any_other_cell() {
+    let mut ore = vec![0; AREA];
+    ore[..100].fill(5000);
+    let mut world = create_square_world(ore);
+    world.regions[1].commit_tick(|tick| send_from_ends(tick, 3000, 0));
+    world.exchange_until_idle();
+    let mut deltas = vec![0; AREA];
+    deltas[AREA - 1000..].fill(1);
+    (deltas[INLET], deltas[OUTLET]) = (-3000, 2000);
+    world.regions[0].commit_tick(|tick| {
+        tick.apply_deltas(ORE, 0, &deltas).unwrap();
+        send_from_ends(tick, 0, u64::MAX);
+    });
+    let ore = repair_ore(&mut world);
+    assert_eq!((&ore[..100], ore[INLET]), (&[5000; 100][..], 2500));
+}
+
+#[test]
 fn conveyor_is_checkpointed_exactly_when_it_overdraws() {
     let mut world = create_square_world(vec![0; AREA]);
     let region = &mut world.regions[0];
