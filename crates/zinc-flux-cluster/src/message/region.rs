@@ -2,6 +2,7 @@
 //!
 //! Invariant: a response reflects only committed records.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -117,6 +118,8 @@ pub enum RegionRequest {
 /// A request that only the control plane or a coordinator may send to a region.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RegionPeerRequest {
+    /// The form of [`RegionRequest::ExecuteCommands`] that a pending request shares with its handler.
+    ExecuteCommands(Arc<Vec<Command>>),
     TraceAccount(TraceRequest),
     ListAccounts(ListRequest),
     /// Drops the forwarding records of these accounts and versions. Returns `Committed`.
@@ -149,7 +152,12 @@ pub(crate) enum AnyRegionRequest {
 
 impl From<RegionRequest> for AnyRegionRequest {
     fn from(request: RegionRequest) -> Self {
-        Self::Public(request)
+        match request {
+            RegionRequest::ExecuteCommands(commands) => {
+                Self::Peer(RegionPeerRequest::ExecuteCommands(commands.into()))
+            }
+            _ => Self::Public(request),
+        }
     }
 }
 
@@ -180,7 +188,7 @@ impl AnyRegionRequest {
     /// Returns roughly the memory that the request's commands occupy; 0 if it has none.
     pub(crate) fn estimate_command_bytes(&self) -> usize {
         match self {
-            Self::Public(RegionRequest::ExecuteCommands(commands)) => {
+            Self::Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
                 commands.iter().map(estimate_size).sum()
             }
             _ => 0,

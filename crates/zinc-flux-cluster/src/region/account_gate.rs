@@ -99,8 +99,8 @@ fn list_missing_accounts(
 ) -> (MissingAccounts, bool) {
     let (mut accounts, mut has_ready_command) = (MissingAccounts::new(), false);
     match request {
-        AnyRegionRequest::Public(RegionRequest::ExecuteCommands(commands)) => {
-            for command in commands {
+        AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
+            for command in commands.iter() {
                 has_ready_command |= !leader.collect_missing_accounts(command, &mut accounts);
             }
         }
@@ -115,7 +115,7 @@ fn list_missing_accounts(
 
 /// Returns how long `request` may wait, if it accepts an offer that has not arrived.
 fn find_offer_wait(leader: &mut RegionLeader, request: &AnyRegionRequest) -> Option<Duration> {
-    let AnyRegionRequest::Public(RegionRequest::ExecuteCommands(commands)) = request else {
+    let AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)) = request else {
         return None;
     };
     (commands.iter().any(|command| leader.awaits_offer(command))).then_some(match commands.len() {

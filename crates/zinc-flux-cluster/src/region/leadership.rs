@@ -354,7 +354,8 @@ impl Leadership {
                 | RegionRequest::ReconcileLink { .. },
             )
             | Peer(
-                RegionPeerRequest::AddQuantities(_)
+                RegionPeerRequest::ExecuteCommands(_)
+                | RegionPeerRequest::AddQuantities(_)
                 | RegionPeerRequest::TraceAccount(_)
                 | RegionPeerRequest::ListAccounts(_)
                 | RegionPeerRequest::DropDepartures(_)

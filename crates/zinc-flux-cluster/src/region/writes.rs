@@ -51,7 +51,7 @@ impl WriteQueue {
         request: AnyRegionRequest,
     ) -> Result<(), RequestError> {
         let commands = match &request {
-            Public(RegionRequest::ExecuteCommands(commands)) => commands.as_slice(),
+            Peer(RegionPeerRequest::ExecuteCommands(commands)) => commands.as_slice(),
             Public(RegionRequest::ClaimAccounts(ids)) if ids.len() > MAX_BATCH_COMMAND_COUNT => {
                 return Err(RequestError::Invalid(format!(
                     "account count {} exceeds the limit of {MAX_BATCH_COMMAND_COUNT}",
@@ -131,7 +131,7 @@ impl WriteExecutor {
             && let Some((reply_to, request)) =
                 gate.poll_request(context, leader, next_tick_time, || self.queue.pop())
         {
-            if let Public(RegionRequest::ExecuteCommands(commands)) = &request
+            if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
                 && next_tick_time.is_some_and(|time| is_imminent(context, time))
             {
                 context.record_commands(reply_to, commands.len());
@@ -211,7 +211,7 @@ fn execute_write(
     unix_time_ms: u64,
 ) -> Result<DeferredResponse, RequestError> {
     match request {
-        Public(RegionRequest::ExecuteCommands(commands)) => {
+        Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
             let results = commands
                 .iter()
                 .map(|command| leader.execute_command(command, unix_time_ms));

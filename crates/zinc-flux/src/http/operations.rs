@@ -11,15 +11,18 @@ use zinc_flux_ledger::{
 use super::problem::{ApiError, ApiResult};
 use super::registry::Registry;
 
+pub(super) fn decode_location(location: api::Location) -> Location {
+    match location {
+        api::Location::Cell(cell) => Location::Cell(cell),
+        api::Location::Account(account) => Location::Account(AccountId(account.0)),
+    }
+}
+
 pub(super) fn decode_operation(
     registry: Registry<'_>,
     operation: &api::Operation,
 ) -> ApiResult<Operation> {
     let decode_account = |account: api::AccountKey| AccountId(account.0);
-    let decode_location = |location| match location {
-        api::Location::Cell(cell) => Location::Cell(cell),
-        api::Location::Account(account) => Location::Account(decode_account(account)),
-    };
     Ok(match *operation {
         api::Operation::Move {
             from,

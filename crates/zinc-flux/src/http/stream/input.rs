@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::OwnedSemaphorePermit;
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BODY_BYTES};
@@ -14,10 +14,16 @@ use zinc_flux_api::{self as api, Scope, StreamReply};
 use zinc_flux_ledger::Command;
 
 use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
+use super::parser::{parse_command, parse_moves};
 use super::replies::{ReplyAddress, ReplyQueue};
 use crate::http::endpoints::commands::{decode_command, execute_in_region};
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::Session;
+
+/// A check of the token needs the node's lock. A stream that delivers this much at once is checked
+/// only at an interval, so that it is parsed while other threads hold the lock.
+const BUSY_READ_BYTES: usize = 16 << 10;
+const BUSY_TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Consecutive commands of one stream for one region.
 pub(super) struct CommandBatch {
@@ -64,6 +70,7 @@ pub(super) struct Input {
     pub requires_drain: bool,
     has_ended: bool,
     session: Session,
+    token_check_time: Option<Instant>,
     next_index: u64,
     /// Lines that the window did not admit, and the start of an incomplete one.
     bytes: Vec<u8>,
@@ -79,6 +86,7 @@ impl Input {
             requires_drain: true,
             has_ended: false,
             session,
+            token_check_time: None,
             next_index: 0,
             has_lines: bytes.contains(&b'\n'),
             bytes,
@@ -157,7 +165,12 @@ impl Input {
     }
 
     fn check_access(&mut self) -> ApiResult<()> {
-        self.session.renew_authentication()?;
+        let is_recent = |time: Instant| time.elapsed() < BUSY_TOKEN_CHECK_INTERVAL;
+        if self.bytes.len() < BUSY_READ_BYTES || !self.token_check_time.is_some_and(is_recent) {
+            self.token_check_time = None;
+            self.session.renew_authentication()?;
+            self.token_check_time = Some(Instant::now());
+        }
         self.session.require_scope(Scope::Command)?;
         self.session.require_confirmed_token()?;
         self.session.check_rate()
@@ -189,21 +202,16 @@ impl Input {
             }
             let index = self.next_index;
             self.next_index += 1;
-            let command = match access.clone().and_then(|()| parse_command(line)) {
-                Ok(command) => command,
-                Err(error) => {
-                    replies.send_error(&self.output, index, error);
-                    continue;
-                }
-            };
-            let size = Window {
+            let mut size = Window {
                 command_count: 1,
                 byte_count: line.len(),
-                get_count: command.count_gets(),
+                get_count: 0,
             };
-            match decode_command(&self.session, &command) {
-                Ok(decoded) => {
-                    let region = command.region;
+            match access
+                .clone()
+                .and_then(|()| decode_line(&self.session, line, &mut size))
+            {
+                Ok(DecodedLine::Ready(region, command)) => {
                     let batch = open_batches.entry(region).or_insert_with(|| CommandBatch {
                         region,
                         commands: Vec::new(),
@@ -211,13 +219,13 @@ impl Input {
                         session: self.session.clone(),
                         is_forwarded: false,
                     });
-                    batch.commands.push(decoded);
+                    batch.commands.push(command);
                     batch.address.add_command(index, size);
                     if batch.commands.len() == MAX_BATCH_COMMAND_COUNT {
                         batches.extend(open_batches.remove(&region));
                     }
                 }
-                Err(error) if error.0.code == "unknown_quantity" => {
+                Ok(DecodedLine::UnknownQuantity(command)) => {
                     let mut address = ReplyAddress::new(&self.output);
                     address.add_command(index, size);
                     deferred_commands.push((command, address));
@@ -257,10 +265,22 @@ impl Input {
     }
 }
 
-fn parse_command(line: &[u8]) -> ApiResult<api::Command> {
-    if line.len() > MAX_BODY_BYTES {
-        return Err(ApiError::from_size_limit("line", MAX_BODY_BYTES));
+enum DecodedLine {
+    Ready(u32, Command),
+    UnknownQuantity(api::Command),
+}
+
+/// Also counts the `get` operations of `line` in `size`.
+fn decode_line(session: &Session, line: &[u8], size: &mut Window) -> ApiResult<DecodedLine> {
+    if let Some((region, command)) = parse_moves(session.get_registry(), &session.caller, line) {
+        return Ok(DecodedLine::Ready(region, command));
     }
-    let text = str::from_utf8(line).map_err(ApiError::from_invalid)?;
-    serde_json::from_str(text).map_err(ApiError::from_invalid)
+    let command = parse_command(line)?;
+    size.get_count = command.count_gets();
+    match decode_command(session, &command) {
+        Err(error) if error.0.code == "unknown_quantity" => {
+            Ok(DecodedLine::UnknownQuantity(command))
+        }
+        result => Ok(DecodedLine::Ready(command.region, result?)),
+    }
 }

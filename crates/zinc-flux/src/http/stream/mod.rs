@@ -7,6 +7,7 @@
 
 mod input;
 mod output;
+mod parser;
 mod reader;
 mod replies;
 mod socket;
@@ -35,7 +36,7 @@ const MIN_TICK_READ_INTERVAL: Duration = Duration::from_millis(2);
 /// The streams' thread reads often enough to leave about this many commands to a tick.
 const TARGET_COMMAND_COUNT: usize = 256;
 /// The range of its interval. The maximum bounds the delay of a command when ticks stop.
-const READ_INTERVALS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(100)];
+const READ_INTERVALS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
 
 /// The command streams of one node.
 pub(super) struct CommandStreams {

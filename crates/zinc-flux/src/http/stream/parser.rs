@@ -1,0 +1,150 @@
+//! Parses the lines of a stream.
+//!
+//! Invariant: [`parse_moves`] accepts only what [`parse_command`] and its decoder accept, with the
+//! same result. It avoids the buffering that `serde` needs for an enum with an internal tag.
+
+use serde::Deserialize;
+use zinc_flux_api::limits::MAX_BODY_BYTES;
+use zinc_flux_api::{self as api, AccountKey, Amount};
+use zinc_flux_ledger::{AccountId, Command, Operation};
+
+use crate::http::operations::decode_location;
+use crate::http::problem::{ApiError, ApiResult};
+use crate::http::registry::Registry;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FlatCommand<'a> {
+    region: u32,
+    key: &'a str,
+    operations: Vec<FlatOperation<'a>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FlatOperation<'a> {
+    r#type: &'a str,
+    #[serde(default, deserialize_with = "deserialize_some")]
+    account: Option<AccountKey>,
+    #[serde(default, deserialize_with = "deserialize_some")]
+    from: Option<api::Location>,
+    #[serde(default, deserialize_with = "deserialize_some")]
+    to: Option<api::Location>,
+    #[serde(default, borrow, deserialize_with = "deserialize_some")]
+    quantity: Option<&'a str>,
+    #[serde(default, deserialize_with = "deserialize_some")]
+    amount: Option<Amount>,
+}
+
+/// Unlike `Option`'s own implementation, this refuses `null`.
+fn deserialize_some<'de, T: Deserialize<'de>, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
+/// Returns the region and the command of a valid `line` that has only `move` and `require_account`.
+pub(super) fn parse_moves(
+    registry: Registry<'_>,
+    caller: &str,
+    line: &[u8],
+) -> Option<(u32, Command)> {
+    let flat: FlatCommand = serde_json::from_str(check_line(line).ok()?).ok()?;
+    let mut operations = Vec::with_capacity(flat.operations.len());
+    for fields in flat.operations {
+        operations.push(
+            match (
+                fields.r#type,
+                fields.account,
+                fields.from,
+                fields.to,
+                fields.quantity,
+                fields.amount,
+            ) {
+                ("move", None, Some(from), Some(to), Some(quantity), Some(amount)) => {
+                    Operation::Move {
+                        from: decode_location(from),
+                        to: decode_location(to),
+                        quantity: registry.get_id(quantity).ok()?,
+                        amount: amount.0,
+                    }
+                }
+                ("require_account", Some(account), None, None, None, None) => {
+                    Operation::RequireAccount {
+                        account: AccountId(account.0),
+                    }
+                }
+                _ => return None,
+            },
+        );
+    }
+    let command = Command {
+        key: flat.key.parse().ok()?,
+        caller: caller.to_owned(),
+        operations,
+    };
+    command.validate().is_ok().then_some((flat.region, command))
+}
+
+pub(super) fn parse_command(line: &[u8]) -> ApiResult<api::Command> {
+    serde_json::from_str(check_line(line)?).map_err(ApiError::from_invalid)
+}
+
+fn check_line(line: &[u8]) -> ApiResult<&str> {
+    if line.len() > MAX_BODY_BYTES {
+        return Err(ApiError::from_size_limit("line", MAX_BODY_BYTES));
+    }
+    str::from_utf8(line).map_err(ApiError::from_invalid)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use zinc_flux_ledger::{CommandKey, QuantityDefinition};
+
+    use super::*;
+    use crate::http::operations::decode_operation;
+
+    #[test]
+    fn both_parsers_agree_on_every_changed_field() {
+        let quantities = [QuantityDefinition::new("ore")];
+        let registry = Registry(&quantities);
+        let valid_operations = [
+            json!({"type": "move", "from": {"cell": 1}, "to": {"account": "2"}, "quantity": "ore", "amount": "3"}),
+            json!({"type": "require_account", "account": "4"}),
+        ];
+        let values = [
+            json!(null),
+            json!(5),
+            json!("6"),
+            json!("ore"),
+            json!({"cell": 7}),
+            json!({"move": null}),
+        ];
+        for valid_operation in valid_operations {
+            for field in [
+                "type", "account", "from", "to", "quantity", "amount", "reason",
+            ] {
+                for value in values.iter().cloned().map(Some).chain([None]) {
+                    let mut fields = valid_operation.as_object().unwrap().clone();
+                    fields.remove(field);
+                    fields.extend(value.map(|value| (field.to_owned(), value)));
+                    let key = CommandKey::new(1, 2).to_string();
+                    let line =
+                        json!({"region": 8, "key": key, "operations": [Value::Object(fields)]})
+                            .to_string();
+                    let expected = parse_command(line.as_bytes()).and_then(|command| {
+                        Ok((
+                            8,
+                            command.key,
+                            vec![decode_operation(registry, &command.operations[0])?],
+                        ))
+                    });
+                    let actual = parse_moves(registry, "test", line.as_bytes())
+                        .map(|(region, command)| (region, command.key, command.operations));
+                    assert_eq!(actual, expected.ok(), "{line}");
+                }
+            }
+        }
+    }
+}
