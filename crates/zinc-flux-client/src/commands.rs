@@ -151,7 +151,9 @@ impl Client {
             // If the runtime is ending, `receiver` reports it.
             let _ = sender.send(submission);
         }
-        (receiver.await).unwrap_or_else(|error| (Err(create_region_error(region, error)), true))
+        // Without a task budget, each poll of a `FuturesUnordered` would wake all its commands again.
+        let outcome = tokio::task::coop::unconstrained(receiver).await;
+        outcome.unwrap_or_else(|error| (Err(create_region_error(region, error)), true))
     }
 }
 
