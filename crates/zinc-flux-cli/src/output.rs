@@ -67,6 +67,16 @@ pub fn format_list<T: Display>(items: impl IntoIterator<Item = T>) -> String {
     }
 }
 
+/// Like [`format_list`], but writes three or more consecutive IDs as a range.
+pub fn format_ids(ids: impl IntoIterator<Item = u32>) -> String {
+    let ids = Vec::from_iter(ids);
+    let runs = ids.chunk_by(|&id, &next_id| id.checked_add(1) == Some(next_id));
+    format_list(runs.map(|run| match run {
+        [first, _, .., last] => format!("{first}-{last}"),
+        _ => format_list(run),
+    }))
+}
+
 /// Returns a bar, or a spinner without `length`. It is drawn only on a terminal.
 pub fn start_progress_bar(label: &str, length: Option<usize>) -> ProgressBar {
     let (bar, template) = match length {
@@ -88,4 +98,9 @@ pub fn start_progress_bar(label: &str, length: Option<usize>) -> ProgressBar {
         .with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(100));
     bar
+}
+
+#[test]
+fn consecutive_ids_form_ranges() {
+    assert_eq!(format_ids([0, 1, 3].into_iter().chain(5..60)), "0,1,3,5-59");
 }

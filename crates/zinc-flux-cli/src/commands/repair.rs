@@ -1,5 +1,7 @@
 //! `region recover` and `link reconcile`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use zinc_flux_api::{ClusterStatus, RecoveryReport, RecoveryRequest};
@@ -8,7 +10,7 @@ use zinc_flux_client::{Client, ClientError};
 use crate::arguments::{Connected, Group, LinkCommand, RecoverArguments};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
-use crate::output::{print_line, print_table};
+use crate::output::{format_list, print_line, print_table};
 
 const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
@@ -43,7 +45,8 @@ fn print_completion(is_dry_run: bool) -> Result<()> {
     })
 }
 
-/// Prints one line per group. A failure does not prevent the recovery of the other groups.
+/// Prints one line per recovered group, and per cause of failures.
+/// A failure does not prevent the recovery of the other groups.
 async fn recover_leaderless_groups(
     client: &Client,
     status: &ClusterStatus,
@@ -58,16 +61,25 @@ async fn recover_leaderless_groups(
     if groups.all(|group| group.leader.is_some()) {
         return print_line("Every group has a leader; nothing was changed.");
     }
-    let mut failure_count = 0;
+    let mut failed_groups = BTreeMap::<_, Vec<_>>::new();
     let mut print_result = |name: &str, result: Result<RecoveryReport, ClientError>| match result {
         Ok(report) => print_line(format!("{name}: {}", report.risks.join(" "))),
         Err(error) => {
-            failure_count += 1;
-            print_line(format!("{name}: not recovered: {error}"))
+            let cause = error
+                .to_string()
+                .replacen(&format!("{name} "), "the group ", 1);
+            failed_groups
+                .entry(cause)
+                .or_default()
+                .push(name.to_owned());
+            Ok(())
         }
     };
     if status.directory.leader.is_none() {
-        print_result("directory", client.recover_directory(request.clone()).await)?;
+        print_result(
+            "the directory",
+            client.recover_directory(request.clone()).await,
+        )?;
     }
     let shards = (status.registry.iter()).filter(|shard| shard.group.leader.is_none());
     let mut results = stream::iter(shards)
@@ -96,6 +108,10 @@ async fn recover_leaderless_groups(
     while let Some((region, result)) = results.next().await {
         print_result(&format!("region {region}"), result)?;
     }
+    for (cause, names) in &failed_groups {
+        print_line(format!("{}: not recovered: {cause}", format_list(names)))?;
+    }
+    let failure_count = failed_groups.values().flatten().count();
     if failure_count > 0 {
         let message = format!("{failure_count} groups were not recovered; see `zinc-flux status`");
         return Err(Failure::Incomplete(message).into());

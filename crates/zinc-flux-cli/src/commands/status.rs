@@ -11,7 +11,9 @@ use zinc_flux_client::NodeReachability;
 
 use super::audit::describe_audit;
 use crate::arguments::ReportArguments;
-use crate::output::{escape_control_characters, format_list, print_json, print_line, print_table};
+use crate::output::{
+    escape_control_characters, format_ids, format_list, print_json, print_line, print_table,
+};
 
 const MAX_LISTED_PROBLEM_COUNT: usize = 50;
 const LISTED_REGION_COUNT: usize = 5;
@@ -114,7 +116,7 @@ fn print_nodes(status: &ClusterStatus, probes: &Probes) -> Result<()> {
             node.http_url.clone(),
             format_list(node.is_live.then(|| format_percent(node.tick_load))),
             format_list(node.is_live.then_some(node.replica_count)),
-            format_list(led_regions.map(|region| region.id)),
+            format_ids(led_regions.map(|region| region.id)),
         ]
     });
     let header = [
@@ -199,11 +201,15 @@ fn list_probe_problems(status: &ClusterStatus, probes: &Probes) -> Vec<ClusterPr
 fn describe_problem(problem: &ClusterProblem) -> String {
     let links = (problem.links.iter()).map(|[region, peer]| format!("{region}->{peer}"));
     let subjects = [
-        ("node", problem.nodes.len(), format_list(&problem.nodes)),
+        (
+            "node",
+            problem.nodes.len(),
+            format_ids(problem.nodes.iter().copied()),
+        ),
         (
             "region",
             problem.regions.len(),
-            format_list(&problem.regions),
+            format_ids(problem.regions.iter().copied()),
         ),
         ("group", problem.groups.len(), format_list(&problem.groups)),
         ("link", problem.links.len(), format_list(links)),

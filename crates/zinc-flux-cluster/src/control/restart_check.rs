@@ -26,22 +26,25 @@ pub(super) fn check_restart(
     view: &ClusterView,
     node: NodeId,
 ) -> RestartCheck {
-    let (mut blockers, mut paused_groups) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut blocked_groups = BTreeMap::<_, Vec<_>>::new();
+    let mut paused_groups = BTreeMap::<_, Vec<_>>::new();
     for (group, target_nodes) in view.iter_groups() {
         match find_effect(observations, group, target_nodes, node) {
             RestartEffect::None => {}
             RestartEffect::Pause { demoted_node } => {
                 paused_groups.entry(demoted_node).or_default().push(group)
             }
-            RestartEffect::Blocker(blocker) => blockers.push(blocker),
+            RestartEffect::Blocker(cause) => blocked_groups.entry(cause).or_default().push(group),
         }
     }
     let pauses = paused_groups.into_iter().map(|(demoted_node, groups)| {
         let names = describe_groups(groups);
         format!("{names}: no quorum until node {node} is back, because node {demoted_node} is down")
     });
+    let blockers = (blocked_groups.into_iter())
+        .map(|(cause, groups)| format!("{}: {cause}", describe_groups(groups)));
     RestartCheck {
-        blockers,
+        blockers: blockers.collect(),
         pauses: pauses.collect(),
     }
 }
@@ -62,19 +65,18 @@ fn find_effect(
         .filter(|&&peer| peer != node && Some(peer) != demoted_node)
         .filter(|&&peer| !observations.is_healthy(group, peer))
         .collect();
-    let name = describe_group(group);
     RestartEffect::Blocker(match demotion.filter(|demotion| demotion.node != node) {
-        _ if voter_nodes.len() == 1 => format!("{name} has only one replica"),
+        _ if voter_nodes.len() == 1 => "there is only one replica".to_owned(),
         _ if !unhealthy_nodes.is_empty() => format!(
-            "{name}: the replicas on nodes {} are unreachable or catching up",
+            "the replicas on nodes {} are unreachable or catching up",
             format_nodes(unhealthy_nodes)
         ),
         _ if !observations.is_placed_on(group, target_nodes) => {
-            format!("{name} is electing a leader or changing its replicas")
+            "an election or a change of replicas is in progress".to_owned()
         }
         None => return RestartEffect::None,
         Some(demotion) if demotion.silence < MIN_DEMOTED_NODE_SILENCE => format!(
-            "{name}: node {} is catching up, or has been down for less than {MIN_DEMOTED_NODE_SILENCE:?}",
+            "node {} is catching up, or has been down for less than {MIN_DEMOTED_NODE_SILENCE:?}",
             demotion.node
         ),
         Some(demotion) => {
