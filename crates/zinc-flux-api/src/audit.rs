@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 pub use zinc_flux_ledger::audit::AuditVerdict;
 
+use zinc_flux_ledger::world::RegionSet;
+
 use crate::{Drift, Total};
 
 /// The options of an audit.
@@ -40,6 +42,23 @@ pub struct Audit {
     pub violations: Vec<String>,
     /// The number of failed checks.
     pub violation_count: u64,
+    /// The version of the latest topology change before the cut. Only a new audit has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topology_version: Option<u64>,
+    /// The first and the last ID of each range of the cut's regions. Only a new audit has them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Vec<u32>>>)]
+    pub regions: Option<RegionSet>,
+}
+
+impl Audit {
+    /// Iterates over the regions of a new audit's cut.
+    pub fn list_regions(&self) -> impl Iterator<Item = u32> {
+        self.regions
+            .iter()
+            .flat_map(RegionSet::iter)
+            .map(|region| region.0)
+    }
 }
 
 /// Earlier audits.

@@ -71,6 +71,14 @@ impl ClusterStatus {
                 .chain(self.iter_delivery_problems()),
         );
         problems.extend(self.registry.iter().flat_map(list_shard_problems));
+        problems.extend(self.topology_changes.iter().filter_map(|change| {
+            let message = format!(
+                "topology change {} is incomplete: {}",
+                change.version,
+                change.pending_work.as_ref()?
+            );
+            Some(ClusterProblem::new(Severity::Warning, message))
+        }));
         problems.sort_by_key(|problem| problem.severity);
         problems
     }

@@ -15,6 +15,7 @@ mod read;
 mod registry;
 mod status;
 mod stream;
+mod topology;
 mod trade;
 
 pub use admin::*;
@@ -28,5 +29,6 @@ pub use read::*;
 pub use registry::*;
 pub use status::*;
 pub use stream::*;
+pub use topology::*;
 pub use trade::*;
 pub use zinc_flux_ledger::CommandKey;

@@ -65,6 +65,9 @@ pub struct ClusterStatus {
     pub is_partial: bool,
     /// What is wrong, most severe first. Each cause is listed once.
     pub problems: Vec<ClusterProblem>,
+    /// The changes to the topology that are not complete.
+    #[serde(default)]
+    pub topology_changes: Vec<crate::ChangeProgress>,
 }
 
 /// The operator's intent for a node.
@@ -194,6 +197,9 @@ pub struct RegionStatus {
     pub tick: u64,
     /// The regions that share a border with this one.
     pub neighbors: Vec<u32>,
+    /// Those of `neighbors` whose border is closed.
+    #[serde(default)]
+    pub closed_neighbors: Vec<u32>,
     /// The smoothed duration of one tick, in microseconds.
     pub tick_cost_us: u64,
     /// The cores that the region's ticks need at the nominal rate.
@@ -244,6 +250,10 @@ pub struct RouteTable {
     pub leaders: Vec<Option<u32>>,
     /// The intended replicas of each region, leader first, indexed by region ID.
     pub replicas: Vec<Vec<u32>>,
+    /// The replicas of the regions after the first unused ID, at which the two arrays end.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Vec<u32>>)]
+    pub later_replicas: BTreeMap<u32, Vec<u32>>,
 }
 
 /// The result of a readiness or restart check.

@@ -57,8 +57,10 @@ pub enum Command {
     /// Run, add, drain and remove nodes
     #[command(subcommand)]
     Node(NodeCommand),
-    /// List, move, change and recover regions
+    /// List, add, remove, move, change and recover regions
     Region(Connected<RegionCommand>),
+    /// Close, open and remove borders
+    Border(Connected<BorderCommand>),
     /// Resume halted links
     Link(Connected<LinkCommand>),
     /// Merge accounts that share an ID, and rebuild the account registry
@@ -311,9 +313,44 @@ pub enum NodeCommand {
 }
 
 #[derive(Subcommand)]
+pub enum BorderCommand {
+    /// Stop sends and carries in both directions; escrow still drains
+    Close(BorderArguments),
+    /// Resume sends and carries
+    Open(BorderArguments),
+    /// Close, drain and retire a border
+    Remove(BorderArguments),
+}
+
+#[derive(Args)]
+pub struct BorderArguments {
+    /// The ID of one of the border's regions
+    pub first_region: u32,
+    /// The ID of the other
+    pub second_region: u32,
+}
+
+#[derive(Subcommand)]
 pub enum RegionCommand {
     /// Show each region's state, leader, replicas, rates and load
     List,
+    /// Add the regions and borders of an import file to the running world
+    Add {
+        /// The import file; its borders may also name present regions
+        #[arg(long, value_name = "FILE")]
+        import: PathBuf,
+        /// The reason under which the regions' contents are logged as a source
+        #[arg(long, value_name = "TEXT")]
+        reason: String,
+    },
+    /// Drain a region's borders, give its contents to another region, and delete it
+    Remove {
+        /// The region's ID
+        region: u32,
+        /// The region that receives its cells, accounts and state
+        #[arg(long, value_name = "HEIR")]
+        into: u32,
+    },
     /// Move a region and pin it to the given nodes
     Move {
         /// The region's ID

@@ -4,6 +4,7 @@
 //! Invariant: the snapshots are audited when they are written and again when they are read, so a
 //! backup never starts a world whose regions are from different times.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -12,9 +13,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use zinc_flux::RegionState;
 use zinc_flux::audit::{CutReport, audit_cut};
-use zinc_flux::world::WorldDefinition;
+use zinc_flux::world::{RegionSet, WorldDefinition, WorldTopology};
+use zinc_flux::{RegionId, RegionState};
 
 use crate::atomic_file::AtomicFile;
 
@@ -28,6 +29,12 @@ pub struct BackupHeader {
     pub epoch: u64,
     pub unix_time_ms: u64,
     pub definition: WorldDefinition,
+    #[serde(default)]
+    pub topology_version: u64,
+    /// The regions of the cut. Without them, it has those of `definition`.
+    pub regions: Option<RegionSet>,
+    #[serde(default)]
+    pub removed_regions: RegionSet,
 }
 
 pub fn is_backup_file(path: &Path) -> bool {
@@ -66,8 +73,9 @@ impl BackupWriter {
 
     /// Appends the snapshot of the next region.
     pub fn append_snapshot(&mut self, snapshot: &[u8]) -> Result<()> {
-        self.reports
-            .push(Some(build_report(self.reports.len(), snapshot)?));
+        self.reports.push(Some(
+            decode_state(self.reports.len(), snapshot)?.build_cut_report(),
+        ));
         self.write_section(snapshot)
     }
 
@@ -91,8 +99,8 @@ impl BackupWriter {
 /// The verified contents of a backup file.
 pub struct Backup {
     pub header: BackupHeader,
-    /// Indexed by region ID.
-    pub snapshots: Vec<Bytes>,
+    pub snapshots: BTreeMap<RegionId, Bytes>,
+    pub topology: WorldTopology,
 }
 
 impl Backup {
@@ -110,14 +118,25 @@ impl Backup {
         let header: BackupHeader =
             serde_json::from_slice(&split_section(&mut bytes)?).context("header")?;
         header.definition.validate()?;
-        let (mut snapshots, mut reports) = (Vec::new(), Vec::new());
+        let (mut snapshots, mut reports, mut outlines) = (BTreeMap::new(), Vec::new(), Vec::new());
         while !bytes.is_empty() {
             let snapshot = split_section(&mut bytes)?;
-            reports.push(Some(build_report(snapshots.len(), &snapshot)?));
-            snapshots.push(snapshot);
+            let state = decode_state(reports.len(), &snapshot)?;
+            reports.push(Some(state.build_cut_report()));
+            outlines.push(state.get_outline());
+            snapshots.insert(state.get_id(), snapshot);
         }
         verify_cut(&header, &reports)?;
-        Ok(Self { header, snapshots })
+        let topology = WorldTopology::from_cut(
+            header.topology_version,
+            header.removed_regions.clone(),
+            &outlines,
+        );
+        Ok(Self {
+            header,
+            snapshots,
+            topology,
+        })
     }
 }
 
@@ -130,19 +149,23 @@ fn split_section(bytes: &mut Bytes) -> Result<Bytes> {
     Ok(bytes.split_to(length as usize))
 }
 
-fn build_report(region_index: usize, snapshot: &[u8]) -> Result<CutReport> {
-    let state = RegionState::decode_snapshot(snapshot)
-        .with_context(|| format!("snapshot {region_index}"))?;
-    ensure!(
-        state.get_id().0 as usize == region_index,
-        "snapshot {region_index} holds region {}",
-        state.get_id()
-    );
-    Ok(state.build_cut_report())
+fn decode_state(index: usize, snapshot: &[u8]) -> Result<RegionState> {
+    RegionState::decode_snapshot(snapshot).with_context(|| format!("snapshot {index}"))
 }
 
 fn verify_cut(header: &BackupHeader, reports: &[Option<CutReport>]) -> Result<()> {
-    let region_count = header.definition.regions.len();
+    let initial_regions = (0..header.definition.regions.len() as u32)
+        .map(RegionId)
+        .collect();
+    let regions = header.regions.as_ref().unwrap_or(&initial_regions);
+    for (index, (report, region)) in reports.iter().flatten().zip(regions.iter()).enumerate() {
+        ensure!(
+            report.region == region,
+            "snapshot {index} holds region {}",
+            report.region
+        );
+    }
+    let region_count = regions.iter().count();
     ensure!(
         reports.len() == region_count,
         "the backup has {} snapshots for {region_count} regions",

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use bytes::Buf;
 use sha2::{Digest, Sha256};
-use zinc_flux::world::{BorderIndex, WorldDefinition};
+use zinc_flux::world::{BorderIndex, WorldDefinition, WorldTopology};
 use zinc_flux::{RegionId, RegionState};
 use zinc_flux_planet::{BUILT_IN_WORLDS, World};
 
@@ -75,6 +75,13 @@ impl WorldSource {
         }
     }
 
+    pub fn build_topology(&self) -> WorldTopology {
+        match &self.contents {
+            Contents::Restored(backup) => backup.topology.clone(),
+            _ => WorldTopology::from_definition(self.get_definition()),
+        }
+    }
+
     pub fn build_region(&self, region: RegionId) -> Result<RegionState> {
         let describe_absence = || format!("region {region} is not in the input");
         let (definition, contents) = match &self.contents {
@@ -93,10 +100,11 @@ impl WorldSource {
             Contents::Restored(backup) => {
                 let snapshot = backup
                     .snapshots
-                    .get(region.0 as usize)
+                    .get(&region)
                     .with_context(describe_absence)?;
                 let mut state = RegionState::decode_snapshot(snapshot)?;
                 state.reset_for_restore();
+                state.restore_topology(&backup.topology);
                 return Ok(state);
             }
         };

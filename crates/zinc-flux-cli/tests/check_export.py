@@ -85,6 +85,10 @@ def check_region(cut: Cut, region: JsonObject) -> None:
     }
     inflow += deliveries["received"]
     outflow = outflow + deliveries["sent"]
+    for key in ("retired_applied", "retired_sent"):
+        cut.cumulative_counters[f"{name} {key}"] = parse_amounts(region.get(key, {}))
+    inflow += cut.cumulative_counters[f"{name} retired_applied"]
+    outflow += cut.cumulative_counters[f"{name} retired_sent"]
     for key, amounts in deliveries.items():
         cut.delivery_totals[key] += amounts
         if key != "pending":
@@ -132,7 +136,7 @@ def check_export(path: Path) -> Cut:
     ]
     region_ids = sorted(region["region"] for region in regions)
     check_condition(
-        bool(regions) and region_ids == list(range(len(regions))),
+        bool(regions) and len(set(region_ids)) == len(regions),
         f"region IDs are {region_ids}",
     )
     cut = Cut(epoch=regions[0]["epoch"])
@@ -145,6 +149,11 @@ def check_export(path: Path) -> Cut:
         inbound.update(
             {(link["from"], region["region"]): link for link in region["inbound"]}
         )
+    for region in regions:
+        # A border is closed while it is added or retired, and may then lack one end.
+        for peer in region.get("closed_borders", []):
+            if (peer, region["region"]) not in outbound:
+                del outbound[region["region"], peer], inbound[peer, region["region"]]
     check_condition(
         outbound.keys() == inbound.keys(),
         f"links {outbound.keys() ^ inbound.keys()} have one end",
@@ -180,7 +189,7 @@ def main() -> None:
         )
         for name, amounts in earlier.cumulative_counters.items():
             check_condition(
-                amounts <= later.cumulative_counters[name],
+                amounts <= later.cumulative_counters.get(name, amounts),
                 f"{name} decreased at epoch {later.epoch}",
             )
     keys = ("held", "escrow", "sent", "initial", "sources", "sinks")

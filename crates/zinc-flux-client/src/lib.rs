@@ -14,6 +14,7 @@ mod pool;
 mod reads;
 mod routes;
 mod status;
+mod topology;
 mod transport;
 
 use std::sync::Arc;

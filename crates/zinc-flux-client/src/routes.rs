@@ -25,7 +25,7 @@ pub(crate) struct Routes {
     default_index: usize,
     leaders: HashMap<u32, LeaderRoute>,
     /// The intended replicas, by region ID.
-    replicas: Vec<Vec<NodeUrl>>,
+    replicas: HashMap<u32, Vec<NodeUrl>>,
 }
 
 struct LeaderRoute {
@@ -47,7 +47,7 @@ impl Routes {
                 .collect::<Result<_, _>>()?,
             default_index: fastrand::usize(..urls.len()),
             leaders: HashMap::new(),
-            replicas: Vec::new(),
+            replicas: HashMap::new(),
         })
     }
 
@@ -89,7 +89,7 @@ impl Routes {
         failed_url: &NodeUrl,
         failure_count: u32,
     ) -> NodeUrl {
-        let replicas = (self.replicas.get(region as usize)).map_or(&[][..], Vec::as_slice);
+        let replicas = (self.replicas.get(&region)).map_or(&[][..], Vec::as_slice);
         let turn = failure_count as usize % (replicas.len() + 1);
         if replicas.len() > 1 && turn < replicas.len() {
             let index = replicas.iter().position(|url| url == failed_url);
@@ -139,9 +139,19 @@ impl Routes {
                 .filter_map(|node| urls.get(node).cloned())
                 .collect()
         };
-        self.replicas = table.replicas.iter().map(list_urls).collect();
-        for (region, leader) in (0..).zip(&table.leaders) {
-            if let Some(url) = leader.and_then(|node| table.node_urls.get(&node)) {
+        let later_regions = table
+            .later_replicas
+            .iter()
+            .map(|(&region, nodes)| (region, nodes));
+        let regions = (0..).zip(&table.replicas).chain(later_regions);
+        self.replicas = regions
+            .clone()
+            .map(|(region, nodes)| (region, list_urls(nodes)))
+            .collect();
+        self.leaders
+            .retain(|region, _| self.replicas.contains_key(region));
+        for (region, nodes) in regions {
+            if let Some(url) = nodes.first().and_then(|node| table.node_urls.get(node)) {
                 self.set_leader(region, url);
             }
         }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, RegionId, TickRate};
+use zinc_flux_ledger::{AccountId, BorderState, RegionId, TickRate};
 
 /// One proposed record of one region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,4 +76,8 @@ pub enum HostEventKind {
         from_region: RegionId,
         sequence: u64,
     },
+    /// A committed record gave the acquired region's border with `peer` this `state`.
+    BorderChanged { peer: RegionId, state: BorderState },
+    /// A committed record gave the acquired region the contents of the removed `from_region`.
+    RegionInherited { from_region: RegionId },
 }

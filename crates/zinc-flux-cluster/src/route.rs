@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_ledger::world::MAX_REGION_COUNT;
+use zinc_flux_ledger::world::{MAX_REGION_ID, RegionSet};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{GroupId, NodeId};
 
@@ -100,6 +100,8 @@ pub(crate) struct RouteTable {
     subscribers: FxHashMap<GroupId, NodeList>,
     changed_groups: BTreeSet<GroupId>,
     view: Arc<ClusterView>,
+    /// The regions of `view` that have not been removed.
+    pub(crate) regions: Arc<RegionSet>,
 }
 
 impl RouteTable {
@@ -117,6 +119,10 @@ impl RouteTable {
                 }
             }
         }
+        let is_retained = |group: &GroupId| !view.removals.is_deleted(RegionId(group.0));
+        self.routes.retain(|group, _| is_retained(group));
+        self.subscribers.retain(|group, _| is_retained(group));
+        self.regions = Arc::new(view.iter_regions().map(|(id, _)| id).collect());
         self.view = view;
     }
 
@@ -129,17 +135,9 @@ impl RouteTable {
         &self.view
     }
 
-    /// Returns the size of the world, once it is known.
-    fn get_region_count(&self) -> Option<u32> {
-        self.view
-            .world
-            .is_some()
-            .then_some(self.view.regions.len() as u32)
-    }
-
     /// Whether `region` is known not to exist.
     pub(crate) fn is_unknown_region(&self, region: RegionId) -> bool {
-        region.0 >= self.get_region_count().unwrap_or(MAX_REGION_COUNT as u32)
+        !self.view.is_listed(region) && (self.view.world.is_some() || region.0 > MAX_REGION_ID)
     }
 
     /// Returns the node that most likely leads `group`.

@@ -172,6 +172,14 @@ enum ZfEventKind
   ZF_EVENT_KIND_INBOUND_SEQUENCE_HELD = 9,
   // A transfer, an offer or an outcome of one has changed `account`. It is in the feed at `sequence`.
   ZF_EVENT_KIND_ACCOUNT_NOTIFIED = 10,
+  // The border with `from_region` is open. It may be new.
+  ZF_EVENT_KIND_BORDER_OPENED = 20,
+  // The border with `from_region` refuses sends and carries. A new border starts like this.
+  ZF_EVENT_KIND_BORDER_CLOSED = 21,
+  // The border with `from_region` no longer exists, and the later links have moved down by one.
+  ZF_EVENT_KIND_BORDER_REMOVED = 22,
+  // The region has received the contents of the removed `from_region`.
+  ZF_EVENT_KIND_REGION_INHERITED = 23,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -206,6 +214,7 @@ enum ZfOutcome
   ZF_OUTCOME_OFFER_NOT_FOUND = 16,
   ZF_OUTCOME_OFFER_EXISTS = 17,
   ZF_OUTCOME_ACCOUNT_NOT_EMPTY = 18,
+  ZF_OUTCOME_BORDER_CLOSED = 19,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -774,6 +783,13 @@ ZfStatus zf_tick_get_region(const struct ZfTick *tick, struct ZfRegionView *view
 
 // Finds the ID of the quantity called `name`, or returns `ZF_STATUS_NOT_FOUND`.
 ZfStatus zf_tick_find_quantity(const struct ZfTick *tick, const char *name, uint16_t *quantity);
+
+// Writes a number that changes whenever the region gains or loses a border. A host that caches
+// anything by link ID rebuilds it then.
+ZfStatus zf_tick_get_link_version(const struct ZfTick *tick, uint64_t *version);
+
+// Writes whether the border `link` is closed, so that it accepts no sends or carries.
+ZfStatus zf_tick_is_link_closed(const struct ZfTick *tick, uint16_t link, bool *is_closed);
 
 // Describes the border `link`.
 ZfStatus zf_tick_get_link(const struct ZfTick *tick, uint16_t link, struct ZfLinkView *view);

@@ -5,7 +5,7 @@
 use std::mem::MaybeUninit;
 use std::sync::PoisonError;
 
-use zinc_flux::{CommitId, CommitOutcome, HostEvent, HostEventKind};
+use zinc_flux::{BorderState, CommitId, CommitOutcome, HostEvent, HostEventKind};
 
 use crate::arguments::{borrow_array_mut, require_pointer};
 use crate::node::ZfNode;
@@ -54,6 +54,14 @@ pub enum ZfEventKind {
     InboundSequenceHeld = 9,
     /// A transfer, an offer or an outcome of one has changed `account`. It is in the feed at `sequence`.
     AccountNotified = 10,
+    /// The border with `from_region` is open. It may be new.
+    BorderOpened = 20,
+    /// The border with `from_region` refuses sends and carries. A new border starts like this.
+    BorderClosed = 21,
+    /// The border with `from_region` no longer exists, and the later links have moved down by one.
+    BorderRemoved = 22,
+    /// The region has received the contents of the removed `from_region`.
+    RegionInherited = 23,
 }
 
 /// Something that happened to a region on this node.
@@ -88,6 +96,18 @@ impl From<HostEvent> for ZfEvent {
             } => {
                 (event.tick, event.tick_hz) = (tick, tick_rate.get_hz());
                 ZfEventKind::RegionAcquired
+            }
+            HostEventKind::BorderChanged { peer, state } => {
+                event.from_region = peer.0;
+                match state {
+                    BorderState::Open => ZfEventKind::BorderOpened,
+                    BorderState::Closed => ZfEventKind::BorderClosed,
+                    BorderState::Removed => ZfEventKind::BorderRemoved,
+                }
+            }
+            HostEventKind::RegionInherited { from_region } => {
+                event.from_region = from_region.0;
+                ZfEventKind::RegionInherited
             }
             HostEventKind::RegionReleased => ZfEventKind::RegionReleased,
             HostEventKind::TickRateChanged { tick_rate } => {

@@ -49,6 +49,7 @@ pub enum ZfOutcome {
     OfferNotFound = 16,
     OfferExists = 17,
     AccountNotEmpty = 18,
+    BorderClosed = 19,
 }
 
 /// The stored result of a command. A retry returns it again.
@@ -107,6 +108,7 @@ impl From<&Refusal> for ZfOutcome {
             Refusal::AccountMoved { .. } => Self::AccountMoved,
             Refusal::NotNeighbor { .. } => Self::NotNeighbor,
             Refusal::ParcelEscrowFull { .. } => Self::ParcelEscrowFull,
+            Refusal::BorderClosed { .. } => Self::BorderClosed,
             Refusal::LinkHalted { .. } => Self::LinkHalted,
             Refusal::VersionMismatch { .. } => Self::VersionMismatch,
             Refusal::LimitExceeded { .. } => Self::LimitExceeded,

@@ -102,6 +102,7 @@ impl From<RequestError> for Failure {
 impl From<CommandError> for Failure {
     fn from(error: CommandError) -> Self {
         let status = match error {
+            CommandError::RegionRemoved { .. } => ZfStatus::NotFound,
             CommandError::KeyReused { .. } => ZfStatus::KeyReused,
             CommandError::KeyExpired { .. } => ZfStatus::KeyExpired,
             CommandError::KeyTableFull { .. } | CommandError::AccountUnresolved { .. } => {

@@ -135,6 +135,28 @@ pub unsafe extern "C" fn zf_tick_find_quantity(
     })
 }
 
+/// Writes a number that changes whenever the region gains or loses a border. A host that caches
+/// anything by link ID rebuilds it then.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_tick_get_link_version(
+    tick: Option<&ZfTick>,
+    version: Option<&mut MaybeUninit<u64>>,
+) -> ZfStatus {
+    read_tick(tick, "version", version, |tick| Ok(tick.get_link_version()))
+}
+
+/// Writes whether the border `link` is closed, so that it accepts no sends or carries.
+#[unsafe(no_mangle)]
+pub extern "C" fn zf_tick_is_link_closed(
+    tick: Option<&ZfTick>,
+    link: u16,
+    is_closed: Option<&mut MaybeUninit<bool>>,
+) -> ZfStatus {
+    read_tick(tick, "is_closed", is_closed, |tick| {
+        Ok(tick.is_link_closed(check_link(tick, link)?.0))
+    })
+}
+
 /// Describes the border `link`.
 #[unsafe(no_mangle)]
 pub extern "C" fn zf_tick_get_link(

@@ -351,6 +351,8 @@ pub enum Refusal {
         balance_count: usize,
         offer_count: usize,
     },
+    #[error("the border with region {to_region} is closed")]
+    BorderClosed { to_region: RegionId },
 }
 
 /// Why a command was neither executed nor stored.
@@ -387,6 +389,10 @@ pub enum CommandError {
     AccountUnresolved { account: AccountId },
     #[error("invalid operation: {cause}")]
     InvalidOperation { cause: String },
+    #[error(
+        "region {region} was removed and did not execute the command; region {heir} has its contents"
+    )]
+    RegionRemoved { region: RegionId, heir: RegionId },
 }
 
 /// One committed command in a region's feed.

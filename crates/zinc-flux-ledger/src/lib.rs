@@ -40,12 +40,12 @@ pub use exchange::{
 };
 pub use fields::{Flux, LoggedColumn};
 pub use ids::*;
-pub use leader::{MissingAccount, RegionLeader};
+pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use state::{
-    AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival, Cut,
-    CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, HaltCause, HistoryContext,
-    KnownAccount, LinkCounters, ParcelId, ReceiverState, ReconcileError, Reconciliation,
-    RecordError, RegionState, StreamId,
+    AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
+    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, Estate,
+    HaltCause, HistoryContext, KnownAccount, LinkCounters, ParcelId, ReceiverState, ReconcileError,
+    Reconciliation, RecordError, RegionOutline, RegionPhase, RegionState, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

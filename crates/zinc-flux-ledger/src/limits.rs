@@ -84,6 +84,9 @@ pub const MAX_KEY_TABLE_BYTES: usize = 128 << 20;
 /// Bytes of retained values of `Get` operations, from which a region refuses further ones.
 pub const MAX_READ_RESULT_BYTES: usize = 64 << 20;
 
+/// Removed regions whose heir answers retries of their commands.
+pub const MAX_RECENT_REMOVAL_COUNT: usize = 1024;
+
 /// Bytes of the most recent commands in a region's feed.
 pub const MAX_FEED_BYTES: usize = 2 << 20;
 /// Bytes of older commands in a region's feed, which are those that applied a source or a sink.

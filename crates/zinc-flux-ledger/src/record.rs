@@ -11,7 +11,9 @@ use crate::codec::{
     write_value,
 };
 use crate::fields::CellVector;
-use crate::state::{Format1Parcel, KeyClock, NumberSkip, Parcel, StreamId};
+use crate::state::{
+    Format1Parcel, KeyClock, NumberSkip, Parcel, StepPosition, StreamId, TopologyEvent,
+};
 use crate::{
     AccountId, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
     ReceiverState, RegionState, TickRate,
@@ -197,9 +199,10 @@ pub(crate) enum Event {
         parcel: Parcel,
     },
     /// Drops the deliveries up to a sequence number.
-    ReleaseDeliveries(StreamId, u64),
+    ReleaseDeliveries(StreamId, u64, crate::RegionId),
     SettleEpoch(u64),
     DeliverySurplus(QuantityId, i128),
+    Topology(StepPosition, TopologyEvent),
 }
 
 impl<'a> Entry<'a> {

@@ -4,8 +4,8 @@ use zinc_flux::{Kernel, KernelError, NodeHandle, Tick, TickContext};
 
 use crate::Physics;
 
-/// Runs [`Physics`] in every region of a planet. In any other world its ticks only apply inbound
-/// transfers.
+/// Runs [`Physics`] in every region of a planet. In an added region or another world, its ticks
+/// only apply inbound transfers.
 pub struct PlanetKernel {
     node: NodeHandle,
 }

@@ -173,9 +173,12 @@ pub struct Physics {
 }
 
 impl Physics {
-    /// Builds the physics of the region of `tick`, or returns `None` if its world is not a planet.
+    /// Builds the physics of the region of `tick`, or returns `None` if it is not on a planet's grid.
     pub fn new(tick: &OpenTick) -> Option<Self> {
         let parameters = PlanetParameters::decode(tick.get_host_parameters())?;
+        if tick.get_region_id().0 >= parameters.grid.column_count * parameters.grid.row_count {
+            return None;
+        }
         let terrain = Terrain::new(parameters.seed, parameters.grid)?;
         let positions = terrain.list_positions(tick.get_region_id());
         let faces = terrain.list_interior_faces();

@@ -33,6 +33,18 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Whether `node` has been unreachable for long enough that its voters are demoted.
+    pub fn has_peer_failed(&self, node: NodeId) -> bool {
+        self.config.demotion_delays.is_some_and(|delays| {
+            let delay = if self.peers.is_disconnected(node) {
+                delays.after_disconnection
+            } else {
+                delays.after_silence
+            };
+            !self.peers.is_reachable(node) && self.peers.get_silence(self.now, node) >= delay
+        })
+    }
+
     pub fn send(&mut self, node: NodeId, group: GroupId, message: GroupMessage) {
         self.send_after_sync(0, node, group, message);
     }

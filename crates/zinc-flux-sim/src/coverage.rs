@@ -83,6 +83,14 @@ pub enum FaultPath {
     QuantityAdded,
     /// The operator released a blocked group.
     GroupRecovered,
+    /// An added region was removed into its heir.
+    RegionRemoved,
+    /// A fault delayed a change of the topology beyond its first request.
+    TopologyChangeDelayed,
+    /// An heir answered a command that its removed region had not executed.
+    HeirRefusedCommand,
+    /// A backup had a stopped region, or a border at only one of its ends.
+    CutWithinTopologyChange,
 }
 
 /// How often each fault path ran.

@@ -183,9 +183,10 @@ impl Replay {
             Record::CommitIndex(index) => self.get_group(key).state.commit_index = index,
             Record::Metadata(value) => {
                 let group = self.get_group(key);
-                group.state.metadata = Some(Bytes::copy_from_slice(value));
+                group.state.metadata = (!value.is_empty()).then(|| Bytes::copy_from_slice(value));
                 group.metadata_position = position;
             }
+            Record::NodeValue([]) => _ = self.node_values.remove(&key),
             Record::NodeValue(value) => {
                 self.node_values.insert(
                     key,

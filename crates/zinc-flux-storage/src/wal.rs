@@ -158,7 +158,7 @@ impl Wal {
         }
     }
 
-    /// Replaces the group's metadata.
+    /// Replaces the group's metadata, which must not be empty.
     pub fn set_metadata(&mut self, group: u32, metadata: Bytes) {
         Record::Metadata(&metadata).encode(group, self.buffer.get_appender());
         let stored = StoredValue {
@@ -168,9 +168,13 @@ impl Wal {
         self.live.groups.entry(group).or_default().metadata = Some(stored);
     }
 
-    /// Replaces a node-wide value.
+    /// Replaces a node-wide value. An empty `value` removes it.
     pub fn set_node_value(&mut self, key: u32, value: Bytes) {
         Record::NodeValue(&value).encode(key, self.buffer.get_appender());
+        if value.is_empty() {
+            self.live.node_values.remove(&key);
+            return;
+        }
         self.live.node_values.insert(
             key,
             StoredValue {
@@ -228,6 +232,14 @@ impl Wal {
             ..GroupLog::default()
         };
         Record::ClearLog.encode(group, self.buffer.get_appender());
+    }
+
+    /// Discards the group's snapshot, entries and metadata.
+    pub fn remove_group(&mut self, group: u32) {
+        self.clear_log(group);
+        Record::Metadata(&[]).encode(group, self.buffer.get_appender());
+        self.live.groups.remove(&group);
+        self.dirty_commit_groups.retain(|&other| other != group);
     }
 
     /// Returns a group that keeps the log above its size limit and should call

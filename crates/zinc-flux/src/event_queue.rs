@@ -35,6 +35,8 @@ impl EventQueue {
             HostEventKind::CommitResolved { .. }
                 | HostEventKind::AccountArrived { .. }
                 | HostEventKind::AccountNotified { .. }
+                | HostEventKind::BorderChanged { .. }
+                | HostEventKind::RegionInherited { .. }
                 | HostEventKind::InboundSequenceHeld { .. }
         );
         let is_full = self.events.len() >= MAX_EVENT_COUNT;

@@ -26,6 +26,7 @@ mod quantizer;
 mod scheduler;
 mod tick;
 mod token_hash;
+mod topology;
 mod transport;
 mod turnstile_mutex;
 
@@ -48,7 +49,9 @@ pub use quantizer::{QuantizeError, Quantizer};
 pub use scheduler::{Kernel, KernelError, SchedulerOptions, TickContext, run_scheduler};
 pub use tick::{Batch, Tick};
 pub use token_hash::hash_bootstrap_token;
-pub use zinc_flux_cluster::control::WorldPlan;
+pub use zinc_flux_cluster::control::{
+    ChangeProgress, NewBorder, NewRegion, TopologyChange, WorldPlan,
+};
 pub use zinc_flux_cluster::{
     self as cluster, CommitId, CommitOutcome, HostEvent, HostEventKind, Now, RegionRequest,
     RegionResponse, Request, RequestError, RequestResult, Response, TickError, Tuning,

@@ -75,6 +75,14 @@ public enum EventKind : uint
     InboundSequenceHeld = 9,
     /// <summary>A transfer, an offer or an outcome of one has changed <c>account</c>. It is in the feed at <c>sequence</c>.</summary>
     AccountNotified = 10,
+    /// <summary>The border with <c>from_region</c> is open. It may be new.</summary>
+    BorderOpened = 20,
+    /// <summary>The border with <c>from_region</c> refuses sends and carries. A new border starts like this.</summary>
+    BorderClosed = 21,
+    /// <summary>The border with <c>from_region</c> no longer exists, and the later links have moved down by one.</summary>
+    BorderRemoved = 22,
+    /// <summary>The region has received the contents of the removed <c>from_region</c>.</summary>
+    RegionInherited = 23,
 }
 
 /// <summary>What became of an executed command. Any value but the first is a refusal without effect.</summary>
@@ -99,6 +107,7 @@ public enum Outcome : uint
     OfferNotFound = 16,
     OfferExists = 17,
     AccountNotEmpty = 18,
+    BorderClosed = 19,
 }
 
 /// <summary>What a region knows about an account.</summary>

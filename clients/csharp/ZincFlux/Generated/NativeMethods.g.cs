@@ -136,6 +136,12 @@ internal static unsafe partial class NativeMethods
     internal static extern Status zf_tick_find_quantity(nint tick, byte* name, ushort* quantity);
 
     [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_get_link_version(nint tick, ulong* version);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
+    internal static extern Status zf_tick_is_link_closed(nint tick, ushort link, bool* isClosed);
+
+    [DllImport(LibraryName, ExactSpelling = true)]
     internal static extern Status zf_tick_get_link(nint tick, ushort link, ZfLinkView* view);
 
     [DllImport(LibraryName, ExactSpelling = true)]

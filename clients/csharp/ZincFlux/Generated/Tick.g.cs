@@ -135,6 +135,41 @@ unsafe partial struct Tick
         return status;
     }
 
+    /// <summary>Writes a number that changes whenever the region gains or loses a border. A host that caches
+    /// anything by link ID rebuilds it then.</summary>
+    public ulong GetLinkVersion()
+    {
+        TryGetLinkVersion(out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="GetLinkVersion"/>, but returns the status instead of throwing it.</summary>
+    public Status TryGetLinkVersion(out ulong version)
+    {
+        using var lease = _handle.Acquire();
+        ulong output;
+        Status status = NativeMethods.zf_tick_get_link_version(lease.Pointer, &output);
+        version = status == Status.Ok ? output : default!;
+        return status;
+    }
+
+    /// <summary>Writes whether the border <c>link</c> is closed, so that it accepts no sends or carries.</summary>
+    public bool IsLinkClosed(ushort link)
+    {
+        TryIsLinkClosed(link, out var output).ThrowIfFailed();
+        return output;
+    }
+
+    /// <summary>Like <see cref="IsLinkClosed"/>, but returns the status instead of throwing it.</summary>
+    public Status TryIsLinkClosed(ushort link, out bool isClosed)
+    {
+        using var lease = _handle.Acquire();
+        bool output;
+        Status status = NativeMethods.zf_tick_is_link_closed(lease.Pointer, link, &output);
+        isClosed = status == Status.Ok ? output : default!;
+        return status;
+    }
+
     /// <summary>Describes the border <c>link</c>.</summary>
     public LinkView GetLink(ushort link)
     {

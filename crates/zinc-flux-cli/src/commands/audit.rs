@@ -105,6 +105,9 @@ async fn try_backup(client: &Client, path: &Path) -> Result<()> {
         epoch: audit.epoch,
         unix_time_ms: audit.unix_time_ms,
         definition,
+        topology_version: audit.topology_version.unwrap_or(0),
+        regions: audit.regions.clone(),
+        removed_regions: client.get_topology().await?.removed_regions,
     };
     let mut writer = BackupWriter::create(path, header)?;
     download_cut(client, &audit, transfer_count, Ok, |snapshot| {
@@ -177,7 +180,7 @@ async fn download_cut<T: Send + 'static>(
             ))),
         ),
     };
-    let mut regions = stream::iter(0..audit.region_count)
+    let mut regions = stream::iter(audit.list_regions())
         .map(download_region)
         .buffered(transfer_count);
     while let Some(region) = regions.try_next().await? {

@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
 use zinc_flux::RegionId;
 use zinc_flux::audit::audit_cut;
-use zinc_flux_api::WorldPlan;
+use zinc_flux_api::{RestorePlan, WorldPlan};
 use zinc_flux_client::Client;
 
 use crate::arguments::CreationArguments;
@@ -23,12 +23,17 @@ use crate::world_source::WorldSource;
 const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 pub async fn initialize_cluster(source: WorldSource, arguments: &CreationArguments) -> Result<()> {
-    let definition = source.get_definition();
+    let topology = source.build_topology();
     let summary = format!(
         "World \"{}\": {} regions, {} borders",
-        escape_control_characters(&definition.name),
-        definition.regions.len(),
-        definition.borders.len()
+        escape_control_characters(&source.get_definition().name),
+        topology.regions.len(),
+        topology
+            .regions
+            .values()
+            .map(|shape| shape.borders.len())
+            .sum::<usize>()
+            / 2
     );
     if arguments.dry_run {
         print_line(format!(
@@ -69,9 +74,17 @@ pub async fn create_world(
         input_checksum: source.checksum,
     };
     let source = Arc::new(source);
-    let region_count = plan.definition.regions.len();
+    let topology = source.build_topology();
+    let region_count = topology.regions.len();
     let bar = start_progress_bar("Creating regions", Some(region_count));
-    let mut progress = client.begin_world(&plan).await?;
+    let mut progress = match topology.version {
+        0 => client.begin_world(&plan).await?,
+        _ => {
+            client
+                .begin_restore(&RestorePlan { plan, topology })
+                .await?
+        }
+    };
     let mut timer = ProgressTimer::new(timeout);
     let mut upload_time: Option<Instant> = None;
     while !progress.is_running {
@@ -119,13 +132,10 @@ async fn upload_regions(
 
 fn print_totals(source: &WorldSource) -> Result<()> {
     let definition = source.get_definition();
-    let bar = start_progress_bar("Summing regions", Some(definition.regions.len()));
-    let regions = bar.wrap_iter(0..definition.regions.len() as u32);
-    let reports = regions.map(|region| {
-        Ok(Some(
-            source.build_region(RegionId(region))?.build_cut_report(),
-        ))
-    });
+    let regions = source.build_topology().regions;
+    let bar = start_progress_bar("Summing regions", Some(regions.len()));
+    let regions = bar.wrap_iter(regions.into_keys());
+    let reports = regions.map(|region| Ok(Some(source.build_region(region)?.build_cut_report())));
     let result = audit_cut(0, &reports.collect::<Result<Vec<_>>>()?, &[]);
     let rows = definition
         .quantities

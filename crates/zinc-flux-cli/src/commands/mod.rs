@@ -12,6 +12,7 @@ mod repair;
 mod run_node;
 mod sources;
 mod status;
+mod topology;
 mod up;
 
 use anyhow::Result;
@@ -41,6 +42,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Feed(arguments) => feed::print_feed(&arguments).await,
         Command::Node(command) => run_node_command(command).await,
         Command::Region(arguments) => region::run_region_command(arguments).await,
+        Command::Border(arguments) => topology::run_border_command(arguments).await,
         Command::Link(arguments) => repair::run_link_command(arguments).await,
         Command::Account(arguments) => account::run_account_command(arguments).await,
         Command::Quantity(arguments) => registry::run_quantity_command(arguments).await,

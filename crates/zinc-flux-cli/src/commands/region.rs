@@ -7,6 +7,7 @@ use zinc_flux_client::Client;
 
 use super::repair::recover_group;
 use super::status::{format_achieved_rate, format_percent};
+use super::topology::{add_regions, remove_region};
 use crate::arguments::{Connected, RegionCommand};
 use crate::connection::ProgressTimer;
 use crate::output::{format_list, print_line, print_table, start_progress_bar};
@@ -22,6 +23,12 @@ pub async fn run_region_command(
         RegionCommand::List => print_regions(&client).await,
         RegionCommand::Move { region, nodes } => {
             move_region(&client, region, &nodes, connection.timeout).await
+        }
+        RegionCommand::Add { import, reason } => {
+            add_regions(&client, &import, reason, connection.timeout).await
+        }
+        RegionCommand::Remove { region, into } => {
+            remove_region(&client, region, into, connection.timeout).await
         }
         RegionCommand::Unpin { region } => {
             client.move_region(region, &[]).await?;

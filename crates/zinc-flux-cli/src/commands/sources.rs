@@ -54,9 +54,16 @@ pub async fn print_sources(arguments: &SourcesArguments) -> Result<()> {
             format_list(names)
         );
     }
-    let regions: Vec<_> = arguments
-        .region
-        .map_or_else(|| (0..world.region_count).collect(), |region| vec![region]);
+    let regions = match arguments.region {
+        Some(region) => vec![region],
+        None => client
+            .get_status()
+            .await?
+            .regions
+            .iter()
+            .map(|region| region.id)
+            .collect(),
+    };
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     let start_time_ms = arguments
         .since

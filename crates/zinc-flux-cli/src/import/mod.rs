@@ -2,6 +2,7 @@
 //!
 //! Invariant: the whole file is validated before any node is contacted.
 
+mod addition;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use zinc_flux::{
     Account, AccountId, QuantityDefinition, QuantityId, RegionContents, RegionId, StateEntry,
 };
 
+pub use self::addition::read_addition;
 use self::record::{
     AccountRecord, BorderRecord, QuantityRecord, Record, RegionRecord, StateRecord, WorldRecord,
 };
@@ -33,6 +35,17 @@ pub struct ImportedWorld {
 
 /// Reads and validates an import file. Errors name the line and the field.
 pub fn read_import(reader: impl BufRead) -> Result<ImportedWorld> {
+    let builder = read_records(reader, WorldBuilder::default())?;
+    ensure!(
+        builder.has_world_record,
+        "the file has no world record, such as {{\"world\": {{\"name\": \"planet\"}}}}"
+    );
+    builder.world.definition.validate()?;
+    builder.check_totals()?;
+    Ok(builder.world)
+}
+
+fn read_records(reader: impl BufRead, mut builder: WorldBuilder) -> Result<WorldBuilder> {
     let mut records = Vec::new();
     for (line_number, line) in (1_usize..).zip(reader.lines()) {
         let line = line.with_context(|| format!("line {line_number}"))?;
@@ -45,13 +58,12 @@ pub fn read_import(reader: impl BufRead) -> Result<ImportedWorld> {
         }
     }
     records.sort_by_key(|(_, record)| record.get_dependency_order());
-    let mut builder = WorldBuilder::default();
     for (line_number, record) in records {
         builder
             .add_record(line_number, record)
             .with_context(|| format!("line {line_number}"))?;
     }
-    builder.finish_world()
+    Ok(builder)
 }
 
 fn parse_record(text: &str) -> Result<Record> {
@@ -78,6 +90,7 @@ fn parse_record(text: &str) -> Result<Record> {
     Ok(record)
 }
 
+#[derive(Clone, Default)]
 struct QuantityTotal {
     line_number: usize,
     expected_total: Option<u128>,
@@ -87,6 +100,10 @@ struct QuantityTotal {
 #[derive(Default)]
 struct WorldBuilder {
     world: ImportedWorld,
+    /// Present if the file is added to a running world, which validates these borders.
+    added_borders: Option<Vec<BorderRecord>>,
+    /// The index of each region in `world`.
+    region_indexes: BTreeMap<RegionId, usize>,
     has_world_record: bool,
     totals: Vec<QuantityTotal>,
     borders: BTreeSet<[RegionId; 2]>,
@@ -97,7 +114,14 @@ struct WorldBuilder {
 
 impl WorldBuilder {
     fn add_record(&mut self, line_number: usize, record: Record) -> Result<()> {
+        if let (Some(borders), Record::Border(border)) = (&mut self.added_borders, &record) {
+            borders.push(border.clone());
+            return Ok(());
+        }
         match record {
+            Record::Quantity(record) if self.added_borders.is_some() => {
+                self.expect_total(line_number, &record)
+            }
             Record::World(record) => self.set_world(record),
             Record::Quantity(record) => self.add_quantity(line_number, record),
             Record::Region(record) => self.add_region(record),
@@ -148,9 +172,13 @@ impl WorldBuilder {
             cells,
         } = record;
         let next_id = RegionId(self.world.regions.len() as u32);
-        ensure!(id >= next_id, "region.id: region {id} is defined twice");
+        let previous_index = self.region_indexes.insert(id, self.world.regions.len());
         ensure!(
-            id == next_id,
+            previous_index.is_none(),
+            "region.id: region {id} is defined twice"
+        );
+        ensure!(
+            id == next_id || self.added_borders.is_some(),
             "region.id: IDs count from 0, but region {next_id} is missing before region {id}"
         );
         self.world.definition.validate_region_size(id, cell_count)?;
@@ -284,24 +312,19 @@ impl WorldBuilder {
     }
 
     fn find_region(&mut self, region: RegionId) -> Result<&mut RegionContents> {
-        self.world
-            .regions
-            .get_mut(region.0 as usize)
+        self.region_indexes
+            .get(&region)
+            .map(|&index| &mut self.world.regions[index])
             .with_context(|| format!("region {region} is not defined"))
     }
 
-    fn finish_world(self) -> Result<ImportedWorld> {
-        ensure!(
-            self.has_world_record,
-            "the file has no world record, such as {{\"world\": {{\"name\": \"planet\"}}}}"
-        );
-        self.world.definition.validate()?;
-        for (quantity, totals) in self.world.definition.quantities.iter().zip(self.totals) {
+    fn check_totals(&self) -> Result<()> {
+        for (quantity, totals) in self.world.definition.quantities.iter().zip(&self.totals) {
             let QuantityTotal {
                 line_number,
                 expected_total,
                 total,
-            } = totals;
+            } = *totals;
             if let Some(expected_total) = expected_total.filter(|&expected| expected != total) {
                 bail!(
                     "line {line_number}: quantity.expected_total is {expected_total}, but cells and accounts hold {total} units of {}",
@@ -309,6 +332,6 @@ impl WorldBuilder {
                 );
             }
         }
-        Ok(self.world)
+        Ok(())
     }
 }

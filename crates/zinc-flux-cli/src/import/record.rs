@@ -86,7 +86,7 @@ pub struct RegionRecord {
     pub cells: BTreeMap<String, Vec<Integer>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BorderRecord {
     pub regions: [RegionId; 2],

@@ -150,6 +150,7 @@ impl Agent {
         regions: &dyn LocalRegions,
         shards: &ShardHost,
     ) {
+        self.cache.delete_removed_groups(context);
         let report = self.build_report(context, regions, shards);
         self.add_missing_quantities(context, &report);
         let config = &context.config;
@@ -176,14 +177,9 @@ impl Agent {
                 .as_ref()
                 .is_some_and(|status| usize::from(status.quantity_count) < world.quantities.len())
             {
-                let registry = world
-                    .quantities
-                    .iter()
-                    .cloned()
-                    .zip(world.escrow_bounds.iter().copied());
                 let request = AnyRequest::Region(
                     RegionId(group.0),
-                    RegionPeerRequest::AddQuantities(registry.collect()).into(),
+                    RegionPeerRequest::AddQuantities(self.cache.view.list_registry()).into(),
                 );
                 context.send_request(Destination::Leader(*group), request, REPORT_INTERVAL);
             }

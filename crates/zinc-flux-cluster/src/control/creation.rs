@@ -4,10 +4,10 @@
 //! hold an earlier group of that ID has answered that it holds none. An empty disk alone therefore
 //! never starts a second copy of a region or of a world.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
@@ -21,7 +21,8 @@ use super::view_cache::get_seed_nodes;
 use crate::context::Context;
 use crate::message::peer::{Directive, PeerRequest, ShardPlan};
 use crate::message::{
-    ClusterView, ControlError, ControlRequest, ControlResponse, Destination, WorldPlan,
+    ClusterView, ControlError, ControlRequest, ControlResponse, Destination, StagedRegion,
+    WorldInput, WorldPlan,
 };
 use crate::registry::encode_empty_shard;
 use crate::request::ReplyTo;
@@ -33,11 +34,15 @@ impl Control {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        plan: Arc<WorldPlan>,
+        input: WorldInput,
     ) -> Outcome {
-        validate_plan(&plan, context.config.seed_peers.len()).map_err(ControlError::Invalid)?;
+        validate_plan(&input.plan, context.config.seed_peers.len())
+            .map_err(ControlError::Invalid)?;
+        if let Some(topology) = &input.topology {
+            topology.validate(input.plan.definition.quantities.len())?;
+        }
         if self.agent.has_world(context) {
-            self.place_world(context, reply_to, plan);
+            self.place_world(context, reply_to, input);
         } else {
             let (seeds, request) = (
                 get_seed_nodes(context),
@@ -48,7 +53,7 @@ impl Control {
                 &seeds,
                 &request,
                 STEP_TIMEOUT,
-                SurveyPurpose::CreateDirectory(reply_to, plan),
+                SurveyPurpose::CreateDirectory(reply_to, input),
             );
         }
         Ok(None)
@@ -59,11 +64,11 @@ impl Control {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        plan: Arc<WorldPlan>,
+        input: WorldInput,
         survey: &SurveyResult,
     ) -> Outcome {
         if survey.iter_probes().any(|(_, probe)| probe.has_world) {
-            self.place_world(context, reply_to, plan);
+            self.place_world(context, reply_to, input);
             return Ok(None);
         }
         let Some((seed, probe)) = survey
@@ -81,7 +86,7 @@ impl Control {
             Destination::Node(seed),
             request,
             STEP_TIMEOUT,
-            Continuation::PlaceWorld(reply_to, plan),
+            Continuation::PlaceWorld(reply_to, input),
         );
         Ok(None)
     }
@@ -103,12 +108,12 @@ impl Control {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        plan: Arc<WorldPlan>,
+        input: WorldInput,
     ) {
         self.operations.start_request(
             context,
             DIRECTORY_LEADER,
-            PeerRequest::PlaceWorld(plan),
+            PeerRequest::PlaceWorld(input),
             STEP_TIMEOUT,
             Continuation::Respond(reply_to),
         );
@@ -180,6 +185,32 @@ impl Control {
                 return Err(build_unreachable_error(survey));
             }
             create_group(context, group, snapshot, view.get_group_nodes(group)?)?;
+        }
+        Ok(Some(ControlResponse::Done))
+    }
+
+    /// Creates the group of a region that is added to a running world. A delayed request does nothing.
+    pub(super) fn stage_region(&self, context: &mut Context, mut staged: StagedRegion) -> Outcome {
+        self.require_boot_id(context, &[staged.boot_id])?;
+        // The group starts without a failed node, as if that had been demoted. The directory adds it later.
+        if let Some(index) = staged
+            .nodes
+            .iter()
+            .rposition(|&node| context.replication.has_peer_failed(node))
+        {
+            staged.nodes.remove(index);
+        }
+        let (view, region) = (self.agent.get_view(), staged.region);
+        if region.0 <= MAX_REGION_ID
+            && !view.regions.contains_key(&region)
+            && !view.removals.regions.contains(region)
+        {
+            log_refusal(context.replication.supersede_group(
+                GroupId(region.0),
+                staged.term,
+                staged.snapshot,
+                &staged.nodes,
+            ));
         }
         Ok(Some(ControlResponse::Done))
     }
@@ -298,7 +329,7 @@ fn validate_snapshot(view: &ClusterView, region: RegionId, snapshot: &[u8]) -> R
     }
     let mut peers: Vec<_> = definition.links.iter().map(|link| link.peer).collect();
     peers.sort_unstable();
-    if peers[..] != view.regions[region.0 as usize].neighbors[..] {
+    if peers[..] != view.regions[&region].neighbors[..] {
         return Err("has other borders than the world definition".to_owned());
     }
     Ok(())

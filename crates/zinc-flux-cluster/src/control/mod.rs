@@ -31,13 +31,15 @@ use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
 use crate::message::peer::{PeerRequest, PeerResponse};
-use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult, Response};
+use crate::message::{
+    AnyControlRequest, RequestError, RequestId, RequestResult, Response, WorldInput,
+};
 pub use crate::message::{
-    AuditRecord, CertificateExpiry, ClusterStatus, ClusterView, ConfigStatus, ControlError,
-    ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState, Member,
-    MemberState, NodeDescriptor, NodeOverview, RecoveryReport, RegionOverview, RegionPlacement,
-    ReplicaNodes, RestartCheck, ShardOverview, ShardPlacement, TokenRecord, WorldPlan,
-    WorldSummary,
+    AuditRecord, CertificateExpiry, ChangeProgress, ClusterStatus, ClusterView, ConfigStatus,
+    ControlError, ControlRequest, ControlResponse, CreationProgress, GroupOverview, GroupState,
+    MAX_TOPOLOGY_CHANGE_BYTES, Member, MemberState, NewBorder, NewRegion, NodeDescriptor,
+    NodeOverview, RecoveryReport, RegionOverview, RegionPlacement, ReplicaNodes, RestartCheck,
+    ShardOverview, ShardPlacement, TokenRecord, TopologyChange, WorldPlan, WorldSummary,
 };
 use crate::registry::ShardHost;
 use crate::request::ReplyTo;
@@ -183,7 +185,23 @@ impl Control {
     ) {
         use AnyControlRequest::{Peer, Public};
         let outcome = match request {
-            Public(ControlRequest::BeginWorld(plan)) => self.begin_world(context, reply_to, plan),
+            Public(ControlRequest::BeginWorld(plan)) => self.begin_world(
+                context,
+                reply_to,
+                WorldInput {
+                    plan,
+                    topology: None,
+                },
+            ),
+            Public(ControlRequest::BeginRestore(plan, topology)) => self.begin_world(
+                context,
+                reply_to,
+                WorldInput {
+                    plan,
+                    topology: Some(topology),
+                },
+            ),
+            Peer(PeerRequest::StageRegion(staged)) => self.stage_region(context, staged),
             Public(ControlRequest::CreateRegion { region, snapshot }) => {
                 self.begin_region(context, reply_to, region, snapshot)
             }
@@ -253,7 +271,7 @@ impl Control {
         result: RequestResult,
     ) {
         if self.directory.is_awaiting(id) {
-            return self.directory.handle_cut_response(context, id, result);
+            return self.directory.handle_response(context, id, result);
         }
         let result = result.and_then(|response| match response {
             Response::Control(response) => Ok(response),

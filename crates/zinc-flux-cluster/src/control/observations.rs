@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::placement::is_same_node_set;
 use crate::message::peer::{Demotion, GroupReport, NodeReport};
@@ -90,6 +91,24 @@ impl Observations {
     pub fn count_live_members(&self, view: &ClusterView) -> usize {
         let members = view.iter_members();
         (members.filter(|&(node, _)| self.get_live_report(node).is_some())).count()
+    }
+
+    /// Iterates over the live members whose view is older than `version`.
+    pub fn list_outdated_nodes(
+        &self,
+        view: &ClusterView,
+        version: LogId,
+    ) -> impl Iterator<Item = NodeId> {
+        let nodes = view.iter_members().map(|(node, _)| node);
+        nodes.filter(move |&node| {
+            self.get_live_report(node)
+                .is_some_and(|report| report.view_version < version)
+        })
+    }
+
+    pub fn drop_deleted_groups(&mut self, view: &ClusterView) {
+        self.groups
+            .retain(|group, _| !view.removals.is_deleted(RegionId(group.0)));
     }
 
     pub fn get_led_groups(&self, node: NodeId) -> &[GroupId] {

@@ -4,7 +4,6 @@
 //! a response or a timeout.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,21 +16,21 @@ use super::recovery::RecoveryOptions;
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
-    AnyControlRequest, ControlResponse, Destination, RecoveryReport, RequestId, WorldPlan,
+    AnyControlRequest, ControlResponse, Destination, RecoveryReport, RequestId, WorldInput,
 };
 use crate::request::ReplyTo;
 
 /// What to do with the result of one request.
 pub(super) enum Continuation {
     Respond(ReplyTo),
-    PlaceWorld(ReplyTo, Arc<WorldPlan>),
+    PlaceWorld(ReplyTo, WorldInput),
     FinishStatus,
     RecordSurveyResponse { survey_id: u64, node: NodeId },
 }
 
 /// What to do with the responses of several nodes.
 pub(super) enum SurveyPurpose {
-    CreateDirectory(ReplyTo, Arc<WorldPlan>),
+    CreateDirectory(ReplyTo, WorldInput),
     CreateRegion(ReplyTo, RegionId, Bytes),
     CreateShard(ShardPlan),
     BuildStatus,

@@ -46,9 +46,9 @@ pub(super) fn build_status(
         live_count: observations.count_live_members(view),
         member_count: view.iter_members().count(),
     };
-    let regions: Vec<_> = (0..)
-        .zip(&view.regions)
-        .map(|(id, placement)| builder.build_region(RegionId(id), placement))
+    let regions: Vec<_> = view
+        .iter_regions()
+        .map(|(id, placement)| builder.build_region(id, placement))
         .collect();
     ClusterStatus {
         world: view.world.clone(),
@@ -59,6 +59,7 @@ pub(super) fn build_status(
             .map(|(shard, placement)| builder.build_shard(shard, placement))
             .collect(),
         last_audit: None,
+        topology_changes: Vec::new(),
         observer,
         is_partial: builder.is_partial(),
     }
@@ -112,6 +113,7 @@ impl StatusBuilder<'_> {
         RegionOverview {
             id,
             neighbors: placement.neighbors.clone(),
+            closed_neighbors: Vec::new(),
             achieved_tick_hz,
             is_overloaded: is_behind && group.state == GroupState::Serving,
             tick_load: self.observations.get_tick_load(group_id),

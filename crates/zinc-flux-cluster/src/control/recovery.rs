@@ -310,7 +310,7 @@ fn list_risks(
     lost_nodes: &[NodeId],
 ) -> Vec<String> {
     let nodes = format_nodes(lost_nodes);
-    let region = view.regions.get(group.0 as usize);
+    let region = view.regions.get(&zinc_flux_ledger::RegionId(group.0));
     let contents = if region.is_some() {
         "acknowledged commands and transfers"
     } else if ShardId::from_group(group).is_some() {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
 use crate::context::Context;
@@ -34,7 +35,6 @@ impl ViewCache {
             tracing::warn!("discarding the stored directory view, which is incomplete");
             view = ClusterView::default();
         }
-        view.regions.shrink_to_fit();
         let mut cache = Self {
             view: Arc::new(view),
             assigned_groups: Vec::new(),
@@ -55,6 +55,7 @@ impl ViewCache {
         // Without the route table's reference, the view is usually updated in place.
         context.routes.set_view(Arc::default());
         let view = Arc::make_mut(&mut self.view);
+        let previous_keys = Vec::from_iter(view.page_versions.keys().copied());
         if let Err(error) = update
             .pages
             .iter()
@@ -64,7 +65,12 @@ impl ViewCache {
             *view = ClusterView::default();
             return false;
         }
-        view.regions.shrink_to_fit();
+        for key in previous_keys
+            .into_iter()
+            .filter(|key| !view.page_versions.contains_key(key))
+        {
+            (context.replication).set_node_value(key.to_node_value_key(), Bytes::new());
+        }
         for page in &update.pages {
             // The log retains each value, and with it any spare capacity.
             let value = Bytes::copy_from_slice(&encode_value(page));
@@ -96,6 +102,19 @@ impl ViewCache {
         context
             .relay
             .set_members(members.copied().collect(), self.removed_nodes.clone());
+        self.delete_removed_groups(context);
+    }
+
+    /// A peer with an older view may create such a replica again, so this is repeated.
+    pub fn delete_removed_groups(&self, context: &mut Context) {
+        context.replication.delete_groups(|group, term| {
+            let (removals, region) = (&self.view.removals, RegionId(group.0));
+            removals.is_deleted(region)
+                || removals
+                    .first_terms
+                    .get(&region)
+                    .is_some_and(|&first_term| term < first_term)
+        });
     }
 }
 

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::world::WorldDefinition;
+use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::peer::{PeerRequest, PeerResponse};
 use super::status::{AuditRecord, ClusterStatus};
+use super::topology::{ChangeProgress, TopologyChange};
 use super::view::{ClusterView, MemberState, TokenRecord, WorldPlan};
 
 /// A request about the cluster. Each variant names its [`ControlResponse`].
@@ -91,6 +92,21 @@ pub enum ControlRequest {
     RevokeToken(String),
     /// Returns `Nodes`: the live members whose view is older than this version.
     ListOutdatedNodes(LogId),
+    /// Like `BeginWorld`, with the regions and borders of a backup instead of those of the definition.
+    BeginRestore(Arc<WorldPlan>, Arc<WorldTopology>),
+    /// Begins a change, and then acts like `AwaitTopologyChange`.
+    ChangeTopology {
+        /// A random number that a retry repeats. The keys of the latest 1,024 changes are retained.
+        key: u128,
+        /// The change.
+        change: Arc<TopologyChange>,
+    },
+    /// Returns `TopologyChange` once the change with this version is complete, or after 3 s.
+    AwaitTopologyChange(u64),
+    /// Returns `Topology`, which includes the changes that are not complete yet.
+    GetTopology,
+    /// Returns `CutRegions` for one of the latest audits, by its epoch.
+    GetCutRegions(u64),
 }
 
 /// Anything that the control plane serves.
@@ -125,6 +141,10 @@ impl ControlRequest {
             self,
             Self::GetCreationProgress
                 | Self::GetWorldDefinition
+                | Self::ChangeTopology { .. }
+                | Self::AwaitTopologyChange(_)
+                | Self::GetTopology
+                | Self::GetCutRegions(_)
                 | Self::Audit { .. }
                 | Self::ReconcileDeliveries
                 | Self::ListAudits { .. }
@@ -143,6 +163,8 @@ impl ControlRequest {
             Self::Audit { .. }
             | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
+            | Self::BeginRestore(..)
+            | Self::ChangeTopology { .. }
             | Self::CreateRegion { .. }
             | Self::RecoverGroup { .. } => Duration::from_secs(15),
             _ => Duration::from_secs(5),
@@ -199,6 +221,17 @@ pub enum ControlResponse {
     /// A message between nodes.
     #[doc(hidden)]
     Peer(PeerResponse),
+    /// The progress of a change to the topology.
+    TopologyChange(ChangeProgress),
+    /// The regions and borders.
+    Topology(Arc<WorldTopology>),
+    /// What a cut consists of.
+    CutRegions {
+        /// The version of the latest change that was accepted before the cut began.
+        topology_version: u64,
+        /// The regions whose states form the cut.
+        regions: RegionSet,
+    },
 }
 
 /// The state of a world's creation.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::world::TopologyError;
 
 /// Why a request has no response.
 ///
@@ -20,6 +21,14 @@ pub enum RequestError {
     /// The world has no such region.
     #[error("region {0} does not exist")]
     UnknownRegion(RegionId),
+    /// The region was removed. The outcome of an earlier attempt of the request is unknown.
+    #[error("region {region} was removed{}", heir.map(|heir| format!("; region {heir} has its contents")).unwrap_or_default())]
+    RegionRemoved {
+        /// The region that was asked.
+        region: RegionId,
+        /// The region that has its contents, if the removal is recent.
+        heir: Option<RegionId>,
+    },
     /// A parameter is invalid. The request had no effect.
     #[error("{0}")]
     Invalid(String),
@@ -65,4 +74,17 @@ pub enum ControlError {
     /// The request may succeed later, for example when more nodes have started.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl From<TopologyError> for ControlError {
+    fn from(error: TopologyError) -> Self {
+        use TopologyError::*;
+        match error {
+            Invalid(_) | OwnHeir(_) => Self::Invalid(error.to_string()),
+            UnknownRegion(_) | UnknownBorder(..) => Self::NotFound(error.to_string()),
+            RegionExists(_) | ReusedId { .. } | BorderExists(..) => {
+                Self::Conflict(error.to_string())
+            }
+        }
+    }
 }

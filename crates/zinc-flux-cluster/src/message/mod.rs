@@ -11,6 +11,7 @@ mod region;
 mod region_status;
 mod registry;
 mod status;
+mod topology;
 mod view;
 pub(crate) mod view_pages;
 
@@ -26,6 +27,7 @@ pub use region::*;
 pub use region_status::*;
 pub use registry::*;
 pub use status::*;
+pub use topology::*;
 pub use view::*;
 
 /// Returns the Raft group that replicates `region`.

@@ -1,15 +1,16 @@
 //! Control messages between nodes.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
 
 use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
 use super::status::CertificateExpiry;
-use super::view::{NodeDescriptor, ReplicaNodes, WorldPlan};
+use super::topology::StagedRegion;
+use super::view::{NodeDescriptor, ReplicaNodes, WorldInput};
 use super::view_pages::ViewUpdate;
 
 /// A request from one node to another. Each variant names its response.
@@ -18,7 +19,11 @@ pub(crate) enum PeerRequest {
     /// To the directory: joins the cluster and reports. Returns `Directives`.
     SubmitReport(Box<NodeDescriptor>, NodeReport),
     /// To the directory: places a new world. Returns `ControlResponse::Creation`.
-    PlaceWorld(Arc<WorldPlan>),
+    PlaceWorld(WorldInput),
+    /// To the directory. Returns `Regions`; the read is linearizable.
+    ListRegions,
+    /// Creates the first replica of a region that is added to a running world.
+    StageRegion(StagedRegion),
     /// To the directory. Returns `ControlResponse::Status`.
     GetStatus,
     /// Updates the node's view and requests a report.
@@ -55,6 +60,7 @@ pub enum PeerResponse {
     Directives(ViewUpdate, Vec<Directive>),
     Report(NodeReport),
     Probe(ReplicaProbe),
+    Regions(RegionSet),
 }
 
 /// A node's periodic summary. Its size depends only on the node's own groups.

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
-    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount, Operation,
-    QuantityDefinition, QuantityId, RegionId, StateEntry, TickRate,
+    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, Estate, FeedPage, KnownAccount,
+    Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase, StateEntry, TickRate,
+    TopologyStep,
 };
 
 use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
@@ -141,6 +142,12 @@ pub(crate) enum RegionPeerRequest {
     InspectBorder(RegionId, ReconcileStep),
     /// A step of `ReconcileLink` that writes. It fails unless the link has the given generation.
     ReconcileBorder(RegionId, ReconcileStep, u32),
+    /// Returns `LinkSequences`, or `SkippedAccounts` if there are any.
+    ExecuteStep(Box<TopologyStep>),
+    /// Returns `Estate`, if the region is sealed.
+    ReadEstate,
+    /// Returns `Commands`, from the keys of this removed region.
+    ReplayCommands(RegionId, Arc<Vec<Command>>),
 }
 
 /// Anything that a region's leader serves.
@@ -185,12 +192,43 @@ fn estimate_size(command: &Command) -> usize {
 }
 
 impl AnyRegionRequest {
+    /// Returns the epoch of the cut that the request takes or reads.
+    pub(crate) fn get_cut_epoch(&self) -> Option<u64> {
+        match *self {
+            Self::Peer(RegionPeerRequest::TakeCut(CutMarker { epoch, .. }, _))
+            | Self::Public(
+                RegionRequest::ReadCut { epoch }
+                | RegionRequest::ReadCutSnapshot { epoch }
+                | RegionRequest::ReadCutSnapshotPart { epoch, .. },
+            ) => Some(epoch),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a region in `phase` serves the request. Otherwise its origin retries until the
+    /// region is active or removed.
+    pub(crate) fn is_served_in(&self, phase: RegionPhase) -> bool {
+        match self {
+            Self::Peer(RegionPeerRequest::ExecuteStep(_)) => true,
+            Self::Peer(RegionPeerRequest::ReadEstate) => phase == RegionPhase::Sealed,
+            _ if matches!(phase, RegionPhase::Staged { .. }) => false,
+            Self::Peer(RegionPeerRequest::ListAccounts(_)) => true,
+            Self::Peer(
+                RegionPeerRequest::Deliver(_)
+                | RegionPeerRequest::TraceAccount(_)
+                | RegionPeerRequest::AddQuantities(_),
+            ) => phase != RegionPhase::Sealed,
+            _ => phase == RegionPhase::Active || self.get_cut_epoch().is_some(),
+        }
+    }
+
     /// Returns roughly the memory that the request's commands occupy; 0 if it has none.
     pub(crate) fn estimate_command_bytes(&self) -> usize {
         match self {
-            Self::Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
-                commands.iter().map(estimate_size).sum()
-            }
+            Self::Peer(
+                RegionPeerRequest::ExecuteCommands(commands)
+                | RegionPeerRequest::ReplayCommands(_, commands),
+            ) => commands.iter().map(estimate_size).sum(),
             _ => 0,
         }
     }
@@ -249,6 +287,15 @@ pub enum RegionResponse {
     Cut(Box<CutReport>),
     /// The output of `RegionState::encode_snapshot` at a cut.
     Snapshot(Bytes),
+    /// Each neighbor with the sequence numbers sent to it and applied from it.
+    #[doc(hidden)]
+    LinkSequences(Vec<(RegionId, u64, u64)>),
+    /// The imported accounts whose ID was in use.
+    #[doc(hidden)]
+    SkippedAccounts(Vec<AccountId>),
+    /// What a sealed region gives to its heir.
+    #[doc(hidden)]
+    Estate(Box<Estate>),
 }
 
 /// The committed values of consecutive cells.

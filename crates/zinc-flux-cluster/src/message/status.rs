@@ -11,6 +11,7 @@ use zinc_flux_replication::NodeId;
 
 use super::region_status::RegionStatus;
 use super::registry::ShardStatus;
+use super::topology::ChangeProgress;
 use super::view::{Member, ReplicaNodes, WorldSummary};
 
 /// The state of the cluster. It lags by up to two seconds.
@@ -32,6 +33,8 @@ pub struct ClusterStatus {
     pub observer: NodeId,
     /// Whether the observer reaches no majority of the members.
     pub is_partial: bool,
+    /// The changes to the topology that are not complete. Only the directory knows them.
+    pub topology_changes: Vec<ChangeProgress>,
 }
 
 /// The state of one node.
@@ -157,6 +160,8 @@ pub struct RegionOverview {
     pub tick_load: f64,
     /// What the most recent leader reported: tick, rate, and throttled or halted links.
     pub status: Option<RegionStatus>,
+    /// The neighbors behind closed borders. Only the directory knows them.
+    pub closed_neighbors: Vec<RegionId>,
 }
 
 /// One audit.

@@ -3,16 +3,18 @@
 //! Invariant: a view equals the directory's state at the log entry `version`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zinc_flux_ledger::world::{GridLayout, WorldDefinition};
+use zinc_flux_ledger::world::{GridLayout, WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{AccountId, QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::error::ControlError;
 use super::registry::ShardId;
+use super::topology::Removals;
 use super::view_pages::PageKey;
 
 /// The nodes of one group, preferred leader first.
@@ -29,8 +31,13 @@ pub struct ClusterView {
     pub directory_nodes: ReplicaNodes,
     /// Every node that has joined.
     pub members: BTreeMap<NodeId, Member>,
-    /// The regions, indexed by region ID.
-    pub regions: Vec<RegionPlacement>,
+    /// The regions by index, in a snapshot of format 1. It is empty after decoding.
+    pub(crate) format_1_regions: Vec<RegionPlacement>,
+    /// The regions, and for a short time those that were removed.
+    #[serde(skip)]
+    pub regions: BTreeMap<RegionId, RegionPlacement>,
+    #[serde(skip)]
+    pub(crate) removals: Removals,
     /// The shards of the account registry, indexed by shard ID. Format 1 had none, so the directory's
     /// snapshot stores them last.
     #[serde(skip)]
@@ -72,6 +79,13 @@ pub struct WorldPlan {
     pub initial_leaders: Vec<NodeId>,
     /// A checksum of the input. An interrupted creation resumes only with the same value.
     pub input_checksum: u64,
+}
+
+/// A [`WorldPlan`], with the topology of a backup if that replaces the one of its definition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct WorldInput {
+    pub plan: Arc<WorldPlan>,
+    pub topology: Option<Arc<WorldTopology>>,
 }
 
 /// What a node declares about itself.
@@ -150,6 +164,27 @@ impl ClusterView {
         self.world.as_ref().map_or(&[], |world| &world.quantities)
     }
 
+    /// Returns each quantity with its default escrow bound.
+    pub(crate) fn list_registry(&self) -> Vec<(QuantityDefinition, u64)> {
+        let bounds = self.world.iter().flat_map(|world| &world.escrow_bounds);
+        self.get_quantities()
+            .iter()
+            .cloned()
+            .zip(bounds.copied())
+            .collect()
+    }
+
+    /// Returns whether `region` exists or has been removed.
+    pub fn is_listed(&self, region: RegionId) -> bool {
+        self.regions.contains_key(&region) || self.removals.regions.contains(region)
+    }
+
+    /// Iterates over the regions that have not been removed.
+    pub fn iter_regions(&self) -> impl Iterator<Item = (RegionId, &RegionPlacement)> {
+        let regions = self.regions.iter().map(|(&id, region)| (id, region));
+        regions.filter(|&(id, _)| !self.removals.regions.contains(id))
+    }
+
     /// Returns the members that have not been removed.
     pub fn iter_members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.members.iter().map(|(&node, member)| (node, member));
@@ -174,9 +209,10 @@ impl ClusterView {
     /// Returns the intended replicas of the directory, of every region and of every shard, in that
     /// order.
     pub(crate) fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ReplicaNodes)> {
-        let regions = (0..)
-            .map(GroupId)
-            .zip(self.regions.iter().map(|region| &region.nodes));
+        let regions = self
+            .regions
+            .iter()
+            .map(|(id, region)| (GroupId(id.0), &region.nodes));
         let shards = (self.iter_shards()).map(|(id, shard)| (id.get_group(), &shard.nodes));
         std::iter::once((GroupId::DIRECTORY, &self.directory_nodes))
             .chain(regions)
@@ -191,19 +227,18 @@ impl ClusterView {
             return Some(&self.shards.get(shard.0 as usize)?.nodes);
         }
         self.regions
-            .get(group.0 as usize)
+            .get(&RegionId(group.0))
             .map(|region| &region.nodes)
     }
 
     pub(crate) fn get_group_nodes(&self, group: GroupId) -> Result<&ReplicaNodes, ControlError> {
-        let region_count = self.regions.len();
         self.find_group_nodes(group).ok_or_else(|| {
             ControlError::NotFound(match ShardId::from_group(group) {
                 Some(shard) => format!(
                     "registry shard {shard} does not exist: shard_count is {}",
                     self.shards.len()
                 ),
-                None => format!("region {group} does not exist: region_count is {region_count}"),
+                None => format!("region {group} does not exist"),
             })
         })
     }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_replication::{LogId, NodeId, encode_value};
 
 use super::view::{ClusterView, Member, RegionPlacement};
@@ -32,6 +33,7 @@ pub(crate) enum PageKey {
     Members(u32),
     Regions(u32),
     Shards,
+    Removals,
 }
 
 impl PageKey {
@@ -50,11 +52,17 @@ impl PageKey {
             Self::World => (1, 1),
             Self::Tokens => (1, 2),
             Self::Shards => (1, 3),
+            // Pages are loaded in the order of these keys.
+            Self::Removals => (3, PAGE_VALUE_KEYS.start - 1),
             Self::Members(page_index) => (2, page_index),
             Self::Regions(page_index) => (3, page_index),
         };
         kind * PAGE_VALUE_KEYS.start + page_index
     }
+}
+
+fn list_page_regions(page_index: u32) -> impl Iterator<Item = RegionId> {
+    (page_index * REGIONS_PER_PAGE..(page_index + 1) * REGIONS_PER_PAGE).map(RegionId)
 }
 
 /// One encoded page, as nodes exchange and store it.
@@ -130,16 +138,31 @@ impl ClusterView {
             PageKey::World => encode_value(&self.world),
             PageKey::Tokens => encode_value(&self.tokens),
             PageKey::Shards => encode_value(&self.shards),
+            PageKey::Removals => encode_value(&self.removals),
             PageKey::Members(page_index) => {
                 let members = self.members.range(NodeId(page_index * MEMBERS_PER_PAGE)..);
                 let page = members.take_while(|&(&node, _)| PageKey::for_member(node) == key);
                 encode_value(&page.collect::<Vec<_>>())
             }
             PageKey::Regions(page_index) => {
-                let mut pages = self.regions.chunks(REGIONS_PER_PAGE as usize);
-                encode_value(&pages.nth(page_index as usize).unwrap_or_default())
+                // A placement without nodes stands for an unused ID.
+                let regions = list_page_regions(page_index)
+                    .map(|id| self.regions.get(&id).cloned().unwrap_or_default());
+                encode_value(&Vec::from_iter(regions))
             }
         }
+    }
+
+    /// Drops the placements of the deleted regions, and the pages that held only those.
+    pub(crate) fn drop_deleted_regions(&mut self) {
+        self.regions
+            .retain(|&region, _| !self.removals.is_deleted(region));
+        self.page_versions.retain(|key, _| match *key {
+            PageKey::Regions(page_index) => {
+                list_page_regions(page_index).any(|id| self.regions.contains_key(&id))
+            }
+            _ => true,
+        });
     }
 
     /// Applies one page. The pages of an update must be applied in ascending order of key.
@@ -152,17 +175,21 @@ impl ClusterView {
             PageKey::World => self.world = postcard::from_bytes(contents)?,
             PageKey::Tokens => self.tokens = postcard::from_bytes(contents)?,
             PageKey::Shards => self.shards = postcard::from_bytes(contents)?,
+            PageKey::Removals => {
+                self.removals = postcard::from_bytes(contents)?;
+                self.drop_deleted_regions();
+            }
             PageKey::Members(_) => self
                 .members
                 .extend(postcard::from_bytes::<Vec<(NodeId, Member)>>(contents)?),
             PageKey::Regions(page_index) => {
                 let regions: Vec<RegionPlacement> = postcard::from_bytes(contents)?;
-                let start = page_index as usize * REGIONS_PER_PAGE as usize;
-                if start > self.regions.len() {
+                if page_index > MAX_REGION_ID / REGIONS_PER_PAGE {
                     return Err(postcard::Error::DeserializeBadEncoding);
                 }
-                let end = (start + regions.len()).min(self.regions.len());
-                self.regions.splice(start..end, regions);
+                let regions = list_page_regions(page_index).zip(regions);
+                self.regions
+                    .extend(regions.filter(|(_, region)| !region.nodes.is_empty()));
             }
         }
         self.page_versions.insert(page.key, page.version);
@@ -177,7 +204,7 @@ mod tests {
     use super::*;
 
     fn move_region(view: &mut ClusterView, region: u32, node: u32, [term, index]: [u64; 2]) {
-        view.regions[region as usize].nodes = [NodeId(node)][..].into();
+        view.regions.entry(RegionId(region)).or_default().nodes = [NodeId(node)][..].into();
         view.mark_changed(PageKey::for_region(RegionId(region)), LogId { term, index });
     }
 
@@ -193,7 +220,6 @@ mod tests {
         };
         let mut view = ClusterView {
             world: Some(world),
-            regions: vec![RegionPlacement::default(); 30],
             ..ClusterView::default()
         };
         view.mark_changed(PageKey::World, LogId { term: 1, index: 1 });

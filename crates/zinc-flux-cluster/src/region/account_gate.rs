@@ -108,6 +108,10 @@ fn list_missing_accounts(
             let find_missing = |&id| Some((id, leader.find_missing_account(id, true)?));
             accounts.extend(ids.iter().filter_map(find_missing));
         }
+        AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(step)) => {
+            let find_missing = |id| Some((id, leader.find_missing_account(id, true)?));
+            accounts.extend(leader.list_imported_accounts(step).filter_map(find_missing));
+        }
         _ => {}
     }
     (accounts, has_ready_command)

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_ledger::{DeliveryReceipt, RegionId, RegionLeader, RegionState, StreamId};
+use zinc_flux_ledger::{
+    DeliveryReceipt, RegionId, RegionLeader, RegionPhase, RegionState, StreamId,
+};
 
 use crate::context::Context;
 use crate::message::{
@@ -127,6 +129,7 @@ impl DeliverySender {
             .release_time
             .is_some_and(|time| time <= now || leader.get_open_record_bytes() > 0)
             || self.unreleased_bytes > MAX_UNRELEASED_BYTES
+            || leader.get_phase() == RegionPhase::Stopped
         {
             self.log_receipts(leader);
         }

@@ -53,6 +53,10 @@ impl FailureHistory {
             .collect()
     }
 
+    pub fn delete_history(context: &mut Context, region: RegionId) {
+        context.replication.set_node_value(region.0, Bytes::new());
+    }
+
     /// Counts the previous leader's open attempt as a crash. Returns the end of a pause.
     pub fn inherit_failures(
         &mut self,

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use zinc_flux_ledger::{LinkExchange, RegionId, RegionState};
+use zinc_flux_ledger::{FrameError, LinkExchange, RegionId, RegionState};
 use zinc_flux_replication::NodeId;
 
 use crate::context::{Channel, Context};
@@ -116,7 +116,11 @@ pub(super) fn receive_frame(
     state: &RegionState,
 ) -> Result<(), PacketError> {
     let from_region = address.from;
-    let receipt = exchange.handle_frame(context.now.monotonic, state, from_region, frame)?;
+    let receipt = match exchange.handle_frame(context.now.monotonic, state, from_region, frame) {
+        // The border is being added, or has been removed.
+        Err(FrameError::NotNeighbor { .. }) => return Ok(()),
+        result => result?,
+    };
     (context.routes).observe_leader(get_group_id(from_region), address.sender_term, node);
     context.metrics.received_frame_count += 1;
     context.metrics.stale_frame_count += u64::from(receipt.new_sequence.is_none());

@@ -263,6 +263,10 @@ impl RegionHost {
             (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
                 replica.discard_history(context);
                 self.replicas.remove(region);
+                self.shared.cut_retention.recount_region(region, None);
+                if context.routes.get_view().removals.is_deleted(region) {
+                    FailureHistory::delete_history(context, region);
+                }
                 let allowance = self.large_regions.update_region(region, None);
                 context.replication.set_stall_allowance(allowance);
                 context.emit_event(region, HostEventKind::ReplicaRemoved);

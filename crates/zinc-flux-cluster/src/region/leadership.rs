@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zinc_flux_ledger::{
     AppliedRecord, Arrival, DeferrableRecord, HistoryContext, LedgerConfig, LinkExchange,
-    QuantityId, RegionId, RegionLeader, RegionState, SealedTick,
+    QuantityId, RegionId, RegionLeader, RegionPhase, RegionState, SealedTick,
 };
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{LogId, Replication};
@@ -134,6 +134,10 @@ impl Leadership {
             self.writes.delivery_sender.log_receipts(&mut leader);
             leader.collect_input(&mut self.exchange);
         }
+        if leader.get_phase() != RegionPhase::Active {
+            self.leader = Some(leader);
+            return Err(TickError::NotLeader { region });
+        }
         Ok((leader, self.schedule.record_start(context, tick_rate)))
     }
 
@@ -201,6 +205,12 @@ impl Leadership {
     /// Reports the contents of the record at `index`, which the committed state has applied.
     pub fn handle_applied(&mut self, context: &mut Context, index: u64, applied: &AppliedRecord) {
         context.metrics.committed_command_count += applied.command_count as u64;
+        for &(peer, state) in &applied.border_changes {
+            context.emit_event(self.region, HostEventKind::BorderChanged { peer, state });
+        }
+        if let Some(from_region) = applied.inherited_region {
+            context.emit_event(self.region, HostEventKind::RegionInherited { from_region });
+        }
         for &Arrival {
             account,
             from_region,
@@ -268,6 +278,9 @@ impl Leadership {
             }
             let tick_time = self.schedule.next_tick_time;
             (self.writes).execute_writes(context, leader, state, &mut self.commit_queue, tick_time);
+            if std::mem::take(&mut self.writes.has_closed_links) {
+                leader.drain_closed_links(&mut self.exchange);
+            }
             if is_pipeline_full(&self.commit_queue) {
                 return;
             }
@@ -304,8 +317,12 @@ impl Leadership {
                 self.marker_gate.observe_marker(marker);
                 self.writes.queue.push(reply_to, request)
             }
-            // A committed cut never changes, so even a deposed leader may report it.
-            Peer(RegionPeerRequest::TakeCut(..))
+            Peer(RegionPeerRequest::ExecuteStep(ref step)) => {
+                self.marker_gate.observe_marker(step.marker);
+                self.writes.queue.push(reply_to, request)
+            }
+            // A committed cut or estate never changes, so even a deposed leader may report it.
+            Peer(RegionPeerRequest::TakeCut(..) | RegionPeerRequest::ReadEstate)
             | Public(
                 RegionRequest::ReadCutSnapshot { .. }
                 | RegionRequest::ReadCutSnapshotPart { .. }
@@ -356,6 +373,7 @@ impl Leadership {
             | Peer(
                 RegionPeerRequest::ExecuteCommands(_)
                 | RegionPeerRequest::AddQuantities(_)
+                | RegionPeerRequest::ReplayCommands(..)
                 | RegionPeerRequest::TraceAccount(_)
                 | RegionPeerRequest::ListAccounts(_)
                 | RegionPeerRequest::DropDepartures(_)

@@ -84,6 +84,9 @@ pub(super) fn evaluate_read(
                 |account| request.includes_account(account),
             )));
         }
+        AnyRegionRequest::Peer(RegionPeerRequest::ReadEstate) => {
+            return Ok(RegionResponse::Estate(state.build_estate().into()));
+        }
         AnyRegionRequest::Peer(request) => {
             return Err(RequestError::Invalid(format!("{request:?} is not a read")));
         }

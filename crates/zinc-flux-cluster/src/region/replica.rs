@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::RegionState;
+use zinc_flux_ledger::{RegionPhase, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{LogId, NodeId};
 
@@ -141,7 +141,8 @@ impl Replica {
         request: AnyRegionRequest,
     ) {
         let region = self.state.get_id();
-        let Some(leadership) = &mut self.leadership else {
+        let is_served = request.is_served_in(self.state.get_phase());
+        let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };
         if let AnyRegionRequest::Public(RegionRequest::ResumeTicks) = request {
@@ -255,6 +256,7 @@ impl Replica {
             return;
         };
         let may_tick = self.is_host_ready
+            && leader.get_phase() == RegionPhase::Active
             && !condition.is_shutting_down
             && !leadership.handover.is_active()
             && schedule.pause_deadline.is_none();

@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zinc_flux_ledger::{RegionLeader, RegionState};
+use zinc_flux_ledger::{
+    RegionLeader, RegionPhase, RegionState, StepAction, StepError, TopologyStep,
+};
 use zinc_flux_replication::Replication;
 
 use super::account_gate::AccountGate;
@@ -96,6 +98,8 @@ pub(super) struct WriteExecutor {
     pub settled_epoch: Option<u64>,
     /// These reads add a field checkpoint to the record.
     pub cell_reads: CellReads,
+    /// Whether a step has closed links, whose backlog must not wait for a tick.
+    pub has_closed_links: bool,
     clock: GroupClock,
 }
 
@@ -108,6 +112,7 @@ impl WriteExecutor {
             delivery_sender: DeliverySender::default(),
             settled_epoch: None,
             cell_reads: CellReads::default(),
+            has_closed_links: false,
             clock,
         }
     }
@@ -124,7 +129,7 @@ impl WriteExecutor {
         let unix_time_ms =
             (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
         leader.set_time(context.now.monotonic, unix_time_ms);
-        leader.set_region_count(context.routes.get_view().regions.len() as u32);
+        leader.set_world_regions(&context.routes.regions);
         let gate = &mut self.account_gate;
         gate.advance(context, leader);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
@@ -136,11 +141,15 @@ impl WriteExecutor {
             {
                 context.record_commands(reply_to, commands.len());
             }
+            self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
+                if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
             let response = execute_write(leader, state, request, unix_time_ms);
             let response = response.unwrap_or_else(DeferredResponse::Failed);
             commit_queue.defer_response(reply_to, response);
         }
-        self.message_router.advance(context, leader);
+        if leader.get_phase() == RegionPhase::Active {
+            self.message_router.advance(context, leader);
+        }
         if let Some(epoch) = self.settled_epoch.take() {
             leader.settle_epoch(epoch);
         }
@@ -210,7 +219,24 @@ fn execute_write(
     request: AnyRegionRequest,
     unix_time_ms: u64,
 ) -> Result<DeferredResponse, RequestError> {
+    if !request.is_served_in(leader.get_phase()) {
+        return Err(RequestError::NotLeader);
+    }
     match request {
+        Peer(RegionPeerRequest::ExecuteStep(step)) => {
+            return execute_step(leader, *step).map(DeferredResponse::Ready);
+        }
+        Peer(RegionPeerRequest::ReplayCommands(region, commands)) => {
+            let error = RequestError::RegionRemoved {
+                region,
+                heir: Some(leader.get_id()),
+            };
+            let results = commands
+                .iter()
+                .map(|command| leader.replay_command(region, command));
+            let results = results.collect::<Option<_>>().ok_or(error)?;
+            return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
+        }
         Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
             let results = commands
                 .iter()
@@ -253,4 +279,18 @@ fn execute_write(
         _ => {}
     }
     Ok(DeferredResponse::Ready(RegionResponse::Committed))
+}
+
+fn execute_step(
+    leader: &mut RegionLeader,
+    step: TopologyStep,
+) -> Result<RegionResponse, RequestError> {
+    match leader.execute_step(step) {
+        Ok(accounts) if accounts.is_empty() => {
+            Ok(RegionResponse::LinkSequences(leader.list_link_sequences()))
+        }
+        Ok(accounts) => Ok(RegionResponse::SkippedAccounts(accounts)),
+        Err(StepError::AbandonedAttempt) => Err(RequestError::NotLeader),
+        Err(error) => Err(RequestError::from_invalid(error)),
+    }
 }

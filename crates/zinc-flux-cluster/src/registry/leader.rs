@@ -218,7 +218,7 @@ impl ShardLeader {
                 shard_count: state.shard_count,
                 first_account: AccountId(0),
             };
-            self.scan = Some(Scan::new(request, view.regions.len() as u32));
+            self.scan = Some(Scan::new(request));
         }
         if let Some(scan) = &mut self.scan {
             scan.send_requests(context, self.shard);

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, AccountLookup, AccountPointer, MissingAccount, RegionId};
+use zinc_flux_ledger::{
+    AccountId, AccountLookup, AccountPointer, AccountTrace, MissingAccount, RegionId,
+};
 
 use super::search::{Search, SearchResult, Step};
 use crate::context::Context;
@@ -40,7 +42,7 @@ struct Task {
 }
 
 enum PendingRequest {
-    Region(RegionId, Task),
+    Region(RegionId, Box<AnyRegionRequest>, Task),
     Shard(ShardId, Vec<Task>),
     Broadcast(ReplyTo),
 }
@@ -203,10 +205,11 @@ impl AccountLocator {
             let id = context.send_request_as(
                 Requester::AccountLocator,
                 Destination::Leader(get_group_id(region)),
-                AnyRequest::Region(region, request),
+                AnyRequest::Region(region, request.clone()),
                 timeout,
             );
-            (self.pending_requests).insert(id, PendingRequest::Region(region, task));
+            (self.pending_requests)
+                .insert(id, PendingRequest::Region(region, request.into(), task));
         }
         while let Some((shard, queue)) = self.shard_queues.pop_first() {
             has_progress = true;
@@ -250,7 +253,17 @@ impl AccountLocator {
     ) {
         match (self.pending_requests.remove(&id), result) {
             (None, _) => {}
-            (Some(PendingRequest::Region(region, task)), result) => {
+            // A delivery to a removed region arrives at its heir.
+            (
+                Some(PendingRequest::Region(_, request, mut task)),
+                Err(RequestError::RegionRemoved {
+                    heir: Some(heir), ..
+                }),
+            ) if matches!(*request, AnyRegionRequest::Peer(_)) => {
+                task.search.last_region = task.search.last_region.and(Some(heir));
+                self.region_queue.push_back((heir, *request, task));
+            }
+            (Some(PendingRequest::Region(region, _, task)), result) => {
                 self.handle_region_response(context, region, task, result);
             }
             (
@@ -302,6 +315,11 @@ impl AccountLocator {
             (Ok(response), Caller::ReadAccount(reply_to, _)) => {
                 self.search_count -= 1;
                 return context.respond(reply_to, Ok(response));
+            }
+            // The registry has the heir's pointers before a removal is complete.
+            (Err(RequestError::RegionRemoved { .. }), _) => {
+                task.search.last_region = None;
+                task.search.handle_trace(region, AccountTrace::Unknown)
             }
             _ => Step::Finish(SearchResult::Failed),
         };

@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use zinc_flux_ledger::{AccountId, AccountPointer, AccountPresence, KnownAccount, RegionId};
+use zinc_flux_replication::GroupId;
 
 use crate::context::Context;
+use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
-    AnyRequest, Destination, DuplicateAccount, ListRequest, MAX_BATCH_ACCOUNT_COUNT,
-    RegionPeerRequest, RegionResponse, RequestId, RequestResult, Response, ShardId, get_group_id,
+    AnyRequest, ControlResponse, Destination, DuplicateAccount, ListRequest,
+    MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest, RegionResponse, RequestError, RequestId,
+    RequestResult, Response, ShardId, get_group_id,
 };
 use crate::request::Requester;
 
@@ -27,6 +30,9 @@ type Holders = BTreeMap<AccountId, SmallVec<[(RegionId, bool); 2]>>;
 pub(super) struct Scan {
     /// The request for the first page of every region.
     request: ListRequest,
+    /// Whether the directory has listed the regions. This node's view may lack a new one.
+    has_regions: bool,
+    regions_request: Option<RequestId>,
     queued_pages: VecDeque<(RegionId, AccountId)>,
     pending_pages: BTreeMap<RequestId, (RegionId, AccountId)>,
     failed_pages: Vec<(RegionId, AccountId)>,
@@ -37,11 +43,12 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    pub fn new(request: ListRequest, region_count: u32) -> Self {
-        let pages = (0..region_count).map(|id| (RegionId(id), request.first_account));
+    pub fn new(request: ListRequest) -> Self {
         Self {
             request,
-            queued_pages: pages.collect(),
+            has_regions: false,
+            regions_request: None,
+            queued_pages: VecDeque::new(),
             pending_pages: BTreeMap::new(),
             failed_pages: Vec::new(),
             retry_time: None,
@@ -55,7 +62,8 @@ impl Scan {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.queued_pages.is_empty()
+        self.has_regions
+            && self.queued_pages.is_empty()
             && self.pending_pages.is_empty()
             && self.failed_pages.is_empty()
     }
@@ -64,6 +72,14 @@ impl Scan {
         let now = context.now.monotonic;
         if self.retry_time.take_if(|time| *time <= now).is_some() {
             self.queued_pages.extend(self.failed_pages.drain(..));
+        }
+        if !self.has_regions && self.regions_request.is_none() && self.retry_time.is_none() {
+            self.regions_request = Some(context.send_request_as(
+                Requester::Shard(shard),
+                Destination::Leader(GroupId::DIRECTORY),
+                AnyRequest::Control(PeerRequest::ListRegions.into()),
+                PAGE_TIMEOUT,
+            ));
         }
         while self.pending_pages.len() < MAX_PENDING_PAGE_COUNT
             && let Some((region, first_account)) = self.queued_pages.pop_front()
@@ -82,6 +98,20 @@ impl Scan {
         }
     }
 
+    fn handle_region_list(&mut self, now: Duration, result: RequestResult) {
+        if let Ok(Response::Control(ControlResponse::Peer(PeerResponse::Regions(regions)))) = result
+        {
+            self.has_regions = true;
+            self.queued_pages.extend(
+                regions
+                    .iter()
+                    .map(|region| (region, self.request.first_account)),
+            );
+        } else {
+            self.retry_time = Some(now + RETRY_DELAY);
+        }
+    }
+
     /// Returns the pointers that the response to `id` holds.
     pub fn handle_response(
         &mut self,
@@ -89,9 +119,28 @@ impl Scan {
         id: RequestId,
         result: RequestResult,
     ) -> Vec<(AccountId, AccountPointer)> {
+        if self
+            .regions_request
+            .take_if(|pending_id| *pending_id == id)
+            .is_some()
+        {
+            self.handle_region_list(now, result);
+            return Vec::new();
+        }
         let Some(page @ (region, _)) = self.pending_pages.remove(&id) else {
             return Vec::new();
         };
+        if let Err(RequestError::RegionRemoved { heir, .. }) = result {
+            // Its heir may have been read already, or may not be listed.
+            self.silent_regions.remove(&region);
+            match heir {
+                Some(heir) => self
+                    .queued_pages
+                    .push_back((heir, self.request.first_account)),
+                None => *self = Self::new(self.request),
+            }
+            return Vec::new();
+        }
         let Ok(Response::Region(RegionResponse::KnownAccounts(accounts))) = result else {
             self.silent_regions.insert(region);
             self.failed_pages.push(page);
@@ -113,7 +162,9 @@ impl Scan {
             }
             if known.presence != AccountPresence::Delivered {
                 let is_held = known.presence == AccountPresence::Held;
-                (self.holders.entry(known.account).or_default()).push((region, is_held));
+                let holders = self.holders.entry(known.account).or_default();
+                holders.retain(|holder| holder.0 != region);
+                holders.push((region, is_held));
             }
             let version = known.version;
             (known.account, AccountPointer { region, version })

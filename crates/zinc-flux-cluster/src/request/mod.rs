@@ -6,6 +6,7 @@
 
 mod inbound;
 mod outbound;
+mod removal;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{GroupId, NodeId};

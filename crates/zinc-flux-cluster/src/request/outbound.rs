@@ -9,9 +9,12 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::removal::redirect_to_heir;
 use super::{InboundRequest, ReplyTo, RequestMessage};
 use crate::context::{Channel, Context};
-use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId};
+use crate::message::{
+    AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId, get_group_id,
+};
 
 /// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
 pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
@@ -330,7 +333,27 @@ impl Context {
         }
     }
 
+    /// Fails the request `id`, or addresses it to the heir, if its region has been removed.
+    fn follow_removal(&mut self, id: RequestId) {
+        let requests = &mut self.outbound_requests;
+        let Some(pending) = requests.pending.get_mut(&id) else {
+            return;
+        };
+        match redirect_to_heir(&self.routes.get_view().removals, &mut pending.request) {
+            Ok(None) => {}
+            Ok(Some(heir)) => {
+                if let Some(group) = pending.get_group() {
+                    requests.by_group.remove(&(group, id));
+                }
+                pending.destination = Destination::Leader(get_group_id(heir));
+                requests.by_group.insert((get_group_id(heir), id));
+            }
+            Err(error) => requests.complete_request(id, Err(error)),
+        }
+    }
+
     fn transmit_request(&mut self, id: RequestId) {
+        self.follow_removal(id);
         let Some(mut pending) = self.outbound_requests.pending.remove(&id) else {
             return;
         };

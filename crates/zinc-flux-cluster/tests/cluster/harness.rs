@@ -63,6 +63,8 @@ pub struct TestCluster {
     pub loss_fraction: f64,
     /// Draws the time that a packet takes in addition to one step.
     pub draw_delay: fn(&mut fastrand::Rng) -> Duration,
+    /// Each packet arrives again after this time.
+    pub copy_delay: Option<Duration>,
     random: fastrand::Rng,
     seed_count: u32,
     start_count: u64,
@@ -90,6 +92,7 @@ impl TestCluster {
             draw_delay: |_| Duration::ZERO,
             random: fastrand::Rng::with_seed(7),
             start_count: 0,
+            copy_delay: None,
             packets: Vec::new(),
             responses: BTreeMap::new(),
         };
@@ -141,6 +144,14 @@ impl TestCluster {
             has_input: true,
             next_tick_times: BTreeMap::new(),
         });
+    }
+
+    /// Returns what the stopped `node` has stored.
+    pub fn read_disk(&self, node: u32) -> zinc_flux_storage::Recovered {
+        let disk = Arc::new(self.nodes[node as usize].disk.clone());
+        zinc_flux_storage::open(disk, StorageConfig::new(WORLD_ID, node))
+            .unwrap()
+            .2
     }
 
     /// Stops `node` without closing its connections.
@@ -295,6 +306,10 @@ impl TestCluster {
         while let Some((peer, packet)) = core.poll_transmit() {
             let peer_delay = peer_delays.get(&peer.0).copied().unwrap_or_default();
             let delay = STEP_DURATION + peer_delay + (self.draw_delay)(&mut self.random);
+            self.packets.extend(
+                self.copy_delay
+                    .map(|delay| (self.time + delay, node, peer.0, packet.clone())),
+            );
             self.packets.push((self.time + delay, node, peer.0, packet));
         }
         self.responses

@@ -97,7 +97,7 @@ fn a_replaced_node_that_returns_with_its_disk_becomes_useful_again() {
         let regions = &core.get_cluster_view().regions;
         core.get_region_ids()
             .iter()
-            .all(|region| regions[region.0 as usize].nodes.contains(&NodeId(1)))
+            .all(|region| regions[region].nodes.contains(&NodeId(1)))
     });
     cluster.assert_balanced(1);
 }

@@ -23,4 +23,5 @@ mod restarts;
 mod slow_nodes;
 mod status;
 mod timers;
+mod topology;
 mod trades;

@@ -29,8 +29,12 @@ fn start_world(node_count: u32, configure_node: fn(&mut CoreConfig)) -> TestClus
 }
 
 fn list_fast_leaders(cluster: &mut TestCluster) -> Vec<u32> {
-    let regions = &cluster.get_core(0).get_cluster_view().regions[..6];
-    regions.iter().map(|region| region.nodes[0].0).collect()
+    let regions = &cluster.get_core(0).get_cluster_view().regions;
+    regions
+        .values()
+        .take(6)
+        .map(|region| region.nodes[0].0)
+        .collect()
 }
 
 #[test]
@@ -44,11 +48,12 @@ fn fast_regions_leave_a_slow_node_together_and_do_not_return() {
     cluster.run_for(Duration::from_secs(100));
     let regions = &cluster.get_core(0).get_cluster_view().regions;
     assert!(
-        regions[..6]
-            .iter()
+        regions
+            .values()
+            .take(6)
             .all(|region| region.nodes[0] != NodeId(1))
     );
-    assert!(!regions[2].nodes.contains(&NodeId(1)));
+    assert!(!regions[&RegionId(2)].nodes.contains(&NodeId(1)));
     cluster.assert_balanced(0);
 }
 

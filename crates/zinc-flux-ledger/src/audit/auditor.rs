@@ -3,7 +3,7 @@
 //! Invariant: the verdict does not depend on the order of the reports. A report is checked when it
 //! is added, and only the link ends whose other end has not reported are retained.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::report::{add_total, get_total};
 use super::{
@@ -14,18 +14,25 @@ use crate::{QuantityId, RegionId};
 
 /// Checks the cut at `epoch`.
 ///
-/// `reports` has one element per region of the world, indexed by region ID, and `None` for a region
-/// that did not report. `previous_reports`, indexed likewise, holds any reports of earlier cuts;
+/// `reports` has one element per region of the world, and `None` at the ID of a region that did not
+/// report. `previous_reports`, indexed likewise, holds any reports of earlier cuts;
 /// cumulative counters must not have decreased since.
 pub fn audit_cut(
     epoch: u64,
     reports: &[Option<CutReport>],
     previous_reports: &[Option<CutReport>],
 ) -> AuditResult {
-    let mut auditor = CutAuditor::new(epoch, reports.len());
-    for report in reports.iter().flatten() {
-        let previous = previous_reports.get(report.region.0 as usize);
-        auditor.add_report(report.clone(), previous.and_then(Option::as_ref));
+    let regions = (0..)
+        .zip(reports)
+        .map(|(id, report)| report.as_ref().map_or(RegionId(id), |report| report.region));
+    let mut auditor = CutAuditor::for_regions(epoch, regions);
+    for (index, report) in reports.iter().enumerate() {
+        if let Some(report) = report {
+            auditor.add_report(
+                report.clone(),
+                previous_reports.get(index).and_then(Option::as_ref),
+            );
+        }
     }
     auditor.finish()
 }
@@ -33,8 +40,12 @@ pub fn audit_cut(
 /// Checks a cut one report at a time.
 pub struct CutAuditor {
     epoch: u64,
-    /// Indexed by region ID.
-    has_reported: Vec<bool>,
+    has_reported: BTreeMap<RegionId, bool>,
+    /// These count only if no other report includes their region.
+    sealed_reports: Vec<CutReport>,
+    inherited_regions: BTreeSet<RegionId>,
+    /// Each closed end, as its region and the neighbor.
+    closed_ends: BTreeSet<(RegionId, RegionId)>,
     /// The link ends that wait for their other end, by sender and receiver.
     unpaired_outbound: BTreeMap<(RegionId, RegionId), OutboundCut>,
     unpaired_inbound: BTreeMap<(RegionId, RegionId), InboundCut>,
@@ -50,9 +61,17 @@ pub struct CutAuditor {
 impl CutAuditor {
     /// Begins the audit of the cut at `epoch` in a world of `region_count` regions.
     pub fn new(epoch: u64, region_count: usize) -> Self {
+        Self::for_regions(epoch, (0..region_count as u32).map(RegionId))
+    }
+
+    /// Begins the audit of the cut at `epoch`, which consists of `regions`.
+    pub fn for_regions(epoch: u64, regions: impl Iterator<Item = RegionId>) -> Self {
         Self {
             epoch,
-            has_reported: vec![false; region_count],
+            has_reported: regions.map(|region| (region, false)).collect(),
+            sealed_reports: Vec::new(),
+            inherited_regions: BTreeSet::new(),
+            closed_ends: BTreeSet::new(),
             unpaired_outbound: BTreeMap::new(),
             unpaired_inbound: BTreeMap::new(),
             quantities: Vec::new(),
@@ -68,16 +87,12 @@ impl CutAuditor {
     /// not have decreased since `previous`, the region's report in an earlier cut.
     pub fn add_report(&mut self, report: CutReport, previous: Option<&CutReport>) {
         let region = report.region;
-        if let Some(has_reported) = self.has_reported.get_mut(region.0 as usize) {
+        if let Some(has_reported) = self.has_reported.get_mut(&region) {
             *has_reported = true;
         }
-        let quantity_count = self.quantities.len().max(report.count_quantities());
-        self.quantities
-            .resize(quantity_count, QuantityBalance::default());
-        self.delivery_totals.resize(quantity_count, (0, 0));
+
         self.settled_epoch =
             (self.settled_epoch).min(report.deliveries.min_pending_epoch.unwrap_or(u64::MAX));
-        self.check_region(&report);
         if let Some(previous) = previous
             && let Some(counter) = find_regressed_counter(previous, &report)
         {
@@ -87,6 +102,35 @@ impl CutAuditor {
                 previous_epoch: previous.epoch,
             });
         }
+        self.inherited_regions
+            .extend(report.topology.last_inherited_region);
+        if report.topology.is_sealed {
+            self.sealed_reports.push(report);
+        } else {
+            self.count_report(report);
+        }
+    }
+
+    /// Iterates over the regions of the cut, without those that an heir's report includes.
+    pub fn list_regions(&self) -> impl Iterator<Item = RegionId> {
+        (self.has_reported.keys().copied())
+            .filter(|region| !self.inherited_regions.contains(region))
+    }
+
+    fn count_report(&mut self, report: CutReport) {
+        let region = report.region;
+        let quantity_count = self.quantities.len().max(report.count_quantities());
+        self.quantities
+            .resize(quantity_count, QuantityBalance::default());
+        self.delivery_totals.resize(quantity_count, (0, 0));
+        self.check_region(&report);
+        self.closed_ends.extend(
+            report
+                .topology
+                .closed_peers
+                .iter()
+                .map(|&peer| (region, peer)),
+        );
         self.pair_links(region, report.outbound, report.inbound);
         for total in report.reason_totals {
             self.reason_totals
@@ -101,14 +145,26 @@ impl CutAuditor {
 
     /// Once every region has reported, returns the epoch below which all deliveries are complete.
     pub fn find_settled_epoch(&self) -> Option<u64> {
-        (!self.has_reported.contains(&false)).then_some(self.settled_epoch)
+        self.has_reported
+            .values()
+            .all(|&has_reported| has_reported)
+            .then_some(self.settled_epoch)
     }
 
     /// Runs the checks that need every report. Regions that were not added count as missing.
     pub fn finish(mut self) -> AuditResult {
+        self.has_reported
+            .retain(|region, _| !self.inherited_regions.contains(region));
+        for report in std::mem::take(&mut self.sealed_reports) {
+            if !self.inherited_regions.contains(&report.region) {
+                self.count_report(report);
+            }
+        }
         self.check_unpaired_links();
-        let regions = (0..self.has_reported.len() as u32).map(RegionId);
-        let missing_regions: Vec<_> = regions.filter(|&region| !self.has_report(region)).collect();
+        let missing_regions: Vec<_> = self
+            .list_regions()
+            .filter(|&region| self.is_missing(region))
+            .collect();
         if missing_regions.is_empty() {
             self.check_deliveries();
             self.check_world_totals();
@@ -130,8 +186,8 @@ impl CutAuditor {
         }
     }
 
-    fn has_report(&self, region: RegionId) -> bool {
-        self.has_reported.get(region.0 as usize) == Some(&true)
+    fn is_missing(&self, region: RegionId) -> bool {
+        self.has_reported.get(&region) == Some(&false)
     }
 
     fn record_violation(&mut self, violation: Violation) {
@@ -144,6 +200,7 @@ impl CutAuditor {
     /// Checks `cells + accounts + held + sinks + sent = initial + sources + applied`.
     fn check_region(&mut self, report: &CutReport) {
         let (sources, sinks) = report.sum_reason_totals(self.quantities.len());
+        let link_totals = report.sum_link_totals();
         for index in 0..self.quantities.len() {
             let initial = get_total(&report.initial_totals, index);
             let cells = get_total(&report.cell_totals, index);
@@ -167,14 +224,8 @@ impl CutAuditor {
             add_total(transit_total, dispatched.wrapping_sub(received));
             add_total(pending_total, pending);
 
-            let sent = report
-                .outbound
-                .iter()
-                .map(|link| get_total(&link.totals, index));
-            let applied = report
-                .inbound
-                .iter()
-                .map(|link| get_total(&link.totals, index));
+            let sent = std::iter::once(get_total(&link_totals.sent, index));
+            let applied = std::iter::once(get_total(&link_totals.applied, index));
             let drift = subtract_sums(
                 sent.chain([cells, accounts, held, dispatched, sinks[index]]),
                 applied.chain([initial, received, sources[index]]),
@@ -227,7 +278,11 @@ impl CutAuditor {
             if is_halted {
                 self.record_violation(Violation::HaltedLink { from, to });
             }
-            if self.has_report(from) && self.has_report(to) {
+            // A border is closed while it is added or retired. The world's totals show any escrow on it.
+            let is_closed = [(from, to), (to, from)]
+                .iter()
+                .any(|end| self.closed_ends.contains(end));
+            if !self.is_missing(from) && !self.is_missing(to) && !is_closed {
                 self.record_violation(Violation::UnpairedLink { from, to });
             }
         }
@@ -364,7 +419,8 @@ fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<St
         ),
         (
             "an initial total",
-            has_decreased(&report.initial_totals, &previous.initial_totals),
+            has_decreased(&report.initial_totals, &previous.initial_totals)
+                && report.topology.last_inherited_region == previous.topology.last_inherited_region,
         ),
         ("a source total", has_decreased(&previous_sources, &sources)),
         ("a sink total", has_decreased(&previous_sinks, &sinks)),
@@ -374,6 +430,13 @@ fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<St
         .find(|(_, has_regressed)| *has_regressed)
     {
         return Some((*counter).to_owned());
+    }
+    if report.topology.link_version != previous.topology.link_version {
+        let (old, new) = (previous.sum_link_totals(), report.sum_link_totals());
+        let has_regressed = report.topology.link_version < previous.topology.link_version
+            || has_decreased(&old.sent, &new.sent)
+            || has_decreased(&old.applied, &new.applied);
+        return has_regressed.then(|| "a total of the present and retired links".to_owned());
     }
     let regressed_outbound = previous.outbound.iter().find(|old| {
         find_outbound(report, old.to).is_none_or(|new| {

@@ -41,6 +41,16 @@ pub struct ExportLine<Cell = String> {
     pub outbound: Vec<OutboundExport>,
     /// The receiving end of each link.
     pub inbound: Vec<InboundExport>,
+    /// The neighbors behind closed borders. While such a border is added or retired, it may lack its
+    /// other end, and then holds no escrow.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub closed_borders: Vec<u32>,
+    /// Cumulative units sent on links that no longer exist.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retired_sent: NamedAmounts,
+    /// Cumulative units applied from links that no longer exist.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retired_applied: NamedAmounts,
 }
 
 /// A region's deliveries to and from all others, in an [`ExportLine`].
@@ -193,6 +203,14 @@ impl<Cell> ExportLine<Cell> {
             sinks: name_amounts(quantity_names, &sinks),
             outbound: outbound.collect(),
             inbound: inbound.collect(),
+            closed_borders: report
+                .topology
+                .closed_peers
+                .iter()
+                .map(|peer| peer.0)
+                .collect(),
+            retired_sent: name_amounts(quantity_names, &report.topology.retired_totals.sent),
+            retired_applied: name_amounts(quantity_names, &report.topology.retired_totals.applied),
         }
     }
 }

@@ -13,7 +13,11 @@ mod tests;
 
 pub use auditor::{CutAuditor, audit_cut};
 pub use export::{DeliveryExport, ExportLine, InboundExport, OutboundExport, build_export_line};
-pub use report::{CutContents, CutReport, DeliveryCut, InboundCut, OutboundCut, ReasonTotal};
+pub(crate) use report::add_totals;
+pub use report::{
+    CutContents, CutReport, DeliveryCut, InboundCut, OutboundCut, ReasonTotal, RetiredTotals,
+    TopologyCut,
+};
 pub use result::{
     AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
 };

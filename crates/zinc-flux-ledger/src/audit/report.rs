@@ -33,6 +33,32 @@ pub struct CutReport {
     pub outbound: Vec<OutboundCut>,
     /// The receiving end of each link.
     pub inbound: Vec<InboundCut>,
+    /// What changes of the topology have done to the region.
+    pub topology: TopologyCut,
+}
+
+/// The effect of topology changes on one region's part of a cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopologyCut {
+    /// The number of links that the region has gained or lost.
+    pub link_version: u64,
+    /// The neighbors behind closed borders. Only such a border may lack its other end.
+    pub closed_peers: Vec<RegionId>,
+    /// The counters of the region's former links, and of those of the regions that it inherited.
+    pub retired_totals: RetiredTotals,
+    /// Whether the region is being removed. It does not count if its heir has inherited it.
+    pub is_sealed: bool,
+    /// The latest region whose contents and totals this one includes.
+    pub last_inherited_region: Option<RegionId>,
+}
+
+/// The final counters of links that no longer exist.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredTotals {
+    /// Cumulative units sent.
+    pub sent: Vec<u128>,
+    /// Cumulative units applied.
+    pub applied: Vec<u128>,
 }
 
 /// A region's deliveries at a cut.
@@ -46,6 +72,8 @@ pub struct DeliveryCut {
     pub pending_totals: Vec<u128>,
     /// The earliest epoch in which an unacknowledged delivery was created.
     pub min_pending_epoch: Option<u64>,
+    /// The regions to which those deliveries are addressed.
+    pub pending_receivers: Vec<RegionId>,
 }
 
 /// The cumulative sources and sinks of one quantity with one reason.
@@ -116,6 +144,18 @@ impl CutReport {
         (sources, sinks)
     }
 
+    /// Returns the units sent and applied over all present and former links.
+    pub(super) fn sum_link_totals(&self) -> RetiredTotals {
+        let mut totals = self.topology.retired_totals.clone();
+        self.outbound
+            .iter()
+            .for_each(|link| add_totals(&mut totals.sent, &link.totals));
+        self.inbound
+            .iter()
+            .for_each(|link| add_totals(&mut totals.applied, &link.totals));
+        totals
+    }
+
     /// Returns the number of quantities that the report mentions.
     pub fn count_quantities(&self) -> usize {
         let region_lengths = [
@@ -146,4 +186,12 @@ pub(super) fn get_total<T: Copy + Into<u128>>(totals: &[T], index: usize) -> u12
 /// Adds modulo 2^128, which keeps every balance equation exact and cannot panic on a corrupt report.
 pub(super) fn add_total(total: &mut u128, amount: u128) {
     *total = total.wrapping_add(amount);
+}
+
+/// Adds `amounts` to `totals`, which grows as needed.
+pub(crate) fn add_totals(totals: &mut Vec<u128>, amounts: &[u128]) {
+    totals.resize(totals.len().max(amounts.len()), 0);
+    for (total, &amount) in totals.iter_mut().zip(amounts) {
+        add_total(total, amount);
+    }
 }

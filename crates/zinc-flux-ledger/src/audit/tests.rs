@@ -8,6 +8,7 @@ const RECEIVER: RegionId = RegionId(1);
 /// Returns a cut in which 30 lane units and 5 parcel units were sent, and 20 lane units applied.
 fn build_balanced_cut() -> [CutReport; 2] {
     let sender = CutReport {
+        topology: Default::default(),
         region: SENDER,
         epoch: 2,
         tick: 10,

@@ -5,6 +5,7 @@ use crate::codec::{DecodeError, FORMAT_VERSION, Reader, write_integer};
 
 /// One message between the leaders of two adjacent regions. It serves both links of the border.
 pub(super) struct Frame<'a> {
+    pub border_id: u64,
     /// The log index that the frame reflects. It orders halos and schedules.
     pub log_index: u64,
     pub marker: CutMarker,
@@ -78,6 +79,7 @@ impl<'a> Frame<'a> {
                 epoch: reader.read_integer()?,
                 retains_state: flags & RETAINS_STATE_FLAG != 0,
             },
+            border_id: reader.read_integer()?,
             log_index: reader.read_integer()?,
             tick_period_us: reader.read_integer()?,
             next_tick_us: reader.read_integer()?.checked_sub(1),
@@ -108,6 +110,7 @@ impl<'a> Frame<'a> {
         let encode_option = |option: Option<u64>| option.map_or(0, |value| value.saturating_add(1));
         for integer in [
             self.marker.epoch,
+            self.border_id,
             self.log_index,
             self.tick_period_us,
             encode_option(self.next_tick_us),

@@ -14,7 +14,7 @@ mod status;
 mod tick_output;
 mod transmit;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub(crate) use input::{Acknowledgement, ReceivedTransfers, encode_totals};
@@ -28,6 +28,7 @@ pub(crate) use tick_output::{LinkOutput, TickOutput};
 pub use transmit::OutgoingFrame;
 use zinc_flux_prefetch::{prefetch_slice, prefetch_struct};
 
+use crate::state::Link;
 use crate::{
     CutMarker, LedgerConfig, LinkId, QuantityDefinition, RegionId, RegionLeader, RegionState,
     TickRate,
@@ -52,6 +53,7 @@ pub struct LinkExchange {
     pub(crate) links: Vec<LinkSession>,
     /// The neighbor of each link.
     peers: SmallVec<[RegionId; 8]>,
+    link_version: u64,
     /// The marker with the highest epoch among the received frames.
     pub(crate) marker: CutMarker,
     /// The longest quantity registry that a neighbor has sent, with its bounds, if it exceeded ours.
@@ -84,6 +86,7 @@ impl LinkExchange {
             random: fastrand::Rng::with_seed(seed),
             links: state.links.iter().map(LinkSession::new).collect(),
             peers: state.list_neighbors().collect(),
+            link_version: state.topology.link_version,
             marker: state.marker,
             peer_registry: Vec::new(),
             committed_index: state.applied_index,
@@ -230,6 +233,9 @@ impl LinkExchange {
     fn follow_applied_records(&mut self, state: &RegionState) {
         (self.committed_index, self.committed_marker) = (state.applied_index, state.marker);
         self.idle_until = None;
+        if state.topology.link_version != self.link_version {
+            self.follow_link_changes(state);
+        }
         if state.tick_rate != self.tick_rate {
             self.tick_rate = state.tick_rate;
             self.schedule = TickSchedule {
@@ -246,6 +252,19 @@ impl LinkExchange {
             session.follow_committed_link(link);
         }
         self.update_urgency();
+    }
+
+    /// Gives each link of `state` its session, after links were added or removed.
+    fn follow_link_changes(&mut self, state: &RegionState) {
+        let mut sessions = BTreeMap::from_iter(self.peers.drain(..).zip(self.links.drain(..)));
+        let take_session = |link: &Link| {
+            sessions
+                .remove(&link.peer)
+                .unwrap_or_else(|| LinkSession::new(link))
+        };
+        self.links = state.links.iter().map(take_session).collect();
+        self.peers = state.list_neighbors().collect();
+        (self.link_version, self.poll_cursor) = (state.topology.link_version, 0);
     }
 
     fn follow_committed_ticks(&mut self, last_tick: u64) {

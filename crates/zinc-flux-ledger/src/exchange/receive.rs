@@ -30,7 +30,7 @@ pub struct FrameReceipt {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
 pub enum FrameError {
-    #[error("region {from} is not a neighbor of region {to}")]
+    #[error("region {to} lacks the border on which region {from} sent the frame")]
     NotNeighbor { from: RegionId, to: RegionId },
     #[error("the frame has {byte_count} bytes, above the limit of {MAX_FRAME_BYTES}")]
     Oversized { byte_count: usize },
@@ -56,6 +56,7 @@ impl LinkExchange {
         from: RegionId,
         bytes: &[u8],
     ) -> Result<FrameReceipt, FrameError> {
+        self.follow_committed_state(state);
         let index = self
             .find_link(from)
             .ok_or(FrameError::NotNeighbor { from, to: state.id })?;
@@ -65,8 +66,10 @@ impl LinkExchange {
             });
         }
         let frame = Frame::decode(bytes)?;
-        self.follow_committed_state(state);
         let session = &mut self.links[index];
+        if frame.border_id != session.border_id {
+            return Err(FrameError::NotNeighbor { from, to: state.id });
+        }
 
         let held_sequence = session.received.sequence;
         let payload = session

@@ -10,7 +10,7 @@ use super::lanes::{LaneAmounts, compute_checksum};
 use super::schedule::TickSchedule;
 use super::tick_output::LinkOutput;
 use crate::state::Link;
-use crate::{Direction, HaltCause, QuantityId, Refusal};
+use crate::{Direction, HaltCause, QuantityId, Refusal, RegionId};
 
 /// What frames report about the committed state of a border.
 #[derive(Default)]
@@ -43,8 +43,10 @@ pub(super) struct LinkConditions {
 
 #[derive(Default)]
 pub(crate) struct LinkSession {
-    /// The [`Link::generation`] from which the session was built.
-    pub generation: u32,
+    /// The neighbor, the border and the [`Link::generation`] for which the session was built.
+    peer: RegionId,
+    pub(super) border_id: u64,
+    generation: u32,
     pub(super) inbound_evidence: Option<HaltCause>,
     pub(super) outbound_evidence: Option<HaltCause>,
     pub(super) pair_count: usize,
@@ -100,6 +102,8 @@ impl LinkSession {
         let [sent_lane_checksum, received_lane_checksum] = [&link.outbound, &link.inbound]
             .map(|end| compute_checksum(&end.counters.lanes, pair_count));
         let mut session = Self {
+            peer: link.peer,
+            border_id: link.border_id,
             generation: link.generation,
             pair_count,
             received: ReceivedTransfers::new(link),
@@ -115,6 +119,13 @@ impl LinkSession {
         session.acknowledgement.sequence = link.acknowledged_sequence;
         session.follow_committed_link(link);
         session
+    }
+
+    /// Returns whether the session's state is valid for `link`. Until a change of the links commits,
+    /// the leader's link at the session's index may be another one.
+    #[inline]
+    pub fn belongs_to(&self, link: &Link) -> bool {
+        (self.peer, self.border_id, self.generation) == (link.peer, link.border_id, link.generation)
     }
 
     /// Returns each quantity that `link` has sent, with its unacknowledged units.
@@ -148,9 +159,12 @@ impl LinkSession {
 
     /// Takes over what else has changed in the committed `link`, whose ticks were all followed.
     pub(super) fn follow_committed_link(&mut self, link: &Link) {
-        if self.generation != link.generation {
+        if !self.belongs_to(link) {
             *self = Self::new(link);
         }
+        // Rate matching must not delay the draining of a closed border.
+        self.is_reply_due |=
+            link.is_closed && link.outbound.counters.sequence > self.transmitted_sequence;
         let (sent, applied) = (&link.outbound.counters, &link.inbound.counters);
         let committed = &mut self.committed;
         (committed.sent_sequence, committed.sent_parcel_digest) =

@@ -100,7 +100,12 @@ impl LinkExchange {
         let leader = leader.filter(|_| self.committed_tick > state.tick);
         let links = &leader.map_or(state, |leader| &leader.logged).links;
         let mut fraction = 0.0;
-        for (session, link) in self.links.iter().zip(links) {
+        for (session, link) in self
+            .links
+            .iter()
+            .zip(links)
+            .filter(|(session, link)| session.belongs_to(link))
+        {
             for (quantity, units) in session.list_escrow(link) {
                 fraction = f32::max(fraction, units as f32 / link.bounds[quantity].max(1) as f32);
             }

@@ -121,6 +121,7 @@ impl LinkExchange {
             .next_tick_time
             .and_then(|time| time.checked_sub(now));
         let frame = Frame {
+            border_id: session.border_id,
             log_index: self.committed_index,
             marker: self.committed_marker,
             requests_full_frame: session.needs_full_frame,

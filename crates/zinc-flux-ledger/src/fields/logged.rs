@@ -269,6 +269,26 @@ impl LoggedFields {
         }
     }
 
+    /// Removes the link at `index` without changing any cell. The flow over all links since each
+    /// field's checkpoint becomes exact writes, because the cell pairs are renumbered.
+    pub fn remove_link(&mut self, links: &mut Vec<Link>, index: usize) -> Link {
+        let fields = Arc::make_mut(&mut self.fields);
+        for field in &mut *fields {
+            let mut flows = Vec::new();
+            field.for_each_unsettled_flow(links, |_, cell, flow| flows.push((cell, flow)));
+            for (cell, flow) in flows {
+                field.exact_writes.add_amount(cell, flow);
+            }
+            field.settled_flows.clear();
+            field.add_to_total(Sign::Credit, sum_net_flow(links, field.quantity));
+        }
+        let link = links.remove(index);
+        for field in fields {
+            field.count_as_settled(links, Sign::Credit);
+        }
+        link
+    }
+
     pub fn encode(&self, links: &[Link], output: &mut Vec<u8>) {
         for field in &*self.fields {
             field.encode(links, output);

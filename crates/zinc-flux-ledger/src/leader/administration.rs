@@ -74,7 +74,7 @@ impl RegionLeader {
         Ok(())
     }
 
-    fn check_quantity_count(&self, quantity_count: usize) -> Result<(), WriteError> {
+    pub(super) fn check_quantity_count(&self, quantity_count: usize) -> Result<(), WriteError> {
         let result = self.logged.check_quantity_count(quantity_count);
         result.map_err(|error| WriteError::TooManyQuantities {
             quantity_count,

@@ -32,7 +32,7 @@ impl CommandBuffers {
     }
 
     /// Starts `command`, and returns the hash of its operations.
-    fn begin_command(&mut self, command: &Command) -> u64 {
+    pub(super) fn begin_command(&mut self, command: &Command) -> u64 {
         self.clear();
         write_value(&command.operations, &mut self.operations);
         xxh3_64(&self.operations)

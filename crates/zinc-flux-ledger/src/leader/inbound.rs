@@ -29,7 +29,7 @@ impl RegionLeader {
         let mut links = self.logged.links.iter().zip(&exchange.links).enumerate();
         exchange.marker.epoch > self.logged.marker.epoch
             || links.any(|(index, (link, session))| {
-                session.generation == link.generation
+                session.belongs_to(link)
                     && (!session.received.parcels.is_empty()
                         || self.has_creditable_parcel(index)
                         || session.has_unlogged_evidence(link)
@@ -67,7 +67,12 @@ impl RegionLeader {
         self.append_marker(exchange.marker);
         self.append_registry(&exchange.peer_registry);
         for (index, session) in exchange.links.iter_mut().enumerate() {
-            if session.generation != self.logged.links[index].generation {
+            if !self
+                .logged
+                .links
+                .get(index)
+                .is_some_and(|link| session.belongs_to(link))
+            {
                 continue;
             }
             for (direction, cause) in session.list_evidence() {

@@ -3,10 +3,13 @@
 //! Invariant: the marker of a batch or of a receipt is logged before either is used, so a cut that
 //! includes an arrival includes its send, and one that includes a release includes the arrival.
 
+use std::sync::Arc;
+
 use super::RegionLeader;
 use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_HELD_MESSAGE_BYTES};
 use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
+use crate::world::RegionSet;
 use crate::{
     AccountId, DeliveryBatch, DeliveryReceipt, NoticeKind, QuantityId, Refusal, RegionId, StreamId,
 };
@@ -15,9 +18,11 @@ use crate::{
 const FULL_RECORD_BYTES: usize = 4 << 20;
 
 impl RegionLeader {
-    /// Sets the number of regions in the world, to which commands may carry accounts.
-    pub fn set_region_count(&mut self, region_count: u32) {
-        self.registry_facts.region_count = region_count;
+    /// Sets the regions of the world, to which commands may carry accounts.
+    pub fn set_world_regions(&mut self, regions: &Arc<RegionSet>) {
+        if !Arc::ptr_eq(&self.registry_facts.regions, regions) {
+            self.registry_facts.regions = regions.clone();
+        }
     }
 
     /// Logs the effects of `execute`, or none of them. Returns whether it succeeded.
@@ -63,6 +68,7 @@ impl RegionLeader {
         }
         DeliveryReceipt {
             marker: self.logged.marker,
+            region: self.logged.id,
             sequence,
         }
     }
@@ -95,7 +101,11 @@ impl RegionLeader {
     /// Drops the deliveries of `stream` that `receipt` covers.
     pub fn release_deliveries(&mut self, stream: StreamId, receipt: DeliveryReceipt) {
         self.append_marker(receipt.marker);
-        self.append_event(&Event::ReleaseDeliveries(stream, receipt.sequence));
+        self.append_event(&Event::ReleaseDeliveries(
+            stream,
+            receipt.sequence,
+            receipt.region,
+        ));
     }
 
     /// Drops the receipts below `epoch`. An audit must have shown that no region holds or will

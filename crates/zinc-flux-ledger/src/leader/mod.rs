@@ -12,6 +12,7 @@ mod escrow;
 mod inbound;
 mod key_clock;
 mod messages;
+mod topology;
 #[cfg(test)]
 mod trade_tests;
 
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 
 pub use accounts::MissingAccount;
 use bytes::Bytes;
+pub use topology::{StepAction, StepError, TopologyStep};
 use zinc_flux_prefetch::RecordArena;
 
 use crate::codec::FORMAT_VERSION;

@@ -25,7 +25,7 @@ fn create_region(id: u32) -> (RegionLeader, RegionState) {
     };
     let state = RegionState::new(&definition, Default::default()).unwrap();
     let mut leader = RegionLeader::new(&state, Default::default());
-    leader.set_region_count(2);
+    leader.set_world_regions(&std::sync::Arc::new((0..2).map(RegionId).collect()));
     (leader, state)
 }
 

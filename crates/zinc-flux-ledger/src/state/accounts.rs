@@ -32,6 +32,24 @@ pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Resul
     })
 }
 
+/// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
+/// the smallest free N from 1.
+pub(super) fn merge_state(resident: &mut ApplicationState, arriving: &ApplicationState) {
+    for (key, entry) in arriving {
+        let mut free_key = key.clone();
+        let mut suffix_number = 0;
+        while resident.contains_key(&free_key)
+            || (suffix_number > 0 && arriving.contains_key(&free_key))
+        {
+            suffix_number += 1;
+            let suffix = format!("~{suffix_number}");
+            let stem = &key[..key.floor_char_boundary(MAX_STATE_KEY_BYTES - suffix.len())];
+            free_key = format!("{stem}{suffix}");
+        }
+        resident.insert(free_key, entry.clone());
+    }
+}
+
 impl Sign {
     /// Returns the new balance of `location`, or why the write is impossible.
     pub(crate) fn apply_checked(
@@ -443,11 +461,29 @@ impl AccountStore {
         (!pointer.is_closure()).then_some(pointer.region)
     }
 
-    pub(super) fn check_arrival_limits(&self, account: &Account) -> Result<(), Refusal> {
-        let balance_count = self.balance_count + account.balances.len();
-        let state_bytes = self.state_bytes + measure_account(account);
+    /// Merges the application `state` of a removed region, whose versions are below `state_version`.
+    pub(super) fn inherit_state(&mut self, state: &ApplicationState, state_version: u64) {
+        self.state_bytes -= measure_state(&self.application_state);
+        merge_state(&mut self.application_state, state);
+        self.state_bytes += measure_state(&self.application_state);
+        self.state_version = self.state_version.max(state_version);
+    }
+
+    /// Checks that the region can take `accounts`, and `other_bytes` of application state.
+    pub fn check_arrival_limits<'a>(
+        &self,
+        accounts: impl ExactSizeIterator<Item = &'a Account>,
+        other_bytes: usize,
+    ) -> Result<(), Refusal> {
+        let account_count = self.table.len() + accounts.len();
+        let (mut balance_count, mut state_bytes) =
+            (self.balance_count, self.state_bytes + other_bytes);
+        for account in accounts {
+            balance_count += account.balances.len();
+            state_bytes += measure_account(account);
+        }
         [
-            ("the account count", self.table.len() + 1, MAX_ACCOUNT_COUNT),
+            ("the account count", account_count, MAX_ACCOUNT_COUNT),
             (
                 "the region's balance count",
                 balance_count,

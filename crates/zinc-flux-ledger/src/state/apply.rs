@@ -11,7 +11,9 @@ use super::{Link, RegionState};
 use crate::codec::{DecodeError, Reader, check_field, for_each_section_vector};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Entry, Event, ReasonWrite};
-use crate::{AccountId, CutMarker, LinkId, QuantityId, ReconcileError, Refusal, RegionId};
+use crate::{
+    AccountId, BorderState, CutMarker, LinkId, QuantityId, ReconcileError, Refusal, RegionId,
+};
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
 const MIN_BUSY_LINK_BYTES: usize = 64;
@@ -38,6 +40,10 @@ pub struct AppliedRecord {
     pub arrivals: Vec<Arrival>,
     /// The account and the feed's sequence number of each notice about a transfer or an offer.
     pub notices: Vec<(AccountId, u64)>,
+    /// The borders whose state was set, in order.
+    pub border_changes: Vec<(RegionId, BorderState)>,
+    /// The removed region whose contents the record adds, if any.
+    pub inherited_region: Option<RegionId>,
     /// The number of commands, refused ones included.
     pub command_count: usize,
     /// Whether the tick rate, a bound, the quantity registry or a link's halt state changed.
@@ -236,7 +242,13 @@ impl RegionState {
                 self.take_cut(marker)?;
                 summary.marker = Some(marker);
             }
-            Event::KeyClock(clock) => self.keys.advance_clock(clock),
+            Event::KeyClock(clock) => {
+                self.keys.advance_clock(clock);
+                self.expire_frozen_keys();
+            }
+            Event::Topology(position, event) => {
+                self.apply_committed_step(position, event, summary)?
+            }
             Event::SkipNumbers(skip) => self.skip_numbers(skip),
             Event::DropDepartures(accounts) => {
                 for account in accounts {
@@ -265,8 +277,8 @@ impl RegionState {
                     .for_each(|link| link.add_quantity(bound));
                 (self.fields).push_field(self.cell_count as usize, Vec::new(), &self.links);
             }
-            Event::ReleaseDeliveries(stream, sequence) => {
-                self.deliveries.release_deliveries(stream, sequence)
+            Event::ReleaseDeliveries(stream, sequence, receiver) => {
+                self.release_deliveries(stream, sequence, receiver)
             }
             Event::DeliverySurplus(quantity, surplus) => {
                 self.log_delivery_surplus(quantity, surplus)?

@@ -170,6 +170,7 @@ impl RegionState {
             reason_totals: self.reasons.list_totals().collect(),
             outbound: outbound.collect(),
             inbound: inbound.collect(),
+            topology: self.build_topology_cut(),
         }
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::link::{add_to_totals, adjust_total, get_or_extend};
 use super::message::Message;
 use super::sizes::measure_parcel;
-use crate::audit::DeliveryCut;
+use crate::audit::{DeliveryCut, add_totals};
 use crate::limits::{MAX_DELIVERY_COUNT, MAX_PARCEL_BYTES};
 use crate::record::Sign;
 use crate::{Account, AccountId, QuantityId, RegionId};
@@ -103,6 +103,18 @@ impl Deliveries {
 
     pub fn list_pending(&self) -> impl Iterator<Item = &Delivery> {
         self.outbox.values().flat_map(|queue| &queue.deliveries)
+    }
+
+    pub fn list_receipt_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.receipts.keys().copied()
+    }
+
+    /// Takes over the receipts and totals of a removed region, whose outbox is empty.
+    pub fn inherit_receipts(&mut self, other: Self) {
+        self.receipts.extend(other.receipts);
+        self.settled_epoch = self.settled_epoch.max(other.settled_epoch);
+        add_totals(&mut self.sent_totals, &other.sent_totals);
+        add_totals(&mut self.received_totals, &other.received_totals);
     }
 
     pub fn count_receipts(&self) -> usize {
@@ -280,6 +292,7 @@ impl Deliveries {
             sent_totals: self.sent_totals.clone(),
             received_totals: self.received_totals.clone(),
             pending_totals,
+            pending_receivers: self.list_streams().map(|stream| stream.to_region).collect(),
             min_pending_epoch: self.list_pending().map(|delivery| delivery.id.epoch).min(),
         }
     }

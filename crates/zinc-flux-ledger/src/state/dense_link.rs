@@ -105,6 +105,8 @@ impl TryFrom<DenseLink> for Link {
         }
         Ok(Self {
             peer: link.peer,
+            border_id: 0,
+            is_closed: false,
             local_cells: link.local_cells,
             peer_cells: link.peer_cells,
             outbound,

@@ -66,6 +66,7 @@ pub struct ParcelId(ParcelRoute);
 enum ParcelRoute {
     Link {
         from_region: RegionId,
+        border_id: u64,
         sequence: u64,
     },
     Delivery(StreamId, DeliveryId),
@@ -114,7 +115,16 @@ pub struct KnownAccount {
     pub presence: AccountPresence,
 }
 
+pub(super) fn to_pointer_version(state_version: u64) -> u64 {
+    state_version.saturating_add(FORMAT_1_VERSION + 1)
+}
+
 impl RegionState {
+    /// Returns the version of a pointer to an account that the region holds now.
+    pub(super) fn get_pointer_version(&self) -> u64 {
+        to_pointer_version(self.accounts.state_version)
+    }
+
     /// Returns the parcel of `account` that `to_region` has not acknowledged.
     pub(crate) fn find_parcel(
         &self,
@@ -122,11 +132,15 @@ impl RegionState {
         to_region: RegionId,
     ) -> Option<(ParcelId, &Account)> {
         let link = self.links.iter().find(|link| link.peer == to_region);
-        if let Some(parcel) =
-            link.and_then(|link| (link.parcels.iter()).rfind(|parcel| parcel.account_id == account))
+        if let Some(link) = link
+            && let Some(parcel) = link
+                .parcels
+                .iter()
+                .rfind(|parcel| parcel.account_id == account)
         {
             let route = ParcelRoute::Link {
                 from_region: self.id,
+                border_id: link.border_id,
                 sequence: parcel.sequence,
             };
             return Some((ParcelId(route), &parcel.account));
@@ -145,9 +159,12 @@ impl RegionState {
         match parcel.0 {
             ParcelRoute::Link {
                 from_region,
+                border_id,
                 sequence,
-            } => (self.links.iter())
-                .any(|link| link.peer == from_region && link.inbound.counters.sequence < sequence),
+            } => (self.links.iter()).any(|link| {
+                (link.peer, link.border_id) == (from_region, border_id)
+                    && link.inbound.counters.sequence < sequence
+            }),
             ParcelRoute::Delivery(stream, id) => !self.deliveries.has_applied(stream, id),
         }
     }

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
+use super::departures::to_pointer_version;
 use super::message::Message;
 use super::{RegionState, Undo};
 use crate::record::Sign;
@@ -47,6 +48,8 @@ pub struct DeliveryReceipt {
     pub marker: CutMarker,
     /// The receiver has applied the sender's deliveries up to this sequence number.
     pub sequence: u64,
+    /// The receiver, which is the heir if the stream's own has been removed.
+    pub region: RegionId,
 }
 
 impl RegionState {
@@ -165,6 +168,27 @@ impl RegionState {
         self.deliveries.count_discrepancy(quantity, sign, total);
         self.deliveries.reconciled_epoch = self.marker.epoch;
         Ok(())
+    }
+
+    /// Drops the deliveries up to `sequence`. Their accounts' forwarding records then lead to `receiver`.
+    pub(super) fn release_deliveries(
+        &mut self,
+        stream: StreamId,
+        sequence: u64,
+        receiver: RegionId,
+    ) {
+        let queue = self.deliveries.list_queue(stream);
+        for delivery in queue
+            .take_while(|delivery| receiver != stream.to_region && delivery.id.sequence <= sequence)
+        {
+            if let Payload::Account(account, _) = delivery.payload
+                && let Some(pointer) = self.accounts.departures.get_mut(&account)
+                && pointer.version == to_pointer_version(delivery.id.sequence)
+            {
+                pointer.region = receiver;
+            }
+        }
+        self.deliveries.release_deliveries(stream, sequence);
     }
 
     pub(super) fn hold_message(&mut self, message: Message) -> Undo {

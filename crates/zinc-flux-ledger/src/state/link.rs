@@ -162,6 +162,9 @@ pub(crate) struct LinkEnd {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Link {
     pub peer: RegionId,
+    /// The topology version that added the border. It fences the frames of an earlier border with `peer`.
+    pub border_id: u64,
+    pub is_closed: bool,
     pub local_cells: Vec<u32>,
     pub peer_cells: Vec<u32>,
     pub outbound: LinkEnd,
@@ -184,6 +187,8 @@ impl Link {
         end.counters.lanes = LaneTable::new(definition.local_cells.len());
         Self {
             peer: definition.peer,
+            border_id: 0,
+            is_closed: false,
             local_cells: definition.local_cells.clone(),
             peer_cells: definition.peer_cells.clone(),
             outbound: end.clone(),
@@ -262,10 +267,10 @@ impl Link {
     /// Returns the units of `quantity` that the outbound lanes still accept.
     #[inline]
     pub fn get_capacity(&self, quantity: usize) -> u64 {
-        match self.outbound.halt_cause {
-            Some(_) => 0,
-            None => self.bounds[quantity].saturating_sub(self.get_escrow(quantity)),
+        if self.is_closed || self.outbound.halt_cause.is_some() {
+            return 0;
         }
+        self.bounds[quantity].saturating_sub(self.get_escrow(quantity))
     }
 
     /// Prefetches what a tick reads and writes.

@@ -7,16 +7,19 @@
 mod account_table;
 mod accounts;
 mod apply;
+mod contents;
 mod cut;
 mod deliveries;
 mod dense_link;
 mod departures;
 mod dispatch;
 mod effect;
+mod estate;
 mod execution;
 mod feed;
 mod feed_queue;
 mod format_1_account;
+mod frozen_keys;
 mod held_messages;
 mod history;
 mod keys;
@@ -30,6 +33,7 @@ mod reconcile;
 mod replay;
 mod sizes;
 mod snapshot;
+mod topology;
 mod undo;
 
 pub use account_table::AccountTable;
@@ -40,6 +44,7 @@ pub use deliveries::StreamId;
 pub(crate) use deliveries::{Delivery, Payload};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
 pub use dispatch::{DeliveryBatch, DeliveryReceipt};
+pub use estate::Estate;
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
 pub(crate) use format_1_account::Format1Parcel;
 pub use history::HistoryContext;
@@ -49,6 +54,8 @@ pub(crate) use lanes::LaneTable;
 pub use link::{Direction, HaltCause, LinkCounters};
 pub(crate) use link::{Link, Parcel};
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
+pub(crate) use topology::TopologyEvent;
+pub use topology::{BorderState, RegionOutline, RegionPhase, StepPosition};
 pub(crate) use undo::Undo;
 
 use crate::fields::{LoggedColumn, LoggedFields};
@@ -83,6 +90,7 @@ pub struct RegionState {
     pub(crate) command_count: u64,
     pub(crate) feed: feed::Feed,
     pub(crate) history: history::History,
+    pub(crate) topology: topology::TopologyState,
     pub(crate) cuts: cut::RetainedCuts,
 }
 

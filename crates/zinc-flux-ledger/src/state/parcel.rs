@@ -2,6 +2,7 @@
 //!
 //! Invariant: a parcel that arrives at an existing account is merged with it and discards nothing.
 
+use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
 use super::{Parcel, RegionState, Undo};
 use crate::limits::{MAX_OUTBOUND_BYTES, MAX_STATE_KEY_BYTES};
@@ -22,6 +23,9 @@ impl RegionState {
                 .ok_or(Refusal::NotNeighbor { to_region })?
                 .0,
         );
+        if self.links[link].is_closed {
+            return Err(Refusal::BorderClosed { to_region });
+        }
         if self.links[link].outbound.halt_cause.is_some() {
             return Err(Refusal::LinkHalted { to_region });
         }
@@ -73,7 +77,20 @@ impl RegionState {
         account: &Account,
         state_version: u64,
     ) -> Result<Undo, Refusal> {
-        self.accounts.check_arrival_limits(account)?;
+        self.accounts
+            .check_arrival_limits(std::iter::once(account), 0)?;
+        let merged = self.build_merged_account(account_id, account)?;
+        let undo = self.accounts.move_account(account_id, Some(merged), None);
+        self.accounts.state_version = self.accounts.state_version.max(state_version);
+        Ok(undo)
+    }
+
+    /// Returns the sum of `account` and the resident one with `account_id`, if there is one.
+    pub(crate) fn build_merged_account(
+        &self,
+        account_id: AccountId,
+        account: &Account,
+    ) -> Result<Account, Refusal> {
         self.check_quantities(account.list_units())?;
         let mut merged = self
             .accounts
@@ -89,9 +106,7 @@ impl RegionState {
         }
         merge_state(&mut merged.state, &account.state);
         merge_offers(&mut merged, account)?;
-        let undo = self.accounts.move_account(account_id, Some(merged), None);
-        self.accounts.state_version = self.accounts.state_version.max(state_version);
-        Ok(undo)
+        Ok(merged)
     }
 }
 
@@ -113,24 +128,6 @@ fn merge_offers(resident: &mut Account, arriving: &Account) -> Result<(), Refusa
             .update_maps(|maps| maps.made.insert(id, offer));
     }
     Ok(())
-}
-
-/// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
-/// the smallest free N from 1.
-fn merge_state(resident: &mut ApplicationState, arriving: &ApplicationState) {
-    for (key, entry) in arriving {
-        let mut free_key = key.clone();
-        let mut suffix_number = 0;
-        while resident.contains_key(&free_key)
-            || (suffix_number > 0 && arriving.contains_key(&free_key))
-        {
-            suffix_number += 1;
-            let suffix = format!("~{suffix_number}");
-            let stem = &key[..key.floor_char_boundary(MAX_STATE_KEY_BYTES - suffix.len())];
-            free_key = format!("{stem}{suffix}");
-        }
-        resident.insert(free_key, entry.clone());
-    }
 }
 
 #[cfg(test)]

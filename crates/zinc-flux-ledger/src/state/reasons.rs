@@ -11,6 +11,9 @@ use crate::limits::MAX_REASON_COUNT;
 use crate::record::Sign;
 use crate::{QuantityId, Refusal};
 
+/// Replaces an inherited reason that is new to an heir with half of [`MAX_REASON_COUNT`] reasons.
+const OVERFLOW_REASON: &str = "removed_regions";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Totals {
     source_total: u128,
@@ -48,6 +51,21 @@ impl ReasonTable {
             if quantities.is_empty() {
                 self.0.remove(reason);
             }
+        }
+    }
+
+    /// Adds the `totals` of a removed region.
+    pub fn inherit_totals(&mut self, totals: &[ReasonTotal]) {
+        for total in totals {
+            let has_capacity =
+                self.0.len() < MAX_REASON_COUNT / 2 || self.0.contains_key(&total.reason);
+            let reason = if has_capacity {
+                &total.reason
+            } else {
+                OVERFLOW_REASON
+            };
+            self.add_total(reason, total.quantity, Sign::Credit, total.source_total);
+            self.add_total(reason, total.quantity, Sign::Debit, total.sink_total);
         }
     }
 

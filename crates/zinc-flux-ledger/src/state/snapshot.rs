@@ -72,6 +72,7 @@ impl RegionState {
             command_count: 0,
             feed: Default::default(),
             history: Default::default(),
+            topology: Default::default(),
             cuts: Default::default(),
         };
         state.check_shape()?;
@@ -144,6 +145,7 @@ impl RegionState {
         write_value(&self.command_count, &mut snapshot);
         write_value(&self.feed, &mut snapshot);
         write_value(&self.history, &mut snapshot);
+        write_value(&self.topology, &mut snapshot);
         write_value(&self.deliveries, &mut snapshot);
         write_value(&self.held_messages, &mut snapshot);
         self.fields.encode(&self.links, &mut snapshot);
@@ -179,6 +181,7 @@ impl RegionState {
             command_count: reader.read_value()?,
             feed: reader.read_value()?,
             history: read_format_2_value(&mut reader)?,
+            topology: read_format_2_value(&mut reader)?,
             deliveries: read_format_2_value(&mut reader)?,
             held_messages: read_format_2_value(&mut reader)?,
             fields: LoggedFields::default(),
@@ -225,11 +228,7 @@ impl RegionState {
     fn check_shape(&self) -> Result<(), DecodeError> {
         let (cell_count, quantity_count) = (self.cell_count as usize, self.quantities.len());
         check_field(cell_count <= MAX_CELL_COUNT, "cell_count", cell_count)?;
-        check_field(
-            self.links.len() <= MAX_LINK_COUNT,
-            "link count",
-            self.links.len(),
-        )?;
+
         self.check_quantity_count(quantity_count)?;
         let total_count = self.initial_totals.len();
         check_field(
@@ -237,11 +236,7 @@ impl RegionState {
             "initial total count",
             total_count,
         )?;
-        let mut regions = BTreeSet::from([self.id]);
-        for link in &self.links {
-            check_field(regions.insert(link.peer), "link peer", link.peer.0 as usize)?;
-            check_link_shape(link, cell_count, quantity_count)?;
-        }
+        self.check_links(self.links.iter())?;
         let parcels = self.links.iter().flat_map(|link| &link.parcels);
         let accounts = self
             .accounts
@@ -258,6 +253,19 @@ impl RegionState {
             .chain(self.reasons.list_totals().map(|total| total.quantity))
             .map(|quantity| usize::from(quantity.0))
             .try_for_each(|quantity| check_field(quantity < quantity_count, "quantity", quantity))
+    }
+
+    pub(super) fn check_links<'a>(
+        &self,
+        links: impl Iterator<Item = &'a Link>,
+    ) -> Result<(), DecodeError> {
+        let mut regions = BTreeSet::from([self.id]);
+        for link in links {
+            check_field(regions.len() <= MAX_LINK_COUNT, "link count", regions.len())?;
+            check_field(regions.insert(link.peer), "link peer", link.peer.0 as usize)?;
+            check_link_shape(link, self.cell_count as usize, self.quantities.len())?;
+        }
+        Ok(())
     }
 
     fn recount_bytes(&mut self) {

@@ -90,6 +90,17 @@ impl OpenTick {
         self.leader.logged.accounts.get_application_state()
     }
 
+    /// Returns a number that changes whenever the region gains or loses a link. A host that caches
+    /// anything by [`LinkId`] rebuilds it then.
+    pub fn get_link_version(&self) -> u64 {
+        self.leader.logged.topology.link_version
+    }
+
+    /// Returns whether `link` is closed, so that it accepts no sends or carries.
+    pub fn is_link_closed(&self, link: LinkId) -> bool {
+        (self.leader.logged.links.get(usize::from(link.0))).is_some_and(|link| link.is_closed)
+    }
+
     /// Returns the number of borders. Link IDs count from 0.
     pub fn get_link_count(&self) -> usize {
         self.leader.links.len()

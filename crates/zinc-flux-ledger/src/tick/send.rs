@@ -103,6 +103,8 @@ impl OpenTick {
             for amount in amounts.iter_mut().filter(|amount| **amount != 0) {
                 *amount = shares.take_share(*amount);
             }
+        }
+        if refused_total > 0 && !leader.logged.links[link_index].is_closed {
             let throttled_quantities = &mut leader.links[link_index].throttled_quantities;
             let quantity = QuantityId(quantity as u16);
             if let Err(index) = throttled_quantities.binary_search(&quantity) {

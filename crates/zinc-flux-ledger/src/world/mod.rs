@@ -5,6 +5,7 @@
 
 mod definition;
 mod generator;
+mod topology;
 mod validation;
 
 pub use definition::{
@@ -12,4 +13,7 @@ pub use definition::{
     WorldDefinition,
 };
 pub use generator::{CellLayout, GridLayout, Topology};
+pub use topology::{
+    BorderShape, MAX_REGION_ID, RegionSet, RegionShape, TopologyError, WorldTopology,
+};
 pub use validation::{WorldError, validate_quantity};

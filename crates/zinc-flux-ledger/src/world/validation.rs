@@ -158,17 +158,7 @@ impl WorldDefinition {
         region: RegionId,
         cell_count: u32,
     ) -> Result<(), WorldError> {
-        let cell_count = cell_count as usize;
-        check_range(
-            format_args!("region {region}: cell_count"),
-            cell_count,
-            1..=MAX_CELL_COUNT,
-        )?;
-        check_range(
-            format_args!("region {region}: cell_count * quantity count"),
-            cell_count * self.quantities.len(),
-            0..=MAX_REGION_VALUE_COUNT,
-        )
+        validate_region_size(region, cell_count, self.quantities.len())
     }
 
     /// Checks that `cell_pairs` joins existing cells of two different regions.
@@ -177,40 +167,22 @@ impl WorldDefinition {
         region_ids: [RegionId; 2],
         cell_pairs: &[[u32; 2]],
     ) -> Result<(), WorldError> {
-        let regions = region_ids.map(|region| region.0);
-        if regions[0] == regions[1] {
-            return Err(WorldError::SelfBorder {
-                region: region_ids[0],
-            });
-        }
-        let max_pair_count = MAX_LANE_COUNT / self.quantities.len().max(1);
-        check_range(
-            format_args!("border {regions:?}: cell_pairs length"),
-            cell_pairs.len(),
-            1..=max_pair_count,
-        )?;
-        let region_count = self.regions.len();
-        for (side, region) in region_ids.into_iter().enumerate() {
+        let [first, second] = region_ids.map(|region| {
             let parameters = self.regions.get(region.0 as usize);
-            let cell_count = parameters
+            parameters
+                .map(|region| region.cell_count)
                 .ok_or(WorldError::UnknownRegion {
-                    regions,
+                    regions: region_ids.map(|region| region.0),
                     region,
-                    region_count,
-                })?
-                .cell_count;
-            if let Some(pair_index) = cell_pairs.iter().position(|pair| pair[side] >= cell_count) {
-                let cell = cell_pairs[pair_index][side];
-                return Err(WorldError::UnknownCell {
-                    regions,
-                    pair_index,
-                    region,
-                    cell,
-                    cell_count,
-                });
-            }
-        }
-        Ok(())
+                    region_count: self.regions.len(),
+                })
+        });
+        validate_cell_pairs(
+            region_ids,
+            [first?, second?],
+            cell_pairs,
+            self.quantities.len(),
+        )
     }
 
     fn validate_borders(&self) -> Result<(), WorldError> {
@@ -237,4 +209,55 @@ impl WorldDefinition {
         }
         Ok(())
     }
+}
+
+pub(super) fn validate_region_size(
+    region: RegionId,
+    cell_count: u32,
+    quantity_count: usize,
+) -> Result<(), WorldError> {
+    let cell_count = cell_count as usize;
+    check_range(
+        format_args!("region {region}: cell_count"),
+        cell_count,
+        1..=MAX_CELL_COUNT,
+    )?;
+    check_range(
+        format_args!("region {region}: cell_count * quantity count"),
+        cell_count * quantity_count,
+        0..=MAX_REGION_VALUE_COUNT,
+    )
+}
+
+pub(super) fn validate_cell_pairs(
+    region_ids: [RegionId; 2],
+    cell_counts: [u32; 2],
+    cell_pairs: &[[u32; 2]],
+    quantity_count: usize,
+) -> Result<(), WorldError> {
+    let regions = region_ids.map(|region| region.0);
+    if regions[0] == regions[1] {
+        return Err(WorldError::SelfBorder {
+            region: region_ids[0],
+        });
+    }
+    let max_pair_count = MAX_LANE_COUNT / quantity_count.max(1);
+    check_range(
+        format_args!("border {regions:?}: cell_pairs length"),
+        cell_pairs.len(),
+        1..=max_pair_count,
+    )?;
+    for (side, (region, cell_count)) in region_ids.into_iter().zip(cell_counts).enumerate() {
+        if let Some(pair_index) = cell_pairs.iter().position(|pair| pair[side] >= cell_count) {
+            let cell = cell_pairs[pair_index][side];
+            return Err(WorldError::UnknownCell {
+                regions,
+                pair_index,
+                region,
+                cell,
+                cell_count,
+            });
+        }
+    }
+    Ok(())
 }

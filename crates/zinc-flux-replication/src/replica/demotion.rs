@@ -41,17 +41,6 @@ impl Demotion {
     }
 }
 
-fn has_failed(context: &Context, node: NodeId) -> bool {
-    context.config.demotion_delays.is_some_and(|delays| {
-        let delay = if context.peers.is_disconnected(node) {
-            delays.after_disconnection
-        } else {
-            delays.after_silence
-        };
-        !context.peers.is_reachable(node) && context.peers.get_silence(context.now, node) >= delay
-    })
-}
-
 /// Returns the due demotion, if one follower has failed or lost its replica and the other has not.
 pub(super) fn find_demotion(
     context: &Context,
@@ -72,7 +61,7 @@ pub(super) fn find_demotion(
         .into_iter()
         .find_map(|(failed_voter, remaining_voter)| {
             let is_missing = followers.is_below(&failed_voter, Readiness::Probing);
-            let is_due = (is_missing || has_failed(context, failed_voter.node))
+            let is_due = (is_missing || context.has_peer_failed(failed_voter.node))
                 && followers.is_replicating(
                     context,
                     consensus,

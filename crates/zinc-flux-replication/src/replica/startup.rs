@@ -68,13 +68,18 @@ impl InitialState {
     pub fn create_first(
         context: &mut Context,
         group: GroupId,
+        min_term: u64,
         data: Bytes,
         nodes: &[NodeId],
     ) -> Self {
-        let (vote, membership) = mint_single_voter(context, INITIAL_LOG_ID, nodes);
-        let log = MemoryLog::new(INITIAL_LOG_ID, data.len());
-        let mut consensus = Consensus::new(group, vote, log, membership, INITIAL_LOG_ID.index);
-        install_snapshot(context, &mut consensus, INITIAL_LOG_ID, data);
+        let id = LogId {
+            term: min_term.max(INITIAL_LOG_ID.term),
+            ..INITIAL_LOG_ID
+        };
+        let (vote, membership) = mint_single_voter(context, id, nodes);
+        let log = MemoryLog::new(id, data.len());
+        let mut consensus = Consensus::new(group, vote, log, membership, id.index);
+        install_snapshot(context, &mut consensus, id, data);
         Self::write_new(context, consensus)
     }
 

@@ -1,5 +1,6 @@
 //! What callers can ask of one group. Each change takes effect in the next `process`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -76,13 +77,52 @@ impl Replication {
         snapshot: Bytes,
         nodes: &[NodeId],
     ) -> Result<(), GroupError> {
+        self.supersede_group(group, 0, snapshot, nodes)
+    }
+
+    /// Deletes the replica and the tombstone of each group that `is_deleted` selects, by its ID and the
+    /// term of its configuration on this node. What it deletes must never be needed again.
+    pub fn delete_groups(&mut self, is_deleted: impl Fn(GroupId, u64) -> bool) {
+        let context = &mut self.context;
+        let tombstone_terms = context
+            .tombstones
+            .iter()
+            .map(|(&group, report)| (group, report.committed_membership.id.term));
+        let terms = (self
+            .groups
+            .replicas
+            .iter()
+            .map(|(&group, replica)| (group, replica.get_membership().id.term)))
+        .chain(tombstone_terms.filter(|(group, _)| !self.groups.replicas.contains_key(group)));
+        for (group, _) in
+            BTreeSet::from_iter(terms.filter(|&(group, term)| is_deleted(group, term)))
+        {
+            if let Some(replica) = self.groups.replicas.remove(&group) {
+                let membership = replica.get_membership().clone();
+                replica.remove(context, &membership);
+            }
+            context.tombstones.remove(&group);
+            context.disk.wal.remove_group(group.0);
+        }
+    }
+
+    /// Like [`create_group`](Self::create_group), starting at `term`. The new group replaces the
+    /// replicas of any earlier one whose configurations are all from lower terms.
+    pub fn supersede_group(
+        &mut self,
+        group: GroupId,
+        term: u64,
+        snapshot: Bytes,
+        nodes: &[NodeId],
+    ) -> Result<(), GroupError> {
         check_size(&snapshot)?;
         check_nodes(nodes)?;
+        self.delete_groups(|other, other_term| other == group && other_term < term);
         if self.groups.replicas.contains_key(&group) || self.context.tombstones.contains_key(&group)
         {
             return Err(GroupError::AlreadyExists { group });
         }
-        let state = InitialState::create_first(&mut self.context, group, snapshot, nodes);
+        let state = InitialState::create_first(&mut self.context, group, term, snapshot, nodes);
         self.groups
             .insert(group, Replica::new(&self.context, state));
         Ok(())
@@ -173,6 +213,16 @@ impl Replication {
     /// Returns for how long `node`, which shares a group with this node, has been silent at `now`.
     pub fn get_peer_silence(&self, now: Duration, node: NodeId) -> Duration {
         self.context.peers.get_silence(now, node)
+    }
+
+    /// Whether `node`, which shares a group with this one, has been unreachable for long enough that
+    /// its voters are demoted.
+    pub fn has_peer_failed(&self, node: NodeId) -> bool {
+        self.context
+            .peers
+            .iter_monitored_nodes()
+            .any(|other| other == node)
+            && self.context.has_peer_failed(node)
     }
 
     /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.

@@ -14,6 +14,7 @@ use zinc_flux_workload::history::{
 };
 use zinc_flux_workload::{DueTick, FrameLoop, Observation, TickGenerator};
 
+use super::added_regions::{AddedRegions, FIRST_ADDED_REGION};
 use super::{Environment, NodeContext};
 use crate::FaultPath;
 
@@ -42,6 +43,7 @@ pub(crate) struct Host {
     frame_loop: FrameLoop,
     generator: TickGenerator,
     running_ticks: Vec<RunningTick>,
+    added_regions: AddedRegions,
 }
 
 impl Host {
@@ -52,6 +54,7 @@ impl Host {
             frame_loop: FrameLoop::new(environment.plan.clone(), context.id.0),
             generator: environment.generator.clone(),
             running_ticks: Vec::new(),
+            added_regions: AddedRegions::default(),
         }
     }
 
@@ -60,6 +63,7 @@ impl Host {
         let end_times = self.running_ticks.iter().map(|running| running.end_time);
         end_times
             .chain(self.frame_loop.get_next_timeout())
+            .chain(self.added_regions.get_next_timeout())
             .fold(Duration::MAX, Duration::min)
     }
 
@@ -71,6 +75,9 @@ impl Host {
     ) {
         let (region, run_time) = (event.region, environment.to_run_time(context.time));
         tracing::debug!(%region, event = ?event.kind);
+        if region >= FIRST_ADDED_REGION {
+            return self.added_regions.handle_event(run_time, event);
+        }
         match event.kind {
             HostEventKind::RegionAcquired { .. } => self.frame_loop.add_region(run_time, region),
             HostEventKind::RegionReleased => self.frame_loop.remove_region(region),
@@ -103,6 +110,8 @@ impl Host {
         now: Now,
     ) {
         let run_time = environment.to_run_time(context.time);
+        self.added_regions
+            .run_ticks(environment, context, core, now);
         while let Some(due) = self.frame_loop.poll_tick(run_time) {
             match core.begin_tick(now, due.region) {
                 Ok(tick) => self.run_physics(environment, context, tick, due),

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a node touches no state of another node, so nodes can run in parallel.
 
+mod added_regions;
 mod context;
 mod host;
 mod process;
@@ -14,6 +15,7 @@ use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
 use zinc_flux_workload::{DiskDamage, StopMode};
 
 use crate::FaultPath;
+pub(crate) use added_regions::FIRST_ADDED_REGION;
 pub(crate) use context::{Environment, Input, MIN_NETWORK_LATENCY, NodeContext, UNIX_ORIGIN};
 pub(crate) use host::PhysicsFault;
 use process::Process;

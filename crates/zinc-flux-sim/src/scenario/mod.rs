@@ -84,6 +84,8 @@ pub struct Scenario {
     pub actions: Vec<(Duration, Action)>,
     /// Whether accounts transfer, trade, teleport and close beside the workload.
     pub has_traders: bool,
+    /// Whether regions and borders are added and removed beside those of the workload.
+    pub changes_topology: bool,
 }
 
 /// The result of a scenario.
@@ -114,6 +116,7 @@ impl Scenario {
             creation_actions: Vec::new(),
             actions: Vec::new(),
             has_traders: false,
+            changes_topology: false,
         }
     }
 
@@ -177,9 +180,12 @@ impl Scenario {
             simulation.spawn_task(tasks::read_cells(simulation.clone(), checker));
         }
         let (client, has_traders) = (simulation.clone(), self.has_traders);
+        let changes_topology = self.changes_topology;
         let (players, all_replies) = async move {
             let trades = OptionFuture::from(has_traders.then(|| tasks::run_trades(&client)));
-            futures::join!(tasks::run_players(&client, Duration::MAX), trades)
+            let changes =
+                OptionFuture::from(changes_topology.then(|| tasks::run_topology_changes(&client)));
+            futures::join!(tasks::run_players(&client, Duration::MAX), trades, changes)
         }
         .remote_handle();
         simulation.spawn_task(players);

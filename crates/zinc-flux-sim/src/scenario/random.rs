@@ -36,6 +36,7 @@ impl Scenario {
         for tuning in &mut scenario.options.tunings {
             tuning.location_report_interval_ms = choose_value(rng, &[10, 100, 500, 20_000]);
         }
+        scenario.changes_topology = rng.bool();
         scenario
     }
 }

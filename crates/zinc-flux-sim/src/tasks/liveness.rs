@@ -15,7 +15,7 @@ use zinc_flux_replication::{GroupId, RejoinStatus};
 use super::accounts::use_first_accounts;
 use crate::FaultPath;
 use crate::cluster::Cluster;
-use crate::node::Node;
+use crate::node::{FIRST_ADDED_REGION, Node};
 use crate::simulation::Simulation;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -189,7 +189,16 @@ pub(super) fn list_degraded_groups(cluster: &Cluster) -> Vec<GroupId> {
                     && current_voters.count() == replica_count
             })
     };
-    let groups = plan.list_regions().map(|region| GroupId(region.0));
+    let latest_view = list_cores(cluster)
+        .map(NodeCore::get_cluster_view)
+        .max_by_key(|view| view.version);
+    let added_regions = (latest_view.iter().flat_map(|view| view.iter_regions()))
+        .map(|(region, _)| region)
+        .filter(|&region| region >= FIRST_ADDED_REGION);
+    let groups = plan
+        .list_regions()
+        .chain(added_regions)
+        .map(|region| GroupId(region.0));
     let shard_count = list_cores(cluster).map(|core| core.get_cluster_view().shards.len());
     let shards =
         (0..shard_count.max().unwrap_or(0) as u32).filter_map(|id| ShardId(id).find_group());

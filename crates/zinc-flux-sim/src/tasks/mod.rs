@@ -11,6 +11,7 @@ mod keys;
 mod liveness;
 mod players;
 mod register;
+mod topology;
 mod trades;
 
 pub use actions::Action;
@@ -21,4 +22,5 @@ pub(crate) use faults::inject_faults;
 pub(crate) use liveness::check_liveness;
 pub(crate) use players::run_players;
 pub(crate) use register::check_register;
+pub(crate) use topology::run_topology_changes;
 pub(crate) use trades::run_trades;

@@ -101,11 +101,19 @@ fn apply_random_operation(wal: &mut Wal, model: &mut Model, rng: &mut Rng) {
             (group.installed_index, group.commit_index) =
                 (installed_index, installed_index.unwrap_or(0));
         }
-        5..10 => wal.set_metadata(key, group.metadata.insert(generate_bytes(rng, 40)).clone()),
+        5 if rng.bool() => {
+            wal.remove_group(key);
+            *group = ModelGroup::default();
+        }
+        5..10 => {
+            let metadata = Bytes::from([&[1], &generate_bytes(rng, 40)[..]].concat());
+            wal.set_metadata(key, group.metadata.insert(metadata).clone());
+        }
         10 => {
             let value = generate_bytes(rng, 40);
             wal.set_node_value(key, value.clone());
             model.node_values.insert(key, value);
+            model.node_values.retain(|_, value| !value.is_empty());
         }
         11..40 => {
             group.commit_index = rng.u64(group.commit_index..=group.get_last_index());

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use zinc_flux_api::Problem;
 use zinc_flux_cluster::RequestError;
 use zinc_flux_cluster::control::ControlError;
-use zinc_flux_ledger::{CommandError, Refusal};
+use zinc_flux_ledger::{CommandError, Refusal, RegionId};
 
 pub(super) const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 
@@ -52,6 +52,12 @@ impl ApiError {
         )
     }
 
+    fn from_removal(status: StatusCode, heir: Option<RegionId>, detail: impl ToString) -> Self {
+        let mut error = Self::new(status, "region_removed", detail);
+        error.0.to_region = heir.map(|heir| heir.0);
+        error
+    }
+
     pub fn from_refusal(
         status: StatusCode,
         refusal: &Refusal,
@@ -66,6 +72,7 @@ impl ApiError {
             Refusal::AccountMoved { .. } => "account_moved",
             Refusal::NotNeighbor { .. } => "not_neighbor",
             Refusal::ParcelEscrowFull { .. } => "parcel_escrow_full",
+            Refusal::BorderClosed { .. } => "border_closed",
             Refusal::LinkHalted { .. } => "link_halted",
             Refusal::VersionMismatch { .. } => "version_mismatch",
             Refusal::LimitExceeded { .. } => "limit_exceeded",
@@ -94,6 +101,9 @@ impl From<RequestError> for ApiError {
             }
             RequestError::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
             RequestError::UnknownRegion(_) => (StatusCode::NOT_FOUND, "unknown_region"),
+            RequestError::RegionRemoved { heir, .. } => {
+                return Self::from_removal(StatusCode::GONE, *heir, &error);
+            }
             RequestError::CutEvicted { .. } => (StatusCode::GONE, "cut_evicted"),
             RequestError::Control(ControlError::NotFound(_)) => {
                 (StatusCode::NOT_FOUND, "not_found")
@@ -115,6 +125,9 @@ impl From<CommandError> for ApiError {
         let (status, code) = match error {
             CommandError::InvalidSize { .. } | CommandError::InvalidOperation { .. } => {
                 return Self::from_invalid(error);
+            }
+            CommandError::RegionRemoved { heir, .. } => {
+                return Self::from_removal(StatusCode::NOT_FOUND, Some(heir), error);
             }
             CommandError::KeyReused { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
             CommandError::KeyExpired { .. } => (StatusCode::GONE, "key_expired"),

@@ -18,7 +18,7 @@ use zinc_flux_api::{Problem, Scope};
 
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
-    admin, audits, changes, commands, health, map, metrics, reads, status, tokens, world,
+    admin, audits, changes, commands, health, map, metrics, reads, status, tokens, topology, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
@@ -70,6 +70,8 @@ pub(super) fn build_router(server: &Arc<ServerState>) -> Router {
 fn list_read_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(world::get_world))
+        .routes(routes!(topology::get_topology))
+        .routes(routes!(topology::await_change))
         .routes(routes!(status::get_status))
         .routes(routes!(status::list_regions))
         .routes(routes!(reads::get_account))
@@ -119,6 +121,8 @@ fn list_upload_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(world::begin_world, world::get_creation_progress))
         .routes(routes!(world::create_region))
+        .routes(routes!(world::begin_restore))
+        .routes(routes!(topology::change_topology))
 }
 
 /// Adds the required scope and the error response to every operation of `endpoints`.

@@ -27,7 +27,8 @@ pub trait Kernel: Send + Sync + 'static {
     /// What the kernel keeps between the ticks of one region, such as terrain and buffers.
     type State: Send + 'static;
 
-    /// Builds a region's state before the first tick of a leadership, and after a failed tick.
+    /// Builds a region's state before the first tick of a leadership, after a failed tick, and after
+    /// the region has gained or lost a border.
     fn create_state(&self, tick: &Tick) -> Self::State;
 
     /// Computes one tick. The scheduler commits it, or rolls it back on an error or a panic.

@@ -17,13 +17,15 @@ use crate::{Batch, NodeHandle};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-type PoolGuard<'a, K> = MutexGuard<'a, PoolState<<K as Kernel>::State>>;
+/// A kernel's state, after the link version for which it was built.
+type KernelState<K> = (u64, <K as Kernel>::State);
+type PoolGuard<'a, K> = MutexGuard<'a, PoolState<KernelState<K>>>;
 
 pub(super) struct WorkerPool<K: Kernel> {
     node: NodeHandle,
     kernel: Arc<K>,
     options: SchedulerOptions,
-    state: Mutex<PoolState<K::State>>,
+    state: Mutex<PoolState<KernelState<K>>>,
     /// Parks the idle workers other than the timer waiter.
     work_available: Condvar,
 }
@@ -76,7 +78,7 @@ impl<K: Kernel> WorkerPool<K> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn count_responsive_workers(&self, state: &PoolState<K::State>) -> usize {
+    fn count_responsive_workers(&self, state: &PoolState<KernelState<K>>) -> usize {
         let timeout = Duration::from_millis(self.node.get_config().open_tick_timeout_ms);
         let is_hung =
             |tick: &&TickContext| self.node.get_time().monotonic > tick.start_time + timeout;
@@ -150,7 +152,7 @@ impl<K: Kernel> WorkerPool<K> {
             .take_if(|deadline| *deadline == now + delay);
     }
 
-    fn dispatch_events(&self, state: &mut PoolState<K::State>) {
+    fn dispatch_events(&self, state: &mut PoolState<KernelState<K>>) {
         self.node.poll_events(&mut state.events);
         let now = self.node.get_time().monotonic;
         for event in state.events.drain(..) {
@@ -234,7 +236,7 @@ impl<K: Kernel> WorkerPool<K> {
     fn run_tick(
         &self,
         batch: &Batch,
-        kernel_state: &mut Option<K::State>,
+        kernel_state: &mut Option<KernelState<K>>,
         context: &TickContext,
     ) -> bool {
         let region = context.region.0;
@@ -244,14 +246,16 @@ impl<K: Kernel> WorkerPool<K> {
         let result = catch_unwind(AssertUnwindSafe(|| {
             // The closure owns the tick, so that a panic drops it and the node counts the failure.
             let mut tick = tick;
-            let mut state = kernel_state
-                .take()
-                .unwrap_or_else(|| self.kernel.create_state(&tick));
+            let link_version = tick.get_link_version();
+            let mut state = match kernel_state.take() {
+                Some((version, state)) if version == link_version => state,
+                _ => self.kernel.create_state(&tick),
+            };
             self.kernel
                 .run_tick(&mut state, &mut tick, context)
                 .map(|()| {
                     self.kernel.handle_commit(&mut state, tick.commit());
-                    state
+                    (link_version, state)
                 })
         }));
         match result {

@@ -3,10 +3,13 @@
 //! Invariant: a caller's cut has an epoch that was allocated after its request arrived, so the cut
 //! includes everything that was acknowledged before. Concurrent callers share the next cut.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, CutAuditor, CutReport};
+use zinc_flux_ledger::limits::MAX_CUT_SNAPSHOT_COUNT;
+use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
 use zinc_flux_replication::{GroupId, encode_value};
 
@@ -14,8 +17,9 @@ use crate::config::Now;
 use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::message::{
-    AnyRequest, AuditRecord, ClusterView, ControlResponse, Destination, RegionPeerRequest,
-    RegionResponse, RequestError, RequestId, RequestResult, Response, is_region_group,
+    AnyRequest, AuditRecord, ClusterView, ControlError, ControlResponse, Destination,
+    RegionPeerRequest, RegionResponse, RequestError, RequestId, RequestResult, Response,
+    is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -31,6 +35,11 @@ const MIN_FAULT_AUDIT_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of violations and of missing regions that a stored record lists.
 const STORED_DETAIL_COUNT: usize = 16;
 
+/// The number of cuts whose regions callers can ask for.
+const RECENT_CUT_COUNT: usize = 64;
+/// A removed region remains for this long after an export or a backup that includes it.
+const DOWNLOAD_DURATION: Duration = Duration::from_secs(60);
+
 /// The callers that share one cut.
 #[derive(Default)]
 struct Callers {
@@ -45,11 +54,27 @@ struct Collection {
     next_batch_time: Option<Duration>,
     requested_count: usize,
     pending_requests: FxHashMap<RequestId, RegionId>,
-    region_count: usize,
+    regions: Vec<RegionId>,
+    topology_version: u64,
+    /// The regions that were removed long before the cut, and to which no report has a delivery.
+    unaddressed_regions: RegionSet,
     auditor: CutAuditor,
 }
 
+/// What a finished cut consists of.
+struct RecentCut {
+    epoch: u64,
+    topology_version: u64,
+    regions: RegionSet,
+}
+
 pub(super) struct AuditCoordinator {
+    /// The removed regions whose heirs the latest cut has shown to be unnecessary.
+    pub obsolete_heirs: Option<RegionSet>,
+    /// Latest first.
+    recent_cuts: VecDeque<RecentCut>,
+    /// The regions of the cuts that may be downloading, each with the end of that time.
+    downloads: VecDeque<(RegionSet, Duration)>,
     queued_callers: Option<Callers>,
     /// The callers of the cut whose epoch is being allocated or whose reports are being collected.
     active_callers: Option<Callers>,
@@ -72,6 +97,9 @@ pub(super) struct AuditCoordinator {
 impl AuditCoordinator {
     pub fn new(context: &Context) -> Self {
         Self {
+            obsolete_heirs: None,
+            recent_cuts: VecDeque::new(),
+            downloads: VecDeque::new(),
             queued_callers: None,
             active_callers: None,
             collection: None,
@@ -165,7 +193,14 @@ impl AuditCoordinator {
         }
     }
 
-    pub fn begin_collection(&mut self, context: &mut Context, epoch: u64, region_count: usize) {
+    pub fn begin_collection(
+        &mut self,
+        context: &mut Context,
+        view: &ClusterView,
+        epoch: u64,
+        topology_version: u64,
+    ) {
+        let regions = Vec::from_iter(view.iter_regions().map(|(id, _)| id));
         (self.last_start_time, self.is_outdated) = (Some(context.now.monotonic), false);
         self.next_scheduled_time = get_scheduled_time(context);
         self.collection = Some(Collection {
@@ -174,8 +209,10 @@ impl AuditCoordinator {
             next_batch_time: Some(context.now.monotonic),
             requested_count: 0,
             pending_requests: FxHashMap::default(),
-            region_count,
-            auditor: CutAuditor::new(epoch, region_count),
+            auditor: CutAuditor::for_regions(epoch, regions.iter().copied()),
+            regions,
+            topology_version,
+            unaddressed_regions: view.removals.list_old_regions().collect(),
         });
         self.send_due_requests(context);
     }
@@ -188,10 +225,10 @@ impl AuditCoordinator {
         if collection.next_batch_time.is_none_or(|time| now < time) {
             return;
         }
-        let region_count = collection.region_count;
+        let region_count = collection.regions.len();
         let batch_length = region_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_LENGTH);
         let end = region_count.min(collection.requested_count + batch_length);
-        for id in collection.requested_count as u32..end as u32 {
+        for &RegionId(id) in &collection.regions[collection.requested_count..end] {
             let marker = CutMarker {
                 epoch: collection.epoch,
                 retains_state: callers.retains_state,
@@ -231,6 +268,9 @@ impl AuditCoordinator {
             let previous: Option<CutReport> =
                 (self.previous_reports.insert(region, encoded_report))
                     .map(|bytes| postcard::from_bytes(&bytes).expect("an encoded report decodes"));
+            for &receiver in &report.deliveries.pending_receivers {
+                collection.unaddressed_regions.remove(receiver);
+            }
             collection.auditor.add_report(*report, previous.as_ref());
         }
         let collection = self.collection.take_if(|collection| {
@@ -238,6 +278,7 @@ impl AuditCoordinator {
         })?;
         self.settled_epoch =
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
+        self.record_regions(context.now.monotonic, &collection);
         let mut record = collection.into_record(context.now, view);
         self.is_outdated |= !record.result.missing_regions.is_empty();
         if (self.active_callers.as_ref()).is_some_and(|callers| callers.reconciles_deliveries) {
@@ -247,6 +288,70 @@ impl AuditCoordinator {
         record.result.violations.truncate(STORED_DETAIL_COUNT);
         record.result.missing_regions.truncate(STORED_DETAIL_COUNT);
         Some(record)
+    }
+
+    fn record_regions(&mut self, now: Duration, collection: &Collection) {
+        let regions: RegionSet = collection.auditor.list_regions().collect();
+        self.obsolete_heirs = collection
+            .auditor
+            .find_settled_epoch()
+            .map(|_| collection.unaddressed_regions.clone())
+            .filter(|regions| *regions != RegionSet::default());
+        self.previous_reports
+            .retain(|&region, _| regions.contains(region));
+        if self
+            .active_callers
+            .as_ref()
+            .is_some_and(|callers| callers.retains_state)
+        {
+            self.downloads.truncate(MAX_CUT_SNAPSHOT_COUNT - 1);
+            self.downloads
+                .push_front((regions.clone(), now + DOWNLOAD_DURATION));
+        }
+        let Collection {
+            epoch,
+            topology_version,
+            ..
+        } = *collection;
+        self.recent_cuts.truncate(RECENT_CUT_COUNT - 1);
+        self.recent_cuts.push_front(RecentCut {
+            epoch,
+            topology_version,
+            regions,
+        });
+    }
+
+    pub fn describe_cut(&self, epoch: u64) -> Result<ControlResponse, ControlError> {
+        let cut = self.recent_cuts.iter().find(|cut| cut.epoch == epoch);
+        let cut = cut.ok_or_else(|| {
+            ControlError::Unavailable(format!(
+                "the directory's leader has no recent cut with epoch {epoch}"
+            ))
+        })?;
+        Ok(ControlResponse::CutRegions {
+            topology_version: cut.topology_version,
+            regions: cut.regions.clone(),
+        })
+    }
+
+    /// Returns whether the cut that is being collected retains snapshots.
+    pub fn is_retaining_state(&self) -> bool {
+        self.collection.is_some()
+            && self
+                .active_callers
+                .as_ref()
+                .is_some_and(|callers| callers.retains_state)
+    }
+
+    /// Returns whether a cut that is being collected or downloaded includes `region`.
+    pub fn needs_region(&self, now: Duration, region: RegionId) -> bool {
+        self.collection
+            .as_ref()
+            .is_some_and(|collection| collection.regions.binary_search(&region).is_ok())
+            || self
+                .downloads
+                .iter()
+                .any(|(regions, end_time)| now < *end_time && regions.contains(region))
     }
 
     /// Answers the callers once the record has committed, so that their next request finds it.

@@ -5,19 +5,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use zinc_flux_ledger::CutMarker;
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
 use super::scheduler::Scheduler;
 use super::shards::{find_new_shard, place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
+use super::topology::{RoundInput, TopologyCommand, TopologyCoordinator};
 use crate::context::Context;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::protocol::{Outcome, send_outcome};
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
 use crate::message::view_pages::ViewUpdate;
 use crate::message::{
-    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, RequestError, ShardId,
+    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, RequestError, RequestId,
+    RequestResult, ShardId,
 };
 use crate::request::ReplyTo;
 
@@ -34,6 +37,7 @@ pub(super) struct DirectoryLeader {
     pub observations: Observations,
     pub audits: AuditCoordinator,
     pub scheduler: Scheduler,
+    pub topology: TopologyCoordinator,
     pub start_time: Duration,
     /// The requests that are answered when the entry with this ID is applied.
     waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
@@ -44,6 +48,7 @@ pub(super) struct DirectoryLeader {
     next_push_time: Duration,
     is_starting_world: bool,
     is_changing_registry: bool,
+    is_deleting_regions: bool,
 }
 
 impl DirectoryLeader {
@@ -63,13 +68,18 @@ impl DirectoryLeader {
             next_push_time: now,
             is_starting_world: false,
             is_changing_registry: false,
+            is_deleting_regions: false,
+            topology: TopologyCoordinator::default(),
         }
     }
 
     /// Makes the origin of every unanswered request retry at the next leader.
     pub fn redirect_waiters(self, context: &mut Context) {
         let waiters = self.waiters.into_values().map(|(reply_to, _)| reply_to);
-        for reply_to in waiters.chain(self.audits.into_callers()) {
+        for reply_to in waiters
+            .chain(self.audits.into_callers())
+            .chain(self.topology.into_waiters())
+        {
             context.respond(reply_to, Err(RequestError::NotLeader));
         }
     }
@@ -79,6 +89,7 @@ impl DirectoryLeader {
         push_time
             .into_iter()
             .chain(self.audits.get_next_timeout())
+            .chain(self.topology.get_next_timeout())
             .fold(self.next_round_time, Duration::min)
     }
 
@@ -109,6 +120,47 @@ impl DirectoryLeader {
         }
     }
 
+    /// Advances the changes of the topology, and deletes the removed regions that no cut needs.
+    pub fn advance_topology(&mut self, context: &mut Context, state: &DirectoryState) {
+        let now = context.now.monotonic;
+        self.observations.now = now;
+        let input = build_round_input(state, &self.observations, &self.audits);
+        let mut commands = self
+            .topology
+            .advance_changes(context, &state.changes, input);
+        let removed_regions = state.view.removals.retained_regions.iter().copied();
+        let unused_regions = Vec::from_iter(
+            removed_regions.filter(|&region| !self.audits.needs_region(now, region)),
+        );
+        if !unused_regions.is_empty() && !std::mem::replace(&mut self.is_deleting_regions, true) {
+            commands.push(TopologyCommand::DeleteRegions(unused_regions));
+        }
+        commands.extend(
+            self.audits
+                .obsolete_heirs
+                .take()
+                .map(TopologyCommand::DropHeirs),
+        );
+        for command in commands {
+            // The change waits for the command, so only the next leader could resume it.
+            if propose_command(context, &DirectoryCommand::Topology(command)).is_none() {
+                context.replication.step_down(GroupId::DIRECTORY);
+            }
+        }
+    }
+
+    pub fn handle_topology_response(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        let input = build_round_input(state, &self.observations, &self.audits);
+        self.topology
+            .handle_response(context, &state.changes, input, id, result);
+    }
+
     fn run_round(&mut self, context: &mut Context, view: &ClusterView) {
         let changes = self.scheduler.plan_changes(view, &self.observations);
         // A plan made before an operator's move is applied would overwrite that move.
@@ -130,6 +182,7 @@ impl DirectoryLeader {
         }
         self.audits
             .watch_for_faults(context, view, &self.observations);
+        self.observations.drop_deleted_groups(view);
         self.round_count += 1;
         if self
             .round_count
@@ -276,6 +329,12 @@ impl DirectoryLeader {
             DirectoryCommand::PlaceShards(_) | DirectoryCommand::ConfirmShard(_) => {
                 (self.is_changing_registry, notifies_all) = (false, true);
             }
+            DirectoryCommand::Topology(command) => {
+                self.topology
+                    .observe_command(context.now.monotonic, command);
+                self.is_deleting_regions &= !matches!(command, TopologyCommand::DeleteRegions(_));
+                notifies_all = true;
+            }
             DirectoryCommand::AllocateEpoch { .. } => starts_audit = true,
             DirectoryCommand::RecordAudit(_) => self.audits.answer_callers(context),
             DirectoryCommand::RegisterNode(..) | DirectoryCommand::SetMemberState(..) => {}
@@ -286,8 +345,12 @@ impl DirectoryLeader {
         let view = &state.view;
         let has_changed_view = view.version == log_id;
         if starts_audit {
-            self.audits
-                .begin_collection(context, state.epoch, view.regions.len());
+            self.audits.begin_collection(
+                context,
+                view,
+                state.epoch,
+                state.changes.topology.version,
+            );
         }
         if notifies_all && has_changed_view {
             self.push_queue
@@ -299,11 +362,31 @@ impl DirectoryLeader {
                 self.push_queue.remove(&reply_to.node);
                 self.push_view(context, view, reply_to.node);
             }
+            if let AnyControlRequest::Public(ControlRequest::ChangeTopology { key, .. }) = request
+                && let Some(version) = state.changes.find_version(key)
+            {
+                return self.topology.add_waiter(context, reply_to, version);
+            }
             let outcome = result
                 .and_then(|()| self.build_response(state, &request))
                 .map(Some);
             send_outcome(context, reply_to, outcome);
         }
+    }
+}
+
+fn build_round_input<'a>(
+    state: &'a DirectoryState,
+    observations: &'a Observations,
+    audits: &AuditCoordinator,
+) -> RoundInput<'a> {
+    RoundInput {
+        view: &state.view,
+        observations,
+        marker: CutMarker {
+            epoch: state.epoch,
+            retains_state: audits.is_retaining_state(),
+        },
     }
 }
 

@@ -12,6 +12,7 @@ mod service;
 mod shards;
 mod slow_nodes;
 mod state;
+mod topology;
 
 use std::time::Duration;
 
@@ -88,20 +89,21 @@ impl Directory {
         }
     }
 
-    /// Returns whether `id` is a request for a region's cut report.
+    /// Returns whether `id` is a request for a cut or for a change of the topology.
     pub fn is_awaiting(&self, id: RequestId) -> bool {
         self.leader
             .as_ref()
-            .is_some_and(|leader| leader.audits.is_awaiting(id))
+            .is_some_and(|leader| leader.audits.is_awaiting(id) || leader.topology.is_awaiting(id))
     }
 
-    pub fn handle_cut_response(
-        &mut self,
-        context: &mut Context,
-        id: RequestId,
-        result: RequestResult,
-    ) {
-        if let Some(leader) = &mut self.leader
+    pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
+        if let Some(leader) = self
+            .leader
+            .as_mut()
+            .filter(|leader| leader.topology.is_awaiting(id))
+        {
+            leader.handle_topology_response(context, &self.state, id, result);
+        } else if let Some(leader) = &mut self.leader
             && let Some(record) =
                 leader
                     .audits
@@ -115,6 +117,7 @@ impl Directory {
 
     pub fn process(&mut self, context: &mut Context) {
         if let Some(leader) = &mut self.leader {
+            leader.advance_topology(context, &self.state);
             leader.process(context, &self.state.view);
         }
     }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::region_meter::RegionMeter;
@@ -45,7 +46,7 @@ pub(super) struct Scheduler {
     live_node_count: usize,
     catch_up_end_time: Duration,
     max_fast_region_count: u32,
-    meters: Vec<RegionMeter>,
+    meters: FxHashMap<RegionId, RegionMeter>,
     change_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
     slow_nodes: SlowNodes,
@@ -60,7 +61,7 @@ impl Scheduler {
             live_node_count: usize::MAX,
             catch_up_end_time: now,
             max_fast_region_count,
-            meters: Vec::new(),
+            meters: FxHashMap::default(),
             change_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
             slow_nodes: SlowNodes::new(),
@@ -149,10 +150,9 @@ impl Scheduler {
         view: &ClusterView,
         observations: &Observations,
     ) -> Vec<RegionLoad> {
-        self.meters
-            .resize(view.regions.len(), RegionMeter::default());
-        let regions = (0..).map(GroupId).zip(&view.regions).zip(&mut self.meters);
-        let loads = regions.map(|((group, region), meter)| {
+        self.meters.retain(|id, _| view.regions.contains_key(id));
+        let loads = view.regions.iter().map(|(&id, region)| {
+            let (group, meter) = (GroupId(id.0), self.meters.entry(id).or_default());
             if let Some(status) = observations.get_region_status(group) {
                 meter.record_status(observations.now, status);
             }

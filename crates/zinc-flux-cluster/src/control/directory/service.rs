@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
 use zinc_flux_ledger::{QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::leader::{DirectoryLeader, propose_command};
 use super::state::{DirectoryCommand, DirectoryState};
+use super::topology::{TopologyCommand, validate_contents};
 use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
 use crate::control::overview::build_status;
@@ -15,10 +17,10 @@ use crate::control::placement::{
 };
 use crate::control::protocol::{Outcome, format_nodes};
 use crate::message::AnyControlRequest::{self, Peer, Public};
-use crate::message::peer::PeerRequest;
+use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
-    MemberState, ReplicaNodes, WorldPlan, is_region_group,
+    MemberState, ReplicaNodes, TopologyChange, WorldInput, is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -36,8 +38,28 @@ impl DirectoryLeader {
             Peer(PeerRequest::SubmitReport(descriptor, report)) => {
                 return self.handle_report(context, state, reply_to.node, *descriptor, report);
             }
-            Peer(PeerRequest::PlaceWorld(ref plan)) if !state.check_plan(plan)? => {
-                self.plan_world(context, view, plan)?
+            Peer(PeerRequest::PlaceWorld(ref input)) if !state.check_plan(&input.plan)? => {
+                self.plan_world(context, view, input)?
+            }
+            Public(ControlRequest::ChangeTopology { key, ref change }) => {
+                if let Some(version) = state.changes.find_version(key) {
+                    self.topology.add_waiter(context, reply_to, version);
+                    return Ok(None);
+                }
+                self.check_change(view, change)?;
+                DirectoryCommand::Topology(TopologyCommand::Accept {
+                    key,
+                    change: change.clone(),
+                })
+            }
+            Public(ControlRequest::AwaitTopologyChange(version)) => {
+                if !(1..=state.changes.topology.version).contains(&version) {
+                    return Err(ControlError::NotFound(format!(
+                        "no topology change has version {version}"
+                    )));
+                }
+                self.topology.add_waiter(context, reply_to, version);
+                return Ok(None);
             }
             Public(ControlRequest::ReconcileDeliveries) => {
                 view.require_running()?;
@@ -52,7 +74,9 @@ impl DirectoryLeader {
                 self.audits.enqueue_caller(reply_to, retains_state);
                 return Ok(None);
             }
-            Public(ControlRequest::GetWorldDefinition) => DirectoryCommand::ConfirmLeadership,
+            Public(ControlRequest::GetWorldDefinition) | Peer(PeerRequest::ListRegions) => {
+                DirectoryCommand::ConfirmLeadership
+            }
             Public(ControlRequest::SetMemberState { node, state }) => {
                 self.plan_member_state(view, node, state)?
             }
@@ -86,10 +110,47 @@ impl DirectoryLeader {
             let message = "the directory's new leader awaits the nodes' reports";
             return Err(ControlError::Unavailable(message.to_owned()));
         }
-        Ok(Some(ControlResponse::Status(Arc::new(ClusterStatus {
+        let mut status = ClusterStatus {
             last_audit: state.audits.back().cloned(),
+            topology_changes: self.topology.list_pending_changes(&state.changes),
             ..build_status(observations, view, context.config.node_id)
-        }))))
+        };
+        for region in &mut status.regions {
+            let borders = state
+                .changes
+                .topology
+                .regions
+                .get(&region.id)
+                .into_iter()
+                .flat_map(|shape| &shape.borders);
+            region.closed_neighbors.extend(
+                borders
+                    .filter(|(_, border)| border.is_closed)
+                    .map(|(peer, _)| peer),
+            );
+        }
+        Ok(Some(ControlResponse::Status(Arc::new(status))))
+    }
+
+    /// Refuses invalid contents, and an heir that is known to be too small.
+    fn check_change(
+        &self,
+        view: &ClusterView,
+        change: &TopologyChange,
+    ) -> Result<(), ControlError> {
+        view.require_running()?;
+        if let TopologyChange::RemoveRegion { region, heir } = *change {
+            let statuses = [region, heir]
+                .into_iter()
+                .filter_map(|id| self.observations.get_region_status(GroupId(id.0)));
+            let account_count: usize = statuses.map(|status| status.account_count as usize).sum();
+            if account_count > MAX_ACCOUNT_COUNT && region != heir {
+                return Err(ControlError::Conflict(format!(
+                    "region {heir} would hold {account_count} accounts, above the limit of {MAX_ACCOUNT_COUNT}"
+                )));
+            }
+        }
+        validate_contents(view, change).map_err(ControlError::Invalid)
     }
 
     /// Returns the response to a read, or to a request whose command has been applied.
@@ -122,11 +183,14 @@ impl DirectoryLeader {
                 ControlResponse::Audits(state.audits.range(first_index..).cloned().collect())
             }
             Public(ControlRequest::ListOutdatedNodes(version)) => {
-                let nodes = view.iter_members().map(|(node, _)| node).filter(|&node| {
-                    let report = observations.get_live_report(node);
-                    report.is_some_and(|report| report.view_version < *version)
-                });
-                ControlResponse::Nodes(nodes.collect())
+                ControlResponse::Nodes(observations.list_outdated_nodes(view, *version).collect())
+            }
+            Public(ControlRequest::GetTopology) => {
+                ControlResponse::Topology(state.changes.topology.clone())
+            }
+            Public(ControlRequest::GetCutRegions(epoch)) => self.audits.describe_cut(*epoch)?,
+            Peer(PeerRequest::ListRegions) => {
+                PeerResponse::Regions(view.iter_regions().map(|(id, _)| id).collect()).into()
             }
             Public(ControlRequest::SetMemberState { node, .. }) => ControlResponse::Member {
                 state: view.get_member(*node)?.state,
@@ -231,7 +295,10 @@ impl DirectoryLeader {
         &self,
         context: &mut Context,
         view: &ClusterView,
-        plan: &Arc<WorldPlan>,
+        WorldInput {
+            plan,
+            topology: restored_topology,
+        }: &WorldInput,
     ) -> Result<DirectoryCommand, ControlError> {
         let nodes: Vec<NodeId> = view.members.keys().copied().collect();
         let (joined_count, node_count) = (nodes.len(), plan.node_count as usize);
@@ -253,7 +320,11 @@ impl DirectoryLeader {
             )));
         }
         let sets = form_replica_sets(&topology, &nodes);
-        let region_count = plan.definition.regions.len();
+        let region_count = restored_topology
+            .as_ref()
+            .map_or(plan.definition.regions.len(), |topology| {
+                topology.regions.len()
+            });
         let placements = (0..region_count).map(|index| {
             let leader = plan
                 .initial_leaders
@@ -288,6 +359,11 @@ impl DirectoryLeader {
                 "the directory is creating its replicas".to_owned(),
             ));
         }
-        Ok(DirectoryCommand::CreateWorld(Arc::clone(plan), placements))
+        Ok(match restored_topology {
+            Some(topology) => {
+                DirectoryCommand::RestoreWorld(plan.clone(), placements, topology.clone())
+            }
+            None => DirectoryCommand::CreateWorld(plan.clone(), placements),
+        })
     }
 }

@@ -23,7 +23,7 @@ fn list_usable_sets<'a>(
             && observations.get_live_report(*node).is_some()
     };
     let mut seen_sets = BTreeSet::new();
-    (view.regions.iter().map(|region| &region.nodes))
+    (view.regions.values().map(|region| &region.nodes))
         .filter(|nodes| {
             seen_sets.insert(BTreeSet::from_iter(nodes.iter())) && nodes.iter().all(is_usable)
         })

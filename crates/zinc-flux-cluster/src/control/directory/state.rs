@@ -9,11 +9,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
-use zinc_flux_ledger::world::WorldDefinition;
+use zinc_flux_ledger::world::{WorldDefinition, WorldTopology};
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 use zinc_flux_storage::FORMAT_VERSION;
 
+use super::topology::{TopologyCommand, TopologyState};
 use crate::control::placement::{REPLICA_COUNT, Topology};
 use crate::message::view_pages::PageKey;
 use crate::message::{
@@ -37,6 +38,8 @@ pub(in crate::control) struct DirectoryState {
     pub(super) epoch: u64,
     /// Retained audits, oldest first.
     pub(super) audits: VecDeque<AuditRecord>,
+    #[serde(skip)]
+    pub(super) changes: TopologyState,
 }
 
 /// One entry of the directory's log.
@@ -66,18 +69,35 @@ pub(super) enum DirectoryCommand {
     /// Places the shards of the account registry, unless it has some.
     PlaceShards(Vec<ReplicaNodes>),
     ConfirmShard(ShardId),
+    RestoreWorld(Arc<WorldPlan>, Vec<ReplicaNodes>, Arc<WorldTopology>),
+    Topology(TopologyCommand),
 }
 
 impl DirectoryState {
     pub(in crate::control) fn encode_snapshot(&self) -> Bytes {
-        encode_value(&(self, &self.view.shards))
+        let view = &self.view;
+        encode_value(&(
+            self,
+            &view.shards,
+            &view.regions,
+            &view.removals,
+            &self.changes,
+        ))
     }
 
     /// Decodes a snapshot. One of format 1 ends before the shards.
     pub(super) fn decode_snapshot(snapshot: &[u8]) -> postcard::Result<Self> {
         let (mut state, remainder) = postcard::take_from_bytes::<Self>(snapshot)?;
+        let view = &mut state.view;
         if !remainder.is_empty() {
-            state.view.shards = postcard::from_bytes(remainder)?;
+            (view.shards, view.regions, view.removals, state.changes) =
+                postcard::from_bytes(remainder)?;
+        } else if let Some(plan) = &state.plan {
+            view.regions = (0..)
+                .map(RegionId)
+                .zip(std::mem::take(&mut view.format_1_regions))
+                .collect();
+            state.changes.topology = WorldTopology::from_definition(&plan.definition).into();
         }
         Ok(state)
     }
@@ -104,7 +124,14 @@ impl DirectoryState {
                 self.set_member_state(version, node, state)?
             }
             DirectoryCommand::CreateWorld(plan, placements) => {
-                self.create_world(version, plan, placements)?
+                self.create_world(version, plan, placements, None)?
+            }
+            DirectoryCommand::RestoreWorld(plan, placements, topology) => {
+                self.create_world(version, plan, placements, Some(topology))?
+            }
+            DirectoryCommand::Topology(command) => {
+                self.changes
+                    .apply_command(&mut self.view, version, command)?
             }
             DirectoryCommand::StartWorld => {
                 self.update_world(version, |world| world.is_running = true)
@@ -209,6 +236,7 @@ impl DirectoryState {
         version: LogId,
         plan: Arc<WorldPlan>,
         placements: Vec<ReplicaNodes>,
+        topology: Option<Arc<WorldTopology>>,
     ) -> Result<(), ControlError> {
         if self.check_plan(&plan)? {
             return Ok(());
@@ -225,16 +253,25 @@ impl DirectoryState {
         });
         self.view.mark_changed(PageKey::World, version);
         self.view.mark_changed(PageKey::Tokens, version);
-        for (id, (nodes, neighbors)) in
-            (0..).zip(placements.into_iter().zip(definition.get_neighbor_lists()))
-        {
-            self.view.regions.push(RegionPlacement {
-                nodes,
-                is_pinned: false,
-                neighbors: neighbors[..].into(),
-            });
-            self.view
-                .mark_changed(PageKey::for_region(RegionId(id)), version);
+        self.changes.topology =
+            topology.unwrap_or_else(|| WorldTopology::from_definition(definition).into());
+        for ((&id, shape), nodes) in self.changes.topology.regions.iter().zip(placements) {
+            self.view.regions.insert(
+                id,
+                RegionPlacement {
+                    nodes,
+                    is_pinned: false,
+                    neighbors: shape.borders.keys().copied().collect(),
+                },
+            );
+            self.view.mark_changed(PageKey::for_region(id), version);
+        }
+        self.view.removals.regions = self.changes.topology.removed_regions.clone();
+        for (&region, &heir) in &self.changes.topology.restored_heirs {
+            self.view.removals.record_heir(region, heir);
+        }
+        if self.view.removals != Default::default() {
+            self.view.mark_changed(PageKey::Removals, version);
         }
         self.plan = Some(plan);
         Ok(())
@@ -282,7 +319,7 @@ impl DirectoryState {
                 self.view.mark_changed(PageKey::Header, version);
             } else if let Some(shard) = ShardId::from_group(group) {
                 self.update_shard(version, shard, |shard| shard.nodes = nodes);
-            } else if let Some(region) = self.view.regions.get_mut(group.0 as usize)
+            } else if let Some(region) = self.view.regions.get_mut(&RegionId(group.0))
                 && (&region.nodes, region.is_pinned) != (&nodes, is_pinned)
             {
                 (region.nodes, region.is_pinned) = (nodes, is_pinned);
@@ -316,6 +353,9 @@ impl DirectoryState {
         definition
             .validate()
             .map_err(|error| ControlError::Invalid(error.to_string()))?;
+        self.changes
+            .topology
+            .validate(definition.quantities.len())?;
         self.update_world(version, |world| {
             (world.quantities, world.escrow_bounds) =
                 (definition.quantities, definition.escrow_bounds);

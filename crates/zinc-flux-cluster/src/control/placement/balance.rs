@@ -3,7 +3,7 @@
 //! Invariant: a move starts only above a threshold and transfers at most half of the difference
 //! between two nodes, so the reverse move is never an improvement and placement cannot oscillate.
 
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use super::planner::NodeLoad;
 use super::{Planner, REPLICA_COUNT, rotate_to_leader};
@@ -56,7 +56,7 @@ impl Planner<'_> {
                 return;
             }
             self.set_nodes(
-                GroupId(region_index as u32),
+                self.get_group(region_index),
                 rotate_to_leader(&nodes, target),
             );
         }
@@ -79,7 +79,7 @@ impl Planner<'_> {
         };
         let mut best_move = None;
         for (region_index, region) in self.region_loads.iter().enumerate() {
-            if !self.is_movable(GroupId(region_index as u32)) {
+            if !self.is_movable(self.get_group(region_index)) {
                 continue;
             }
             let nodes = self.get_region_nodes(region_index);

@@ -24,7 +24,7 @@ impl Planner<'_> {
 
     /// Returns whether `group` is a region that balancing may move in this round.
     pub fn is_movable(&self, group: GroupId) -> bool {
-        let load = self.region_loads.get(group.0 as usize);
+        let load = self.find_load(group);
         load.is_some_and(|load| load.is_movable) && !self.changes.contains_key(&group)
     }
 
@@ -35,7 +35,7 @@ impl Planner<'_> {
         let mut previous_target = None;
         let mut moved_groups = Vec::new();
         for &group in groups {
-            let region_load = self.region_loads[group.0 as usize].tick_load;
+            let region_load = self.find_load(group).map_or(0.0, |load| load.tick_load);
             let has_capacity = |planner: &Self, nodes: &ReplicaNodes, max_load| {
                 planner.nodes[&nodes[0]].tick_load + region_load <= max_load
             };

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use super::REPLICA_COUNT;
 use super::demand::Demand;
@@ -37,7 +37,7 @@ impl Planner<'_> {
 
     fn is_packable(&self, capacity: Demand, region: usize) -> bool {
         let load = &self.region_loads[region];
-        self.is_movable(GroupId(region as u32)) && load.is_measured && load.demand.fits(capacity)
+        self.is_movable(self.get_group(region)) && load.is_measured && load.demand.fits(capacity)
     }
 
     fn is_fast(&self, region: usize) -> bool {
@@ -101,7 +101,7 @@ impl Planner<'_> {
             return;
         }
         let is_selected = |region: &usize| {
-            self.is_fast(*region) == moves_fast_regions && !self.view.regions[*region].is_pinned
+            self.is_fast(*region) == moves_fast_regions && !self.regions[*region].1.is_pinned
         };
         let mut unassigned: BTreeSet<_> = regions().filter(is_selected).collect();
         let selected_count = unassigned.len();
@@ -231,7 +231,7 @@ impl Planner<'_> {
         for (region, nodes) in assignments {
             let current_nodes = self.get_region_nodes(region);
             if nodes[0] != current_nodes[0] || !super::is_same_node_set(&nodes, current_nodes) {
-                self.set_nodes(GroupId(region as u32), nodes);
+                self.set_nodes(self.get_group(region), nodes);
             }
         }
     }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::demand::{Demand, MIN_LEADER_COUNT};
 use super::{REPLICA_COUNT, Topology, is_same_node_set, rotate_to_leader};
-use crate::message::{ClusterView, ReplicaNodes};
+use crate::message::{ClusterView, RegionPlacement, ReplicaNodes, get_group_id};
 
 /// What placement may do with a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +50,8 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) view: &'a ClusterView,
     pub(super) topology: Topology,
     pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
+    /// In order of ID. The planner names a region by its index here.
+    pub(super) regions: Vec<(RegionId, &'a RegionPlacement)>,
     pub(super) region_loads: &'a [RegionLoad],
     pub(super) changes: BTreeMap<GroupId, ReplicaNodes>,
     /// What packing may give one node, or `None` if it is off.
@@ -58,7 +61,7 @@ pub(in crate::control) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    /// Starts from the placement in `view`. `region_loads` is indexed by region ID.
+    /// Starts from the placement in `view`. `region_loads` is in order of region ID.
     pub fn new(
         view: &'a ClusterView,
         region_loads: &'a [RegionLoad],
@@ -87,11 +90,16 @@ impl<'a> Planner<'a> {
             view,
             topology: Topology::new(&view.members),
             nodes: nodes.collect(),
+            regions: view
+                .regions
+                .iter()
+                .map(|(&id, region)| (id, region))
+                .collect(),
             region_loads,
             changes: BTreeMap::new(),
             completed_sets: BTreeMap::new(),
         };
-        for (region_index, region) in view.regions.iter().enumerate() {
+        for (region_index, region) in view.regions.values().enumerate() {
             planner.adjust_loads(&region.nodes, region_index, 1);
         }
         planner
@@ -174,23 +182,36 @@ impl<'a> Planner<'a> {
         nodes.filter(|(_, load)| load.availability == Availability::Eligible)
     }
 
+    pub(super) fn get_group(&self, region_index: usize) -> GroupId {
+        get_group_id(self.regions[region_index].0)
+    }
+
+    fn find_index(&self, group: GroupId) -> Option<usize> {
+        self.regions
+            .binary_search_by_key(&group.0, |(id, _)| id.0)
+            .ok()
+    }
+
+    pub(super) fn find_load(&self, group: GroupId) -> Option<&RegionLoad> {
+        self.region_loads.get(self.find_index(group)?)
+    }
+
     pub(super) fn get_region_nodes(&self, region_index: usize) -> &ReplicaNodes {
         self.changes
-            .get(&GroupId(region_index as u32))
-            .unwrap_or(&self.view.regions[region_index].nodes)
+            .get(&self.get_group(region_index))
+            .unwrap_or(&self.regions[region_index].1.nodes)
     }
 
     pub(super) fn list_neighbors(
         &self,
         region_index: usize,
     ) -> impl Iterator<Item = usize> + Clone {
-        let neighbors = self.view.regions[region_index].neighbors.iter();
-        neighbors.map(|neighbor| neighbor.0 as usize)
+        let neighbors = self.regions[region_index].1.neighbors.iter();
+        neighbors.filter_map(|neighbor| self.find_index(GroupId(neighbor.0)))
     }
 
     pub(super) fn set_nodes(&mut self, group: GroupId, nodes: ReplicaNodes) {
-        let region_index = group.0 as usize;
-        if region_index < self.region_loads.len() {
+        if let Some(region_index) = self.find_index(group) {
             let previous_nodes = self.get_region_nodes(region_index).clone();
             self.adjust_loads(&previous_nodes, region_index, -1);
             self.adjust_loads(&nodes, region_index, 1);

@@ -44,16 +44,17 @@ impl Scenario {
         let nodes: Vec<_> = view.members.keys().copied().collect();
         let sets = form_replica_sets(&Topology::new(&view.members), &nodes);
         view.directory_nodes = sets[&NodeId(0)].clone();
-        view.regions.extend((0..region_count).map(|id| {
-            RegionPlacement {
-                nodes: sets[&NodeId(id * node_count / region_count)].clone(),
-                is_pinned: false,
-                neighbors: [1, region_count - 1]
-                    .iter()
-                    .map(|offset| RegionId((id + offset) % region_count))
-                    .collect(),
-            }
-        }));
+        view.regions
+            .extend((0..).map(RegionId).zip((0..region_count).map(|id| {
+                RegionPlacement {
+                    nodes: sets[&NodeId(id * node_count / region_count)].clone(),
+                    is_pinned: false,
+                    neighbors: [1, region_count - 1]
+                        .iter()
+                        .map(|offset| RegionId((id + offset) % region_count))
+                        .collect(),
+                }
+            })));
         scenario
     }
 
@@ -78,7 +79,7 @@ impl Scenario {
         let loads: Vec<_> = (self
             .view
             .regions
-            .iter()
+            .values()
             .zip(&self.tick_loads)
             .zip(&self.periods))
         .map(|((region, &tick_load), &period)| {
@@ -120,7 +121,7 @@ impl Scenario {
             );
             match group {
                 GroupId::DIRECTORY => self.view.directory_nodes = nodes,
-                GroupId(id) => self.view.regions[id as usize].nodes = nodes,
+                GroupId(id) => self.view.regions.entry(RegionId(id)).or_default().nodes = nodes,
             }
         }
         changes.len()
@@ -137,14 +138,14 @@ impl Scenario {
         let sets = self
             .view
             .regions
-            .iter()
+            .values()
             .map(|region| region.nodes.iter().collect::<BTreeSet<_>>());
         sets.collect::<BTreeSet<_>>().len()
     }
 
     fn get_max_tick_load(&self) -> f64 {
         let mut loads = BTreeMap::new();
-        for (region, tick_load) in self.view.regions.iter().zip(&self.tick_loads) {
+        for (region, tick_load) in self.view.regions.values().zip(&self.tick_loads) {
             *loads.entry(region.nodes[0]).or_insert(0.0) += tick_load;
         }
         loads.into_values().fold(0.0, f64::max)
@@ -242,7 +243,7 @@ fn gives_an_added_node_adjacent_regions() {
     let leaders: Vec<_> = scenario
         .view
         .regions
-        .iter()
+        .values()
         .map(|region| region.nodes[0])
         .collect();
     assert!(
@@ -298,7 +299,7 @@ fn repeated_outages_do_not_concentrate_replicas() {
             for node in scenario
                 .view
                 .regions
-                .iter()
+                .values()
                 .flat_map(|region| &region.nodes)
             {
                 replica_counts[node.0 as usize] += 1;

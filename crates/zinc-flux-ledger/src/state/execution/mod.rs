@@ -34,7 +34,7 @@ pub(crate) struct RegistryFacts {
     pub min_creation_version: u64,
     /// By missing account, its region, or `None` if it does not exist.
     pub locations: BTreeMap<AccountId, Option<RegionId>>,
-    pub region_count: u32,
+    pub regions: std::sync::Arc<crate::world::RegionSet>,
 }
 
 /// What only a leader's execution has.
@@ -256,7 +256,7 @@ impl<'a> Execution<'a> {
         if to_region == self.state.id || self.state.find_link(to_region).is_some() {
             return self.emit_effect(Effect::SendParcel { account, to_region });
         }
-        if to_region.0 >= leader.registry_facts.region_count {
+        if !leader.registry_facts.regions.contains(to_region) {
             return Err(Refusal::UnknownRegion { to_region });
         }
         self.emit_effect(Effect::SendAccount {

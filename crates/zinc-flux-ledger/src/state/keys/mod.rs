@@ -256,6 +256,16 @@ impl KeyTable {
         if let Some(keys) = (self.format_1_keys.as_mut()).filter(|_| reader.get_version() == 1) {
             keys.read_rows(reader)?;
         }
+        self.validate_and_recount()
+    }
+
+    /// Returns the sum of the logged intervals.
+    pub fn get_elapsed_ms(&self) -> u64 {
+        self.elapsed_ms
+    }
+
+    /// Completes a table that has just been deserialized.
+    pub fn validate_and_recount(&mut self) -> Result<(), DecodeError> {
         check_field(self.expired_keys.is_sorted(), "expired key order", 0)?;
         for (&bucket_id, bucket) in &self.buckets {
             bucket.check_rows()?;

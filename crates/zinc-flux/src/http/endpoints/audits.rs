@@ -36,7 +36,18 @@ pub async fn run_audit(
         .call_control(ControlRequest::Audit { retains_state })
         .await?;
     expect_response!(ControlResponse::Audit(record) = response);
-    Ok(Json(encode_audit(&record)))
+    let request = ControlRequest::GetCutRegions(record.result.epoch);
+    expect_response!(
+        ControlResponse::CutRegions {
+            topology_version,
+            regions
+        } = session.call_control(request).await?
+    );
+    Ok(Json(Audit {
+        topology_version: Some(topology_version),
+        regions: Some(regions),
+        ..encode_audit(&record)
+    }))
 }
 
 /// Logs what a lossy recovery has duplicated or lost in deliveries as a source or a sink.
@@ -164,6 +175,8 @@ pub(super) fn encode_audit(record: &AuditRecord) -> Audit {
         reasons: encode_reasons(registry, &result.reason_totals),
         violations: result.violations.iter().map(ToString::to_string).collect(),
         violation_count: result.violation_count,
+        topology_version: None,
+        regions: None,
     }
 }
 

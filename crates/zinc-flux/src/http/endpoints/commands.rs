@@ -137,19 +137,25 @@ pub async fn open_stream(
 #[utoipa::path(get, path = "/v1/routes", responses((status = OK, body = RouteTable)))]
 pub async fn get_routes(Extension(session): Extension<Session>) -> Json<RouteTable> {
     let view = &session.view;
+    let (mut replicas, mut later_replicas) = (Vec::new(), std::collections::BTreeMap::new());
+    for (id, region) in view.iter_regions() {
+        if id.0 as usize == replicas.len() {
+            replicas.push(encode_nodes(&region.nodes));
+        } else {
+            later_replicas.insert(id.0, encode_nodes(&region.nodes));
+        }
+    }
     Json(RouteTable {
         node_urls: view
             .iter_members()
             .map(|(node, member)| (node.0, member.descriptor.http_url.clone()))
             .collect(),
-        leaders: view
-            .regions
+        leaders: replicas
             .iter()
-            .map(|region| region.nodes.first().map(|node| node.0))
+            .map(|nodes| nodes.first().copied())
             .collect(),
-        replicas: (view.regions.iter())
-            .map(|region| encode_nodes(&region.nodes))
-            .collect(),
+        replicas,
+        later_replicas,
     })
 }
 

@@ -23,7 +23,7 @@ pub async fn sample_map(
     Extension(session): Extension<Session>,
     Query(query): Query<MapQuery>,
 ) -> JsonResult<MapSample> {
-    let regions = parse_regions(&query.regions, session.view.regions.len())?;
+    let regions = parse_regions(&query.regions, &session.view)?;
     let (registry, resolution) = (session.get_registry(), query.resolution);
     let quantities = registry.parse_selection(query.quantities.as_deref())?;
     let column_count = regions.len() * quantities.as_ref().map_or(registry.0.len(), Vec::len);
@@ -59,7 +59,10 @@ pub async fn sample_map(
     Ok(Json(MapSample { tiles }))
 }
 
-fn parse_regions(text: &str, region_count: usize) -> ApiResult<Vec<u32>> {
+fn parse_regions(
+    text: &str,
+    view: &zinc_flux_cluster::control::ClusterView,
+) -> ApiResult<Vec<u32>> {
     let tile_count = text.split(',').count();
     if tile_count > MAX_TILE_COUNT {
         return Err(ApiError::from_invalid(format!(
@@ -67,7 +70,7 @@ fn parse_regions(text: &str, region_count: usize) -> ApiResult<Vec<u32>> {
         )));
     }
     let parse_region = |id: &str| match id.parse::<u32>() {
-        Ok(region) if (region as usize) < region_count => Ok(region),
+        Ok(region) if view.is_listed(RegionId(region)) => Ok(region),
         Ok(region) => Err(RequestError::UnknownRegion(RegionId(region)).into()),
         Err(_) => Err(ApiError::from_invalid(format!(
             "regions: {id:?} is not a region ID"

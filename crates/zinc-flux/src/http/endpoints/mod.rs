@@ -10,6 +10,7 @@ pub(super) mod metrics;
 pub(super) mod reads;
 pub(super) mod status;
 pub(super) mod tokens;
+pub(super) mod topology;
 pub(super) mod world;
 
 use super::admission::JsonBody;

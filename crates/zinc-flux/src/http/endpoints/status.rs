@@ -51,6 +51,11 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
         observer: status.observer.0,
         is_partial: status.is_partial,
         problems: Vec::new(),
+        topology_changes: status
+            .topology_changes
+            .iter()
+            .map(super::topology::encode_change)
+            .collect(),
     };
     encoded_status.problems = encoded_status.list_problems();
     Ok(encoded_status)
@@ -136,6 +141,11 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
         achieved_tick_hz: region.achieved_tick_hz,
         is_overloaded: region.is_overloaded,
         tick: status.map_or(0, |status| status.tick),
+        closed_neighbors: region
+            .closed_neighbors
+            .iter()
+            .map(|neighbor| neighbor.0)
+            .collect(),
         neighbors: region.neighbors.iter().map(|neighbor| neighbor.0).collect(),
         tick_cost_us: status.map_or(0, |status| status.tick_cost.as_micros() as u64),
         tick_load: region.tick_load,

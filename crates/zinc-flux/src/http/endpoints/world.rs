@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::Path;
 use axum::response::NoContent;
 use axum::{Extension, Json};
-use zinc_flux_api::{CreationProgress, Quantity, QuantityProgress, World, WorldPlan};
+use zinc_flux_api::{CreationProgress, Quantity, QuantityProgress, RestorePlan, World, WorldPlan};
 use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse, WorldSummary};
 use zinc_flux_ledger::world::WorldDefinition;
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
@@ -24,7 +24,7 @@ pub async fn get_world(Extension(session): Extension<Session>) -> JsonResult<Wor
     Ok(Json(encode_world(
         &session,
         world,
-        session.view.regions.len(),
+        session.view.iter_regions().count(),
     )))
 }
 
@@ -70,17 +70,28 @@ pub async fn begin_world(
     Extension(session): Extension<Session>,
     JsonBody(plan): JsonBody<WorldPlan>,
 ) -> JsonResult<CreationProgress> {
-    let plan = control::WorldPlan {
+    let request = ControlRequest::BeginWorld(decode_plan(plan));
+    encode_progress(session.call_control(request).await?)
+}
+
+/// Begins or resumes the creation of a world whose regions and borders differ from its definition.
+#[utoipa::path(put, path = "/v1/world/restoration", request_body = RestorePlan,
+    responses((status = OK, body = CreationProgress)))]
+pub async fn begin_restore(
+    Extension(session): Extension<Session>,
+    JsonBody(RestorePlan { plan, topology }): JsonBody<RestorePlan>,
+) -> JsonResult<CreationProgress> {
+    let request = ControlRequest::BeginRestore(decode_plan(plan), topology.into());
+    encode_progress(session.call_control(request).await?)
+}
+
+fn decode_plan(plan: WorldPlan) -> Arc<control::WorldPlan> {
+    Arc::new(control::WorldPlan {
         definition: plan.definition,
         node_count: plan.node_count,
         initial_leaders: plan.initial_leaders.into_iter().map(NodeId).collect(),
         input_checksum: plan.input_checksum,
-    };
-    encode_progress(
-        session
-            .call_control(ControlRequest::BeginWorld(plan.into()))
-            .await?,
-    )
+    })
 }
 
 /// Lists the regions that are still missing. The world starts by itself when there are none.

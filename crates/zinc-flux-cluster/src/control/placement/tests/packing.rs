@@ -23,7 +23,7 @@ impl Scenario {
             (vec![QuantityDefinition::new("ore")], TickRate::from_hz(1.0));
         let world = WorldDefinition::generate("torus", quantities, &GRID, tick_rate.unwrap());
         for (region, neighbors) in
-            (scenario.view.regions.iter_mut()).zip(world.unwrap().get_neighbor_lists())
+            (scenario.view.regions.values_mut()).zip(world.unwrap().get_neighbor_lists())
         {
             region.neighbors = neighbors.into();
         }
@@ -51,7 +51,7 @@ impl Scenario {
     /// Returns the number of regions that each leader leads, of the fast ones or of all.
     fn count_led_regions(&self, is_fast_only: bool) -> BTreeMap<NodeId, usize> {
         let mut counts = BTreeMap::new();
-        for (region, &period) in self.view.regions.iter().zip(&self.periods) {
+        for (region, &period) in self.view.regions.values().zip(&self.periods) {
             if !is_fast_only || period == FAST_PERIOD {
                 *counts.entry(region.nodes[0]).or_default() += 1;
             }
@@ -73,9 +73,10 @@ impl Scenario {
 
     /// Returns the share of the borders between fast regions that lie inside one node.
     fn compute_local_border_fraction(&self) -> f64 {
-        let (regions, is_fast) = (&self.view.regions, |index: &usize| {
-            self.periods[*index] == FAST_PERIOD
-        });
+        let (regions, is_fast) = (
+            &Vec::from_iter(self.view.regions.values()),
+            |index: &usize| self.periods[*index] == FAST_PERIOD,
+        );
         let borders: Vec<bool> = (0..regions.len())
             .filter(is_fast)
             .flat_map(|index| {
@@ -122,10 +123,15 @@ fn leaves_small_clusters_large_regions_and_pins_alone() {
     assert_eq!(scenario.run_round(), 0);
 
     let mut scenario = Scenario::for_torus(200, 1);
-    scenario.view.regions[599].is_pinned = true;
-    let pinned_nodes = scenario.view.regions[599].nodes.clone();
+    scenario
+        .view
+        .regions
+        .entry(RegionId(599))
+        .or_default()
+        .is_pinned = true;
+    let pinned_nodes = scenario.view.regions[&RegionId(599)].nodes.clone();
     scenario.run_until_stable();
-    assert_eq!(scenario.view.regions[599].nodes, pinned_nodes);
+    assert_eq!(scenario.view.regions[&RegionId(599)].nodes, pinned_nodes);
     assert!(scenario.count_replica_sets() <= 8);
 }
 

@@ -1,0 +1,135 @@
+//! The regions and borders of a running world, and changes to them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use zinc_flux_ledger::world::{RegionSet, WorldTopology};
+
+use crate::{AccountKey, Amount, StateValue, WorldPlan};
+
+/// The regions and borders, including the changes that are not complete yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Topology {
+    /// Increases with every change, from 0.
+    pub version: u64,
+    /// The regions, in order of ID.
+    pub regions: Vec<TopologyRegion>,
+    /// The first and the last ID of each range that no new region may use.
+    #[schema(value_type = Vec<Vec<u32>>)]
+    pub removed_regions: RegionSet,
+    /// An ID above that of every present and removed region.
+    pub next_region_id: u32,
+}
+
+/// One region of the topology.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TopologyRegion {
+    /// The region's ID.
+    pub id: u32,
+    /// The number of cells.
+    pub cell_count: u32,
+    /// The regions that share a border with this one.
+    pub neighbors: Vec<u32>,
+    /// Those of `neighbors` whose border is closed.
+    pub closed_neighbors: Vec<u32>,
+}
+
+/// One change to the topology. Once accepted, it completes without its caller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum TopologyChange {
+    /// Adds regions, borders or both.
+    Add {
+        /// The reason under which the regions' contents are a source.
+        reason: String,
+        /// The new regions.
+        #[serde(default)]
+        regions: Vec<NewRegion>,
+        /// The new borders, between new or present regions.
+        #[serde(default)]
+        borders: Vec<NewBorder>,
+    },
+    /// Removes a region and its borders.
+    RemoveRegion {
+        /// The region to remove.
+        region: u32,
+        /// The region that receives its contents.
+        heir: u32,
+    },
+    /// Stops sends and carries between two regions. Escrow still drains.
+    CloseBorder([u32; 2]),
+    /// Resumes them.
+    OpenBorder([u32; 2]),
+    /// Closes, drains and retires the border between two regions.
+    RemoveBorder([u32; 2]),
+}
+
+/// A region that is added to a running world.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewRegion {
+    /// An ID that no present or removed region has.
+    pub id: u32,
+    /// The number of cells.
+    pub cell_count: u32,
+    /// Ticks per second.
+    pub tick_hz: f64,
+    /// By quantity name, the value of every cell. A missing quantity is zero.
+    #[serde(default)]
+    pub cells: BTreeMap<String, Vec<Amount>>,
+    /// The accounts, whose IDs must be unused.
+    #[serde(default)]
+    pub accounts: Vec<NewAccount>,
+    /// The region's application state.
+    #[serde(default)]
+    pub state: BTreeMap<String, StateValue>,
+}
+
+/// An account in a new region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewAccount {
+    /// The account's ID.
+    pub id: AccountKey,
+    /// The balances, by quantity name.
+    #[serde(default)]
+    pub balances: BTreeMap<String, Amount>,
+    /// The account's application state.
+    #[serde(default)]
+    pub state: BTreeMap<String, StateValue>,
+}
+
+/// A border that is added to a running world.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewBorder {
+    /// The two regions.
+    pub regions: [u32; 2],
+    /// In each pair, the first cell is in the first region.
+    pub cell_pairs: Vec<[u32; 2]>,
+}
+
+/// The progress of an accepted change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangeProgress {
+    /// The topology version that the change produces, which also identifies it.
+    pub version: u64,
+    /// Whether the change is complete.
+    pub is_complete: bool,
+    /// What an incomplete change does and waits for.
+    pub pending_work: Option<String>,
+    /// The first 64 new accounts that were not created, because their ID came into use meanwhile.
+    pub skipped_accounts: Vec<AccountKey>,
+}
+
+/// What a world whose topology has changed is restored from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestorePlan {
+    /// The world's settings and nodes.
+    pub plan: WorldPlan,
+    /// Replaces the regions and borders of the plan's definition.
+    #[schema(value_type = Object)]
+    pub topology: WorldTopology,
+}

@@ -1,0 +1,94 @@
+//! Import files that are added to a running world.
+//!
+//! Such a file may use any region IDs, and its borders may name the world's regions. It needs no
+//! world record and no quantity records.
+
+use std::collections::BTreeMap;
+use std::io::BufRead;
+
+use anyhow::{Context, Result};
+use zinc_flux::{ApplicationState, QuantityDefinition};
+use zinc_flux_api::{NewAccount, NewBorder, NewRegion, StateValue};
+
+use super::record::QuantityRecord;
+use super::{QuantityTotal, WorldBuilder, read_records};
+
+/// Reads the regions and borders to add to a world with `quantities`.
+pub fn read_addition(
+    reader: impl BufRead,
+    quantities: Vec<QuantityDefinition>,
+) -> Result<(Vec<NewRegion>, Vec<NewBorder>)> {
+    let mut builder = WorldBuilder {
+        added_borders: Some(Vec::new()),
+        totals: vec![QuantityTotal::default(); quantities.len()],
+        ..WorldBuilder::default()
+    };
+    builder.world.definition.quantities = quantities;
+    let builder = read_records(reader, builder)?;
+    builder.check_totals()?;
+    let definition = &builder.world.definition;
+    let get_name = |quantity: usize| definition.quantities[quantity].name.clone();
+    let regions = builder.region_indexes.iter().map(|(id, &index)| {
+        let contents = &builder.world.regions[index];
+        let columns = contents
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|(_, values)| !values.is_empty());
+        let accounts = contents.accounts.iter().map(|(id, account)| NewAccount {
+            id: id.0.into(),
+            balances: (account.balances.iter())
+                .map(|(quantity, &balance)| (get_name(quantity.0.into()), balance.into()))
+                .collect(),
+            state: encode_state(&account.state),
+        });
+        NewRegion {
+            id: id.0,
+            cell_count: definition.regions[index].cell_count,
+            tick_hz: definition.regions[index].tick_rate.get_hz(),
+            cells: columns
+                .map(|(quantity, values)| {
+                    (
+                        get_name(quantity),
+                        values.iter().map(|&value| value.into()).collect(),
+                    )
+                })
+                .collect(),
+            accounts: accounts.collect(),
+            state: encode_state(&contents.state),
+        }
+    });
+    let borders = builder
+        .added_borders
+        .into_iter()
+        .flatten()
+        .map(|border| NewBorder {
+            regions: border.regions.map(|region| region.0),
+            cell_pairs: border.cell_pairs,
+        });
+    Ok((regions.collect(), borders.collect()))
+}
+
+fn encode_state(state: &ApplicationState) -> BTreeMap<String, StateValue> {
+    state
+        .iter()
+        .map(|(key, entry)| (key.clone(), StateValue(entry.value.to_vec())))
+        .collect()
+}
+
+impl WorldBuilder {
+    /// Takes only the `expected_total` of `record`, which must name one of the world's quantities.
+    pub(super) fn expect_total(
+        &mut self,
+        line_number: usize,
+        record: &QuantityRecord,
+    ) -> Result<()> {
+        let quantity = self.world.definition.find_quantity(&record.name).with_context(|| {
+            format!("quantity.name: the world has no quantity {:?}; `zinc-flux quantity add` adds it", record.name)
+        })?;
+        let total = &mut self.totals[usize::from(quantity.0)];
+        (total.line_number, total.expected_total) =
+            (line_number, record.expected_total.map(|total| total.0));
+        Ok(())
+    }
+}

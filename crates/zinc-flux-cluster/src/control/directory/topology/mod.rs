@@ -1,0 +1,15 @@
+//! Changes the regions and borders of a running world.
+//!
+//! Invariant: a change is a series of phases, and the directory commits the end of one before it
+//! starts the next. Every request of a phase is idempotent, so a new leader only repeats that phase.
+
+mod coordinator;
+mod phases;
+mod round;
+mod staging;
+mod state;
+
+pub(super) use coordinator::TopologyCoordinator;
+pub(super) use round::RoundInput;
+pub(super) use staging::validate_contents;
+pub(super) use state::{TopologyCommand, TopologyState};

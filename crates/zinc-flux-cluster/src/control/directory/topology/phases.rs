@@ -1,0 +1,188 @@
+//! The phases of each kind of change, and the steps that regions execute in them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::{AccountId, LinkDefinition, RegionId, StepAction};
+
+use crate::message::{MAX_BATCH_COMMAND_COUNT, ReplicaNodes, TopologyChange};
+
+/// The terms that separate two attempts to create a region.
+const TERM_COUNT_PER_ATTEMPT: u64 = 1 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// Replicates the new regions, which are in no view and no cut yet.
+    Stage,
+    /// Activates the new regions, and gives both ends of each new border a closed link.
+    AddLinks,
+    Open,
+    /// Creates one batch of the new accounts, by its index.
+    ImportAccounts(usize),
+    Close,
+    /// Like `Close`, until both ends have applied everything that the other has sent.
+    Drain,
+    RetireLinks,
+    Stop,
+    Seal,
+    /// Copies the sealed region to its heir, and tells the account registry.
+    Inherit,
+}
+
+/// One attempt to create the replica group of a new region.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in super::super) struct Attempt {
+    pub number: u32,
+    /// The process on the first of `nodes` that creates the group.
+    pub boot_id: u64,
+    pub nodes: ReplicaNodes,
+}
+
+impl Attempt {
+    pub fn get_first_term(&self) -> u64 {
+        u64::from(self.number) * TERM_COUNT_PER_ATTEMPT
+    }
+}
+
+/// A change that has been accepted and is not complete.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PendingChange {
+    pub key: u128,
+    pub change: Arc<TopologyChange>,
+    /// The borders that it changes.
+    pub borders: Vec<[RegionId; 2]>,
+    pub phase_index: u32,
+    pub attempts: BTreeMap<RegionId, Attempt>,
+    pub skipped_accounts: Vec<AccountId>,
+}
+
+impl PendingChange {
+    /// Returns the current phase, or `None` after the last.
+    pub fn get_phase(&self) -> Option<Phase> {
+        use Phase::*;
+        let phases: &[Phase] = match *self.change {
+            TopologyChange::Add { .. } => &[Stage, AddLinks, Open],
+            TopologyChange::RemoveRegion { .. } => &[Drain, RetireLinks, Stop, Seal, Inherit],
+            TopologyChange::CloseBorder(_) => &[Close],
+            TopologyChange::OpenBorder(_) => &[Open],
+            TopologyChange::RemoveBorder(_) => &[Drain, RetireLinks],
+        };
+        let index = self.phase_index as usize;
+        phases.get(index).copied().or_else(|| {
+            let batch_index = index - phases.len();
+            self.find_account_batch(batch_index)
+                .map(|_| ImportAccounts(batch_index))
+        })
+    }
+
+    /// Returns the index of the new region and of its first account in the batch at `batch_index`.
+    fn find_account_batch(&self, batch_index: usize) -> Option<(usize, usize)> {
+        let TopologyChange::Add { regions, .. } = &*self.change else {
+            return None;
+        };
+        let mut batches = regions.iter().enumerate().flat_map(|(index, region)| {
+            (0..region.contents.accounts.len())
+                .step_by(MAX_BATCH_COMMAND_COUNT)
+                .map(move |start| (index, start))
+        });
+        batches.nth(batch_index)
+    }
+
+    /// Returns the regions that execute a step. Changes that share one run in their order.
+    pub fn collect_regions(&self) -> BTreeSet<RegionId> {
+        let mut region_ids = BTreeSet::from_iter(self.borders.iter().flatten().copied());
+        match &*self.change {
+            TopologyChange::Add { regions, .. } => {
+                region_ids.extend(regions.iter().map(|region| region.id))
+            }
+            &TopologyChange::RemoveRegion { region, heir } => region_ids.extend([region, heir]),
+            _ => {}
+        }
+        region_ids
+    }
+
+    /// Returns the steps that start a round of `phase`.
+    pub fn list_steps(&self, phase: Phase) -> Vec<(RegionId, StepAction)> {
+        match (phase, &*self.change) {
+            (Phase::AddLinks, TopologyChange::Add { borders, .. }) => {
+                let mut links =
+                    BTreeMap::from_iter(self.attempts.keys().map(|&region| (region, Vec::new())));
+                for (border, side) in borders.iter().flat_map(|border| [(border, 0), (border, 1)]) {
+                    let list_cells =
+                        |side: usize| border.cell_pairs.iter().map(|pair| pair[side]).collect();
+                    links
+                        .entry(border.regions[side])
+                        .or_default()
+                        .push(LinkDefinition {
+                            peer: border.regions[1 - side],
+                            local_cells: list_cells(side),
+                            peer_cells: list_cells(1 - side),
+                            bounds: Vec::new(),
+                        });
+                }
+                let steps = links.into_iter().map(|(region, links)| {
+                    let attempt = self
+                        .attempts
+                        .get(&region)
+                        .map_or(0, |attempt| attempt.number);
+                    (region, StepAction::AddLinks { attempt, links })
+                });
+                steps.collect()
+            }
+            (
+                Phase::ImportAccounts(batch_index),
+                TopologyChange::Add {
+                    regions, reason, ..
+                },
+            ) => Vec::from_iter(self.find_account_batch(batch_index).map(|(index, start)| {
+                let accounts = regions[index]
+                    .contents
+                    .accounts
+                    .iter()
+                    .skip(start)
+                    .take(MAX_BATCH_COMMAND_COUNT);
+                let accounts = accounts
+                    .map(|(&id, account)| (id, account.clone()))
+                    .collect();
+                (
+                    regions[index].id,
+                    StepAction::ImportAccounts {
+                        reason: reason.clone(),
+                        accounts,
+                    },
+                )
+            })),
+            (Phase::Stop, &TopologyChange::RemoveRegion { region, .. }) => {
+                vec![(region, StepAction::Stop)]
+            }
+            (Phase::Seal, &TopologyChange::RemoveRegion { region, .. }) => {
+                vec![(region, StepAction::Seal)]
+            }
+            (Phase::RetireLinks, _) => self.list_border_steps(StepAction::RetireLinks),
+            (Phase::Open | Phase::Close | Phase::Drain, _) => {
+                self.list_border_steps(|peers| StepAction::SetClosed {
+                    peers,
+                    is_closed: phase != Phase::Open,
+                })
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns one step for each region at the changed borders, built from its neighbors there.
+    fn list_border_steps(
+        &self,
+        build_action: impl Fn(Vec<RegionId>) -> StepAction,
+    ) -> Vec<(RegionId, StepAction)> {
+        let mut peers = BTreeMap::<RegionId, Vec<RegionId>>::new();
+        for &[first, second] in &self.borders {
+            peers.entry(first).or_default().push(second);
+            peers.entry(second).or_default().push(first);
+        }
+        peers
+            .into_iter()
+            .map(|(region, peers)| (region, build_action(peers)))
+            .collect()
+    }
+}

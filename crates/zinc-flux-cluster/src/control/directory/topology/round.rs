@@ -1,0 +1,360 @@
+//! One attempt to finish the current phase of a change.
+//!
+//! Invariant: an attempt to create a region is bound to one process, and starts above the terms of
+//! the earlier attempts. Their replicas therefore yield to it, and are never activated.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zinc_flux_ledger::{
+    AccountId, AccountPointer, CutMarker, RegionId, StepAction, StepPosition, TopologyStep,
+};
+
+use super::phases::{Attempt, PendingChange, Phase};
+use super::staging::{build_state, choose_nodes, is_usable};
+use super::state::TopologyCommand;
+use crate::context::Context;
+use crate::control::observations::Observations;
+use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe};
+use crate::message::{
+    AnyRequest, ClusterView, ControlResponse, Destination, MAX_BATCH_ACCOUNT_COUNT, NewRegion,
+    RegionPeerRequest, RegionResponse, ReplicaNodes, RequestId, RequestResult, Response, ShardId,
+    ShardRequest, StagedRegion, TopologyChange, get_group_id,
+};
+
+const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout of a request that carries a whole region.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The number of regions of one change that are replicated at a time.
+const MAX_STAGED_REGION_COUNT: usize = 8;
+
+/// The directory's state, as a round needs it.
+#[derive(Clone, Copy)]
+pub(in super::super) struct RoundInput<'a> {
+    pub view: &'a ClusterView,
+    pub observations: &'a Observations,
+    /// The marker of the latest cut.
+    pub marker: CutMarker,
+}
+
+#[derive(Default)]
+pub(super) struct Round {
+    position: StepPosition,
+    pub pending_requests: BTreeMap<RequestId, RegionId>,
+    /// The first reason why the phase is not finished.
+    obstacle: Option<String>,
+    /// The new regions whose latest attempt is replicated.
+    pub replicated_regions: BTreeSet<RegionId>,
+    /// The nodes of the regions that need a new attempt.
+    new_nodes: BTreeMap<RegionId, ReplicaNodes>,
+    attempts: Vec<(RegionId, Attempt)>,
+    /// By region and neighbor, the sequence numbers that the region has sent and applied.
+    sequences: BTreeMap<[RegionId; 2], (u64, u64)>,
+    /// What the account registry is told once the heir has the accounts.
+    pointers: Vec<(AccountId, AccountPointer)>,
+    skipped_accounts: Vec<AccountId>,
+}
+
+impl Round {
+    /// Sends the first requests of the current phase of `pending`, the change with `version`. With
+    /// `renews_attempts`, each region that is not replicated yet gets a new attempt.
+    pub fn send_requests(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        (version, pending): (u64, &PendingChange),
+        renews_attempts: bool,
+    ) {
+        self.position = StepPosition {
+            version,
+            step_index: pending.phase_index,
+        };
+        match (pending.get_phase(), &*pending.change) {
+            (Some(Phase::Stage), TopologyChange::Add { regions, .. }) => {
+                self.probe_creators(context, input, pending, regions, renews_attempts);
+            }
+            (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, .. }) => {
+                self.send_to_region(
+                    context,
+                    region,
+                    RegionPeerRequest::ReadEstate,
+                    TRANSFER_TIMEOUT,
+                );
+            }
+            (Some(phase), _) => {
+                for (region, action) in pending.list_steps(phase) {
+                    self.send_step(context, input, region, action);
+                }
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn send_step(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        region: RegionId,
+        action: StepAction,
+    ) {
+        let timeout = match action {
+            StepAction::Inherit(_) | StepAction::ImportAccounts { .. } => TRANSFER_TIMEOUT,
+            _ => STEP_TIMEOUT,
+        };
+        let step = TopologyStep {
+            position: self.position,
+            marker: input.marker,
+            registry: input.view.list_registry(),
+            action,
+        };
+        self.send_to_region(
+            context,
+            region,
+            RegionPeerRequest::ExecuteStep(Box::new(step)),
+            timeout,
+        );
+    }
+
+    fn send_to_region(
+        &mut self,
+        context: &mut Context,
+        region: RegionId,
+        request: RegionPeerRequest,
+        timeout: Duration,
+    ) {
+        let destination = Destination::Leader(get_group_id(region));
+        let id = context.send_request(
+            destination,
+            AnyRequest::Region(region, request.into()),
+            timeout,
+        );
+        self.pending_requests.insert(id, region);
+    }
+
+    fn probe_creators(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        pending: &PendingChange,
+        regions: &[NewRegion],
+        renews_attempts: bool,
+    ) {
+        let RoundInput {
+            view, observations, ..
+        } = input;
+        let regions = regions.iter().map(|region| region.id);
+        for region in regions.filter(|region| !self.replicated_regions.contains(region)) {
+            if self.pending_requests.len() == MAX_STAGED_REGION_COUNT {
+                self.obstacle = Some(format!("region {region} awaits the replication of others"));
+                return;
+            }
+            let creator = pending
+                .attempts
+                .get(&region)
+                .map(|attempt| attempt.nodes[0]);
+            let creator = creator
+                .filter(|&node| !renews_attempts && is_usable(view, observations, node))
+                .or_else(|| {
+                    let other_sets = pending
+                        .attempts
+                        .values()
+                        .map(|attempt| &attempt.nodes)
+                        .chain(self.new_nodes.values());
+                    let nodes = choose_nodes(view, observations, other_sets.map(|nodes| nodes[0]))?;
+                    Some(self.new_nodes.entry(region).or_insert(nodes)[0])
+                });
+            let Some(creator) = creator else {
+                self.obstacle = Some(format!(
+                    "too few nodes are reachable to replicate region {region}"
+                ));
+                return;
+            };
+            let request = PeerRequest::ProbeReplica(get_group_id(region));
+            let id =
+                context.send_control_request(Destination::Node(creator), request, STEP_TIMEOUT);
+            self.pending_requests.insert(id, region);
+        }
+    }
+
+    fn handle_probe(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        pending: &PendingChange,
+        region: RegionId,
+        probe: ReplicaProbe,
+    ) -> Result<(), String> {
+        let latest_attempt = pending.attempts.get(&region);
+        let restarted_attempt = latest_attempt.filter(|attempt| attempt.boot_id != probe.boot_id);
+        if let Some(nodes) = self
+            .new_nodes
+            .remove(&region)
+            .or(restarted_attempt.map(|attempt| attempt.nodes.clone()))
+        {
+            let number = latest_attempt.map_or(1, |attempt| attempt.number + 1);
+            self.attempts.push((
+                region,
+                Attempt {
+                    number,
+                    boot_id: probe.boot_id,
+                    nodes,
+                },
+            ));
+            return Ok(());
+        }
+        let (
+            Some(attempt),
+            TopologyChange::Add {
+                regions, reason, ..
+            },
+        ) = (latest_attempt, &*pending.change)
+        else {
+            return Err("the response belongs to another request".to_owned());
+        };
+        let term = attempt.get_first_term();
+        if let Some(replica) = probe.replica.filter(|replica| replica.term >= term) {
+            if !replica.is_reconfiguring && replica.voter_nodes.len() >= attempt.nodes.len().min(2)
+            {
+                self.replicated_regions.insert(region);
+                return Ok(());
+            }
+        } else if let Some(new_region) = regions.iter().find(|new_region| new_region.id == region) {
+            let mut state = build_state(input.view, new_region)?;
+            state.stage_for_addition(reason, attempt.number);
+            let request = PeerRequest::StageRegion(StagedRegion {
+                region,
+                boot_id: attempt.boot_id,
+                term,
+                nodes: attempt.nodes.to_vec(),
+                snapshot: state.encode_snapshot().into(),
+            });
+            let id = context.send_control_request(
+                Destination::Node(attempt.nodes[0]),
+                request,
+                STEP_TIMEOUT,
+            );
+            self.pending_requests.insert(id, region);
+        }
+        Err("its replicas are being created".to_owned())
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        pending: &PendingChange,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        let Some(region) = self.pending_requests.remove(&id) else {
+            return;
+        };
+        let result = match result {
+            Ok(Response::Control(ControlResponse::Peer(PeerResponse::Probe(probe)))) => {
+                self.handle_probe(context, input, pending, region, probe)
+            }
+            Ok(Response::Region(response)) => {
+                self.handle_region_response(context, input, pending, region, response)
+            }
+            result => result.map(drop).map_err(|error| error.to_string()),
+        };
+        if let Err(cause) = result {
+            self.obstacle
+                .get_or_insert(format!("region {region}: {cause}"));
+        }
+    }
+
+    fn handle_region_response(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        pending: &PendingChange,
+        region: RegionId,
+        response: RegionResponse,
+    ) -> Result<(), String> {
+        match (response, &*pending.change) {
+            (RegionResponse::Estate(estate), &TopologyChange::RemoveRegion { heir, .. }) => {
+                self.pointers = estate.list_pointers(heir).collect();
+                self.send_step(context, input, heir, StepAction::Inherit(estate));
+            }
+            (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
+            (RegionResponse::LinkSequences(sequences), _) => {
+                self.sequences.extend(
+                    sequences
+                        .into_iter()
+                        .map(|(peer, sent, applied)| ([region, peer], (sent, applied))),
+                );
+                self.report_pointers(context, input.view, region)?;
+            }
+            _ => return Err("the response belongs to another request".to_owned()),
+        }
+        Ok(())
+    }
+
+    fn report_pointers(
+        &mut self,
+        context: &mut Context,
+        view: &ClusterView,
+        heir: RegionId,
+    ) -> Result<(), String> {
+        let mut shard_pointers = BTreeMap::<ShardId, Vec<_>>::new();
+        for (account, pointer) in self.pointers.drain(..) {
+            let shard = view
+                .find_shard(account)
+                .ok_or("the account registry is being created")?;
+            shard_pointers
+                .entry(shard)
+                .or_default()
+                .push((account, pointer));
+        }
+        for (shard, pointers) in shard_pointers {
+            for batch in pointers.chunks(MAX_BATCH_ACCOUNT_COUNT) {
+                let request = AnyRequest::Shard(shard, ShardRequest::Report(batch.to_vec()));
+                let id = context.send_request(
+                    Destination::Leader(shard.get_group()),
+                    request,
+                    TRANSFER_TIMEOUT,
+                );
+                self.pending_requests.insert(id, heir);
+            }
+        }
+        Ok(())
+    }
+
+    /// After the last response, returns what the directory commits, or why the round must be repeated.
+    pub fn finish(self, pending: &PendingChange) -> Result<TopologyCommand, String> {
+        let StepPosition {
+            version,
+            step_index: phase_index,
+        } = self.position;
+        if !self.attempts.is_empty() {
+            return Ok(TopologyCommand::SetAttempts {
+                version,
+                attempts: self.attempts,
+            });
+        }
+        if let Some(obstacle) = self.obstacle {
+            return Err(obstacle);
+        }
+        let links = pending
+            .borders
+            .iter()
+            .flat_map(|&[first, second]| [(first, second), (second, first)]);
+        for (from, to) in links.filter(|_| pending.get_phase() == Some(Phase::Drain)) {
+            if let (Some((sent, _)), Some((_, applied))) = (
+                self.sequences.get(&[from, to]),
+                self.sequences.get(&[to, from]),
+            ) && sent != applied
+            {
+                return Err(format!(
+                    "link {from}->{to} is not drained: sent_sequence is {sent}, and applied_sequence is {applied}"
+                ));
+            }
+        }
+        Ok(TopologyCommand::FinishPhase {
+            version,
+            phase_index,
+            skipped_accounts: self.skipped_accounts,
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! Builds and places the regions that are added to a running world.
+
+use std::collections::BTreeMap;
+
+use zinc_flux_ledger::limits::MAX_NAME_BYTES;
+use zinc_flux_ledger::{RegionContents, RegionDefinition, RegionState};
+use zinc_flux_replication::NodeId;
+
+use crate::control::observations::Observations;
+use crate::message::{
+    ClusterView, MAX_TOPOLOGY_CHANGE_BYTES, MemberState, NewRegion, ReplicaNodes, TopologyChange,
+};
+
+/// Returns the state of `region` without its accounts, which need claims, and without links.
+pub(super) fn build_state(view: &ClusterView, region: &NewRegion) -> Result<RegionState, String> {
+    let definition = RegionDefinition {
+        id: region.id,
+        cell_count: region.cell_count,
+        tick_rate: region.tick_rate,
+        quantities: view.get_quantities().to_vec(),
+        links: Vec::new(),
+        host_parameters: (view.world.as_ref())
+            .map(|world| world.host_parameters.clone())
+            .unwrap_or_default(),
+    };
+    let contents = RegionContents {
+        columns: region.contents.columns.clone(),
+        accounts: BTreeMap::new(),
+        state: region.contents.state.clone(),
+    };
+    RegionState::new(&definition, contents)
+        .map_err(|error| format!("region {}: {error}", region.id))
+}
+
+/// Checks what does not depend on the topology: the size, the reason and the regions' contents.
+pub(in super::super) fn validate_contents(
+    view: &ClusterView,
+    change: &TopologyChange,
+) -> Result<(), String> {
+    let TopologyChange::Add {
+        regions,
+        borders,
+        reason,
+    } = change
+    else {
+        return Ok(());
+    };
+    if regions.is_empty() && borders.is_empty() {
+        return Err("the addition has no region and no border".to_owned());
+    }
+    if !(1..=MAX_NAME_BYTES).contains(&reason.len()) {
+        return Err(format!(
+            "reason has {} bytes; expected 1 to {MAX_NAME_BYTES}",
+            reason.len()
+        ));
+    }
+    let byte_count = postcard::experimental::serialized_size(change).unwrap_or(usize::MAX);
+    if byte_count > MAX_TOPOLOGY_CHANGE_BYTES {
+        return Err(format!(
+            "the addition has {byte_count} bytes, above the limit of {MAX_TOPOLOGY_CHANGE_BYTES}; divide it"
+        ));
+    }
+    let mut account_regions = BTreeMap::new();
+    for region in regions {
+        let (id, quantity_count) = (region.id, view.get_quantities().len());
+        (region.contents.validate(region.cell_count, quantity_count))
+            .map_err(|cause| format!("region {id}: {cause}"))?;
+        for account in region.contents.accounts.keys() {
+            if let Some(other_id) = account_regions.insert(account, id) {
+                return Err(format!(
+                    "account {account} is in regions {other_id} and {id}"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn is_usable(view: &ClusterView, observations: &Observations, node: NodeId) -> bool {
+    view.members[&node].state == MemberState::Active && observations.get_live_report(node).is_some()
+}
+
+/// Returns the nodes of a new region, or `None` if no quorum is usable. It takes those of an existing
+/// region, so it spans failure domains as that does and adds no connection. `other_leaders` are the
+/// leaders of other new regions.
+pub(super) fn choose_nodes(
+    view: &ClusterView,
+    observations: &Observations,
+    other_leaders: impl Iterator<Item = NodeId>,
+) -> Option<ReplicaNodes> {
+    let sets = view.regions.values().map(|region| &region.nodes);
+    let mut leader_counts = BTreeMap::<NodeId, usize>::new();
+    for leader in sets.clone().map(|nodes| nodes[0]).chain(other_leaders) {
+        *leader_counts.entry(leader).or_default() += 1;
+    }
+    let candidates = sets.filter_map(|nodes| {
+        let mut nodes = nodes.clone();
+        let is_unusable = |node: &NodeId| !is_usable(view, observations, *node);
+        nodes.sort_by_key(is_unusable);
+        let unusable_count = nodes.iter().copied().filter(is_unusable).count();
+        (2 * unusable_count < nodes.len())
+            .then(|| (unusable_count, leader_counts.get(&nodes[0]), nodes))
+    });
+    candidates.min().map(|(.., nodes)| nodes)
+}

@@ -1,0 +1,280 @@
+//! The replicated state of topology changes.
+//!
+//! Invariant: `topology` includes every accepted change, so a later one is validated against their
+//! result. The view, and with it each cut, has a region from its staging until its inheritance.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
+use zinc_flux_ledger::{AccountId, RegionId};
+use zinc_flux_replication::LogId;
+
+use super::phases::{Attempt, PendingChange, Phase};
+use crate::message::view_pages::PageKey;
+use crate::message::{ChangeProgress, ClusterView, ControlError, TopologyChange};
+
+/// Further changes are refused until some are complete.
+const MAX_PENDING_CHANGE_COUNT: usize = 64;
+/// The number of complete changes whose keys are retained.
+const MAX_COMPLETE_CHANGE_COUNT: usize = 1024;
+const MAX_SKIPPED_ACCOUNT_COUNT: usize = 64;
+/// Exceeds the number of versions that a lossy recovery of the directory may have discarded.
+const RECOVERY_VERSION_INCREMENT: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(in super::super) enum TopologyCommand {
+    Accept {
+        key: u128,
+        change: Arc<TopologyChange>,
+    },
+    SetAttempts {
+        version: u64,
+        attempts: Vec<(RegionId, Attempt)>,
+    },
+    FinishPhase {
+        version: u64,
+        phase_index: u32,
+        skipped_accounts: Vec<AccountId>,
+    },
+    /// Lets the nodes delete the replicas of these removed regions.
+    DeleteRegions(Vec<RegionId>),
+    /// Forgets the heirs of these removed regions.
+    DropHeirs(RegionSet),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(in super::super) struct TopologyState {
+    pub topology: Arc<WorldTopology>,
+    /// By version.
+    pub(super) pending_changes: BTreeMap<u64, PendingChange>,
+    /// Each with its key, in order of completion.
+    complete_changes: VecDeque<(u128, ChangeProgress)>,
+    recovery_count: u64,
+}
+
+impl TopologyState {
+    /// Returns the version of the recent change with `key`.
+    pub fn find_version(&self, key: u128) -> Option<u64> {
+        let pending_keys =
+            (self.pending_changes.iter()).map(|(&version, change)| (change.key, version));
+        let complete_keys =
+            (self.complete_changes.iter()).map(|(key, progress)| (*key, progress.version));
+        pending_keys
+            .chain(complete_keys.rev())
+            .find(|entry| entry.0 == key)
+            .map(|entry| entry.1)
+    }
+
+    /// Returns the result of the change with `version`, which must be complete.
+    pub(super) fn get_result(&self, version: u64) -> ChangeProgress {
+        let result = self
+            .complete_changes
+            .iter()
+            .rfind(|(_, progress)| progress.version == version);
+        result.map_or_else(
+            || ChangeProgress {
+                version,
+                ..Default::default()
+            },
+            |(_, progress)| progress.clone(),
+        )
+    }
+
+    pub fn apply_command(
+        &mut self,
+        view: &mut ClusterView,
+        log_id: LogId,
+        command: TopologyCommand,
+    ) -> Result<(), ControlError> {
+        match command {
+            TopologyCommand::Accept { key, .. } if self.find_version(key).is_some() => {}
+            TopologyCommand::Accept { key, change } => {
+                self.accept_change(view, log_id, key, change)?
+            }
+            TopologyCommand::SetAttempts { version, attempts } => {
+                if let Some(pending) = self.pending_changes.get_mut(&version)
+                    && pending.get_phase() == Some(Phase::Stage)
+                {
+                    pending.attempts.extend(attempts);
+                }
+            }
+            TopologyCommand::FinishPhase {
+                version,
+                phase_index,
+                skipped_accounts,
+            } => {
+                if let Some(pending) = self.pending_changes.get_mut(&version)
+                    && pending.phase_index == phase_index
+                {
+                    pending.skipped_accounts.extend(skipped_accounts);
+                    pending.skipped_accounts.truncate(MAX_SKIPPED_ACCOUNT_COUNT);
+                    self.finish_phase(view, log_id, version);
+                }
+            }
+            TopologyCommand::DropHeirs(regions) => {
+                view.removals.drop_heirs(&regions);
+                view.mark_changed(PageKey::Removals, log_id);
+            }
+            TopologyCommand::DeleteRegions(regions) => {
+                view.removals
+                    .retained_regions
+                    .retain(|region| !regions.contains(region));
+                view.removals
+                    .first_terms
+                    .retain(|region, _| !regions.contains(region));
+                view.drop_deleted_regions();
+                view.mark_changed(PageKey::Removals, log_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn accept_change(
+        &mut self,
+        view: &ClusterView,
+        log_id: LogId,
+        key: u128,
+        change: Arc<TopologyChange>,
+    ) -> Result<(), ControlError> {
+        view.require_running()?;
+        if self.pending_changes.len() >= MAX_PENDING_CHANGE_COUNT {
+            return Err(ControlError::Unavailable(format!(
+                "the limit of {MAX_PENDING_CHANGE_COUNT} incomplete topology changes is reached"
+            )));
+        }
+        let mut topology = WorldTopology::clone(&self.topology);
+        let borders = apply_change(&mut topology, &change, view.get_quantities().len())?;
+        let recovery_count = LogId::count_lossy_recoveries(log_id.term);
+        let has_recovered =
+            std::mem::replace(&mut self.recovery_count, recovery_count) != recovery_count;
+        topology.version += if has_recovered {
+            RECOVERY_VERSION_INCREMENT
+        } else {
+            1
+        };
+        let pending = PendingChange {
+            key,
+            change,
+            borders,
+            phase_index: 0,
+            attempts: BTreeMap::new(),
+            skipped_accounts: Vec::new(),
+        };
+        self.pending_changes.insert(topology.version, pending);
+        self.topology = Arc::new(topology);
+        Ok(())
+    }
+
+    fn finish_phase(&mut self, view: &mut ClusterView, log_id: LogId, version: u64) {
+        let mut pending = self
+            .pending_changes
+            .remove(&version)
+            .expect("the change is pending");
+        match (pending.get_phase(), &*pending.change) {
+            (Some(Phase::Stage), _) => {
+                for (&region, attempt) in &pending.attempts {
+                    view.regions.entry(region).or_default().nodes = attempt.nodes.clone();
+                    if attempt.number > 1 {
+                        view.removals
+                            .first_terms
+                            .insert(region, attempt.get_first_term());
+                        view.mark_changed(PageKey::Removals, log_id);
+                    }
+                    view.mark_changed(PageKey::for_region(region), log_id);
+                }
+                update_neighbors(view, log_id, &pending.borders, true);
+            }
+            (Some(Phase::RetireLinks), _) => {
+                update_neighbors(view, log_id, &pending.borders, false)
+            }
+            (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, heir }) => {
+                // The topology also counts the regions whose removal is only accepted.
+                let mut removed_regions = self.topology.removed_regions.clone();
+                for other in self.pending_changes.values() {
+                    if let TopologyChange::RemoveRegion { region, .. } = *other.change {
+                        removed_regions.remove(region);
+                    }
+                }
+                view.removals.regions = removed_regions;
+                view.removals.retained_regions.insert(region);
+                view.removals.record_heir(region, heir);
+                view.mark_changed(PageKey::Removals, log_id);
+            }
+            _ => {}
+        }
+        pending.phase_index += 1;
+        if pending.get_phase().is_some() {
+            self.pending_changes.insert(version, pending);
+            return;
+        }
+        if self.complete_changes.len() == MAX_COMPLETE_CHANGE_COUNT {
+            self.complete_changes.pop_front();
+        }
+        let progress = ChangeProgress {
+            version,
+            pending_work: None,
+            skipped_accounts: pending.skipped_accounts,
+        };
+        self.complete_changes.push_back((pending.key, progress));
+    }
+}
+
+/// Applies `change` to `topology`, and returns the borders that it affects.
+fn apply_change(
+    topology: &mut WorldTopology,
+    change: &TopologyChange,
+    quantity_count: usize,
+) -> Result<Vec<[RegionId; 2]>, TopologyError> {
+    match *change {
+        TopologyChange::Add {
+            ref regions,
+            ref borders,
+            ..
+        } => {
+            for region in regions {
+                topology.add_region(region.id, region.cell_count, quantity_count)?;
+            }
+            for border in borders {
+                topology.add_border(border.regions, &border.cell_pairs, quantity_count)?;
+            }
+            Ok(borders.iter().map(|border| border.regions).collect())
+        }
+        TopologyChange::RemoveRegion { region, heir } => {
+            let neighbors = topology.remove_region(region, heir)?;
+            Ok(neighbors
+                .into_iter()
+                .map(|neighbor| [region, neighbor])
+                .collect())
+        }
+        TopologyChange::CloseBorder(regions) => topology
+            .set_border_closed(regions, true)
+            .map(|()| vec![regions]),
+        TopologyChange::OpenBorder(regions) => topology
+            .set_border_closed(regions, false)
+            .map(|()| vec![regions]),
+        TopologyChange::RemoveBorder(regions) => {
+            topology.remove_border(regions).map(|()| vec![regions])
+        }
+    }
+}
+
+fn update_neighbors(
+    view: &mut ClusterView,
+    log_id: LogId,
+    borders: &[[RegionId; 2]],
+    is_added: bool,
+) {
+    for (region, peer) in borders
+        .iter()
+        .flat_map(|&[first, second]| [(first, second), (second, first)])
+    {
+        if let Some(placement) = view.regions.get_mut(&region) {
+            placement.neighbors.retain(|neighbor| *neighbor != peer);
+            placement.neighbors.extend(is_added.then_some(peer));
+            placement.neighbors.sort_unstable();
+            view.mark_changed(PageKey::for_region(region), log_id);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! What becomes of a request to a region that has been removed.
+//!
+//! Invariant: the heir answers the commands of a removed region only from that region's keys.
+
+use zinc_flux_ledger::RegionId;
+
+use crate::message::AnyRegionRequest::Peer;
+use crate::message::{AnyRequest, RegionPeerRequest, Removals, RequestError};
+
+/// Readdresses `request` if its region is among `removals`, and returns its new region.
+pub(super) fn redirect_to_heir(
+    removals: &Removals,
+    request: &mut AnyRequest,
+) -> Result<Option<RegionId>, RequestError> {
+    let AnyRequest::Region(addressee, request) = request else {
+        return Ok(None);
+    };
+    let region = *addressee;
+    if !removals.regions.contains(region) {
+        return Ok(None);
+    }
+    if let Some(epoch) = request.get_cut_epoch() {
+        let is_retained = !removals.is_deleted(region);
+        return is_retained
+            .then_some(None)
+            .ok_or(RequestError::CutEvicted { region, epoch });
+    }
+    let heir = removals.find_heir(region);
+    let error = RequestError::RegionRemoved { region, heir };
+    match request {
+        Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
+            *request = Peer(RegionPeerRequest::ReplayCommands(
+                region,
+                std::mem::take(commands),
+            ));
+        }
+        Peer(RegionPeerRequest::ReplayCommands(..) | RegionPeerRequest::Deliver(_)) => {}
+        _ => return Err(error),
+    }
+    *addressee = heir.ok_or(error)?;
+    Ok(heir)
+}

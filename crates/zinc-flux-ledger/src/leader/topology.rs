@@ -1,0 +1,288 @@
+//! Executes the steps of topology changes.
+//!
+//! Invariant: a step is logged at most once, never after a later one, and behind the marker of the
+//! latest cut that began before it was sent. A cut that includes a step thus includes every step that it
+//! depends on, in any region.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{LeaderLink, RegionLeader};
+use crate::halo::HaloEncoder;
+use crate::record::{Event, Sign};
+use crate::state::TopologyEvent;
+use crate::world::DEFAULT_ESCROW_BOUND;
+use crate::{
+    Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, Estate,
+    LinkDefinition, LinkExchange, QuantityDefinition, QuantityId, RecordError, Refusal, RegionId,
+    RegionPhase, StepPosition, WriteError,
+};
+
+/// What one region does in one phase of a topology change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TopologyStep {
+    /// The step's position among all steps.
+    pub position: StepPosition,
+    /// The marker of the latest cut.
+    pub marker: CutMarker,
+    /// The world's quantities, each with its default escrow bound.
+    pub registry: Vec<(QuantityDefinition, u64)>,
+    /// The change to the region.
+    pub action: StepAction,
+}
+
+/// The kinds of [`TopologyStep`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants document their fields")]
+pub enum StepAction {
+    /// Activates the region if it is the staged one of `attempt`, and gives it closed `links` with
+    /// the default escrow bounds.
+    AddLinks {
+        attempt: u32,
+        links: Vec<LinkDefinition>,
+    },
+    /// Closes or opens the links to `peers`.
+    SetClosed {
+        peers: Vec<RegionId>,
+        is_closed: bool,
+    },
+    /// Removes the links to these regions, which must be drained in both directions.
+    RetireLinks(Vec<RegionId>),
+    /// Creates those of `accounts` that the leader has claimed, as a source with `reason`.
+    ImportAccounts {
+        reason: String,
+        accounts: Vec<(AccountId, Account)>,
+    },
+    /// Ends the region's ticks and commands.
+    Stop,
+    /// Makes the contents of the stopped region final. It must have no links.
+    Seal,
+    /// Takes over a sealed region.
+    Inherit(Box<Estate>),
+}
+
+/// Why a step cannot be executed now.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum StepError {
+    #[error("this replica group is from an abandoned attempt to create the region")]
+    AbandonedAttempt,
+    #[error("the account registry has not answered for account {0}")]
+    AccountUnresolved(AccountId),
+    #[error("region {0} has not acknowledged its deliveries")]
+    DeliveryPending(RegionId),
+    #[error("the heir's cells cannot hold the units of quantity {0}")]
+    CellsFull(QuantityId),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    InvalidRegistry(#[from] WriteError),
+    #[error(transparent)]
+    InvalidLinks(#[from] RecordError),
+}
+
+impl RegionLeader {
+    /// Returns the region's phase, including an uncommitted change.
+    pub fn get_phase(&self) -> RegionPhase {
+        self.logged.topology.phase
+    }
+
+    /// Appends `step` to the open record, unless the region has executed it or a later one. Returns
+    /// the accounts that it did not import, because they exist.
+    pub fn execute_step(&mut self, step: TopologyStep) -> Result<Vec<AccountId>, StepError> {
+        if let RegionPhase::Staged {
+            attempt: own_attempt,
+        } = self.get_phase()
+            && !matches!(step.action, StepAction::AddLinks { attempt, .. } if attempt == own_attempt)
+        {
+            return Err(StepError::AbandonedAttempt);
+        }
+        let position = step.position;
+        if position <= self.logged.topology.position {
+            return Ok(Vec::new());
+        }
+        let mut skipped_accounts = Vec::from_iter(self.list_imported_accounts(&step));
+        skipped_accounts.retain(|&id| self.get_claim_status(id) != ClaimStatus::Claimed);
+        self.append_marker(step.marker);
+        self.check_quantity_count(step.registry.len())?;
+        self.append_registry(&step.registry);
+        let event = match step.action {
+            StepAction::AddLinks { mut links, .. } => {
+                for link in &mut links {
+                    link.bounds = step.registry.iter().map(|&(_, bound)| bound).collect();
+                    link.bounds
+                        .resize(self.logged.quantities.len(), DEFAULT_ESCROW_BOUND);
+                }
+                let new_links = self.logged.build_links(position.version, &links)?;
+                self.links.extend(new_links.iter().map(LeaderLink::new));
+                TopologyEvent::AddLinks(links)
+            }
+            StepAction::RetireLinks(peers) => {
+                let mut neighbors = self.logged.list_neighbors();
+                self.links
+                    .retain(|_| neighbors.next().is_some_and(|peer| !peers.contains(&peer)));
+                TopologyEvent::RetireLinks(peers)
+            }
+            StepAction::SetClosed { peers, is_closed } => {
+                TopologyEvent::SetClosed(peers, is_closed)
+            }
+            StepAction::ImportAccounts { reason, accounts } => {
+                let accounts = self.select_claimed_accounts(accounts)?;
+                TopologyEvent::ImportAccounts {
+                    reason,
+                    accounts,
+                    min_version: self.registry_facts.min_creation_version,
+                }
+            }
+            StepAction::Stop => {
+                self.checkpoint_fields();
+                TopologyEvent::SetPhase(RegionPhase::Stopped)
+            }
+            StepAction::Seal => match self.logged.list_delivery_streams().next() {
+                Some(stream) => return Err(StepError::DeliveryPending(stream.to_region)),
+                None => TopologyEvent::SetPhase(RegionPhase::Sealed),
+            },
+            StepAction::Inherit(mut estate) => {
+                self.credit_estate_cells(&mut estate)?;
+                self.unrouted_accounts.extend(estate.list_addressees());
+                TopologyEvent::Inherit(estate)
+            }
+        };
+        let changes_links = matches!(
+            event,
+            TopologyEvent::AddLinks(_) | TopologyEvent::RetireLinks(_)
+        );
+        if changes_links {
+            self.fields
+                .detach_from_counters(&self.logged.links, &mut self.record);
+        }
+        let event = Event::Topology(position, event);
+        self.write_event(&event);
+        if let Event::Topology(_, event) = event {
+            self.logged
+                .apply_topology_event(position, event)
+                .expect("the step was checked");
+        }
+        if changes_links {
+            self.halo_encoders = HaloEncoder::for_links(&self.logged.links).collect();
+        }
+        Ok(skipped_accounts)
+    }
+
+    /// Iterates over the accounts that `step` would create, which must be claimed first.
+    pub fn list_imported_accounts<'a>(
+        &self,
+        step: &'a TopologyStep,
+    ) -> impl Iterator<Item = AccountId> + use<'a> {
+        let accounts = match &step.action {
+            StepAction::ImportAccounts { accounts, .. }
+                if step.position > self.logged.topology.position =>
+            {
+                &accounts[..]
+            }
+            _ => &[],
+        };
+        accounts.iter().map(|&(id, _)| id)
+    }
+
+    /// Returns each neighbor with the sequence numbers that the region has sent to it and applied from
+    /// it, including the open record.
+    pub fn list_link_sequences(&self) -> Vec<(RegionId, u64, u64)> {
+        let links = self.logged.links.iter();
+        links
+            .map(|link| {
+                (
+                    link.peer,
+                    link.outbound.counters.sequence,
+                    link.inbound.counters.sequence,
+                )
+            })
+            .collect()
+    }
+
+    fn select_claimed_accounts(
+        &self,
+        mut accounts: Vec<(AccountId, Account)>,
+    ) -> Result<Vec<(AccountId, Account)>, StepError> {
+        accounts.sort_by_key(|&(id, _)| id);
+        accounts.dedup_by_key(|&mut (id, _)| id);
+        for (id, account) in &accounts {
+            if self.get_claim_status(*id) == ClaimStatus::Unresolved {
+                return Err(StepError::AccountUnresolved(*id));
+            }
+            self.logged.build_merged_account(*id, account)?;
+        }
+        self.logged
+            .accounts
+            .check_arrival_limits(accounts.iter().map(|(_, account)| account), 0)?;
+        accounts.retain(|&(id, _)| self.get_claim_status(id) == ClaimStatus::Claimed);
+        Ok(accounts)
+    }
+
+    /// Assigns the cells of `estate` to this region's, and credits them if the whole estate fits.
+    fn credit_estate_cells(&mut self, estate: &mut Estate) -> Result<(), StepError> {
+        for (quantity, cells) in (0..).map(QuantityId).zip(&mut estate.cells) {
+            *cells = self
+                .assign_cells(quantity, cells)
+                .ok_or(StepError::CellsFull(quantity))?;
+        }
+        self.logged.check_estate(estate)?;
+        for (quantity, cells) in estate.cells.iter().enumerate() {
+            for &(cell, amount) in cells {
+                self.fields.write_cell(quantity, cell, Sign::Credit, amount);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each of `cells` goes to the cell with its index, modulo the cell count. What would overflow
+    /// there fills the first cells that have room.
+    fn assign_cells(&self, quantity: QuantityId, cells: &[(u32, u64)]) -> Option<Vec<(u32, u64)>> {
+        let (field, cell_count) = (
+            self.fields.get_field(quantity.0.into())?,
+            self.logged.cell_count,
+        );
+        let (mut credits, mut excess_units) = (BTreeMap::<u32, u64>::new(), 0);
+        let mut credit_cell = |cell: u32, units: u128| {
+            let credit = credits.entry(cell).or_default();
+            let accepted_units = units.min((u64::MAX - field.get_value(cell) - *credit).into());
+            *credit += accepted_units as u64;
+            units - accepted_units
+        };
+        for &(cell, amount) in cells {
+            excess_units += credit_cell(cell.checked_rem(cell_count)?, amount.into());
+        }
+        let mut spare_cells = 0..cell_count;
+        while excess_units > 0 {
+            excess_units = credit_cell(spare_cells.next()?, excess_units);
+        }
+        Some(credits.into_iter().collect())
+    }
+
+    /// Credits what has arrived on closed links, without waiting for a tick.
+    pub fn drain_closed_links(&mut self, exchange: &mut LinkExchange) {
+        self.collect_input(exchange);
+        self.apply_control_input();
+        for link in 0..self.links.len() {
+            if self.logged.links[link].is_closed {
+                self.credit_link(link);
+            }
+        }
+        // No tick reports these credits, so frames take them from the committed state.
+        self.is_record_deferrable &= self.get_open_record_bytes() == 0;
+        exchange.copy_link_conditions(self);
+    }
+
+    /// Answers `command`, which was sent to the removed `region`, without executing it. Returns
+    /// `None` if this region does not retain that region's keys.
+    pub fn replay_command(
+        &mut self,
+        region: RegionId,
+        command: &Command,
+    ) -> Option<Result<CommandReply, CommandError>> {
+        let fingerprint = self.command_buffers.begin_command(command);
+        self.logged
+            .find_frozen_reply(region, command.key, fingerprint)
+    }
+}

@@ -1,0 +1,84 @@
+//! Checks the contents of a new region against the limits that commands obey.
+
+use super::accounts::check_limit;
+use super::sizes::measure_state;
+use crate::limits::{
+    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_INITIAL_STATE_VERSION,
+    MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES,
+};
+use crate::{ApplicationState, RegionContents};
+
+impl RegionContents {
+    /// Checks that a region of `cell_count` cells and `quantity_count` quantities can hold these contents.
+    pub fn validate(&self, cell_count: u32, quantity_count: usize) -> Result<(), String> {
+        check_size("the column count", self.columns.len(), quantity_count)?;
+        if let Some(column) = self
+            .columns
+            .iter()
+            .find(|column| ![0, cell_count as usize].contains(&column.len()))
+        {
+            return Err(format!(
+                "a column has {} values, but cell_count is {cell_count}",
+                column.len()
+            ));
+        }
+        let (mut balance_count, mut state_bytes) = (0, validate_state(&self.state)?);
+        for (id, account) in &self.accounts {
+            if let Some(quantity) = account
+                .balances
+                .keys()
+                .find(|quantity| usize::from(quantity.0) >= quantity_count)
+            {
+                return Err(format!(
+                    "account {id}: quantity {quantity} is not registered"
+                ));
+            }
+            if account.offers != Default::default() {
+                return Err(format!("account {id} has offers; a new account has none"));
+            }
+            let byte_count = validate_state(&account.state)?;
+            check_size(
+                "an account's state bytes",
+                byte_count,
+                MAX_ACCOUNT_STATE_BYTES,
+            )?;
+            balance_count += account.balances.len();
+            state_bytes += byte_count;
+        }
+        check_size("the account count", self.accounts.len(), MAX_ACCOUNT_COUNT)?;
+        check_size("the balance count", balance_count, MAX_BALANCE_COUNT)?;
+        check_size(
+            "the region's state bytes",
+            state_bytes,
+            MAX_REGION_STATE_BYTES,
+        )
+    }
+}
+
+fn check_size(parameter: &str, size: usize, maximum: usize) -> Result<(), String> {
+    check_limit(parameter, size, maximum).map_err(|refusal| refusal.to_string())
+}
+
+/// Returns the bytes that `state` counts against the limits.
+fn validate_state(state: &ApplicationState) -> Result<usize, String> {
+    for (key, entry) in state {
+        if !(1..=MAX_STATE_KEY_BYTES).contains(&key.len()) {
+            return Err(format!(
+                "a state key has {} bytes; expected 1 to {MAX_STATE_KEY_BYTES}",
+                key.len()
+            ));
+        }
+        if !(1..=MAX_INITIAL_STATE_VERSION).contains(&entry.version) {
+            return Err(format!(
+                "key {key:?} has version {}; expected 1 to {MAX_INITIAL_STATE_VERSION}",
+                entry.version
+            ));
+        }
+        check_size(
+            "the bytes of a state value",
+            entry.value.len(),
+            MAX_STATE_VALUE_BYTES,
+        )?;
+    }
+    Ok(measure_state(state))
+}

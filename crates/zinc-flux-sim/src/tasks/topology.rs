@@ -1,0 +1,358 @@
+//! Changes the topology beside the workload, while players use the added regions.
+//!
+//! Invariant checked: the added regions hold exactly what was imported and what acknowledged commands
+//! created, no imported account is ever missing, and every cut can be restored. They share no border
+//! with the workload's regions, whose history the checker follows.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join_all;
+use zinc_flux_cluster::control::{
+    ControlRequest, ControlResponse, NewBorder, NewRegion, TopologyChange,
+};
+use zinc_flux_cluster::{RegionRequest, RegionResponse};
+use zinc_flux_ledger::audit::{AuditVerdict, audit_cut};
+use zinc_flux_ledger::world::WorldTopology;
+use zinc_flux_ledger::{
+    Account, AccountId, AssetSelection, CommandError, CommandOutcome, Location, Operation,
+    QuantityId, RegionContents, RegionId, RegionPhase, RegionState, TickRate,
+};
+
+use super::account_client::RETRY_TIMEOUT;
+use super::keys::send_until_answered;
+use crate::FaultPath;
+use crate::node::FIRST_ADDED_REGION;
+use crate::simulation::Simulation;
+
+const QUANTITY: QuantityId = QuantityId(0);
+const FIRST_ACCOUNT: u64 = 7 << 61;
+const INITIAL_BALANCE: u64 = 1000;
+const PLAYER_COUNT: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
+
+/// What the accepted changes and the acknowledged commands imply.
+#[derive(Default)]
+struct Model {
+    regions: Vec<RegionId>,
+    /// Each with the lower ID first.
+    borders: BTreeSet<[RegionId; 2]>,
+    added_region_count: u32,
+    /// Those whose import is complete.
+    accounts: Vec<AccountId>,
+    cell_total: u128,
+    account_total: u128,
+}
+
+pub(crate) async fn run_topology_changes(simulation: &Simulation) {
+    let model = RefCell::default();
+    let players = (0..PLAYER_COUNT).map(|_| run_player(simulation, &model));
+    futures::join!(
+        run_operator(simulation, &model),
+        join_all(players),
+        run_backups(simulation)
+    );
+    let model = model.into_inner();
+    loop {
+        simulation.sleep(POLL_INTERVAL).await;
+        if let Some(states) = restore_backup(simulation).await
+            && check_contents(simulation, &model, &states)
+        {
+            return;
+        }
+    }
+}
+
+fn is_loaded(simulation: &Simulation) -> bool {
+    simulation.get_run_time() < simulation.plan.get_load_end()
+}
+
+async fn run_operator(simulation: &Simulation, model: &RefCell<Model>) {
+    let rng = &mut simulation.fork_rng();
+    while is_loaded(simulation) {
+        let change = model.borrow_mut().draw_change(rng);
+        apply_change(simulation, rng.u128(..), &change).await;
+        match change {
+            TopologyChange::Add { regions, .. } => {
+                let accounts = regions
+                    .iter()
+                    .flat_map(|region| region.contents.accounts.keys());
+                model.borrow_mut().accounts.extend(accounts);
+            }
+            TopologyChange::RemoveRegion { .. } => simulation.mark_path(FaultPath::RegionRemoved),
+            _ => {}
+        }
+        simulation.sleep_briefly(rng).await;
+    }
+}
+
+async fn apply_change(simulation: &Simulation, key: u128, change: &TopologyChange) {
+    tracing::info!(time = ?simulation.get_cluster().time, %change);
+    let request = ControlRequest::ChangeTopology {
+        key,
+        change: Arc::new(change.clone()),
+    };
+    loop {
+        match simulation.submit_control_request(request.clone()).await {
+            Ok(ControlResponse::TopologyChange(progress))
+                if progress.skipped_accounts.is_empty() =>
+            {
+                match progress.pending_work {
+                    Some(work) => tracing::info!(work),
+                    None => return,
+                }
+            }
+            Err(error) if error.is_transient() => simulation.sleep(POLL_INTERVAL).await,
+            result => return simulation.record_error(format!("{change}: {result:?}")),
+        }
+        simulation.mark_path(FaultPath::TopologyChangeDelayed);
+    }
+}
+
+impl Model {
+    /// Returns a valid change, and applies it to the model.
+    fn draw_change(&mut self, rng: &mut Rng) -> TopologyChange {
+        rng.shuffle(&mut self.regions);
+        let region_count = self.regions.len();
+        if region_count < 2 || (region_count < 5 && rng.u8(..3) == 0) {
+            let regions = Vec::from_iter((0..rng.u8(1..=2)).map(|_| self.draw_region(rng)));
+            let borders = (0..rng.u8(..4))
+                .filter_map(|_| self.draw_border(rng))
+                .collect();
+            return TopologyChange::Add {
+                regions,
+                borders,
+                reason: "addition".into(),
+            };
+        }
+        match (rng.u8(..8), rng.choice(&self.borders).copied()) {
+            (0, Some(border)) => TopologyChange::CloseBorder(border),
+            (1, Some(border)) => TopologyChange::OpenBorder(border),
+            (2, Some(border)) => {
+                self.borders.remove(&border);
+                TopologyChange::RemoveBorder(border)
+            }
+            (kind, _) => match (kind < 5).then(|| self.draw_border(rng)).flatten() {
+                Some(border) => TopologyChange::Add {
+                    regions: Vec::new(),
+                    borders: vec![border],
+                    reason: "addition".into(),
+                },
+                None => {
+                    let region = self.regions.remove(0);
+                    self.borders.retain(|border| !border.contains(&region));
+                    TopologyChange::RemoveRegion {
+                        region,
+                        heir: self.regions[0],
+                    }
+                }
+            },
+        }
+    }
+
+    fn draw_region(&mut self, rng: &mut Rng) -> NewRegion {
+        let id = RegionId(FIRST_ADDED_REGION.0 + 3 * self.added_region_count);
+        let cells = Vec::from_iter((0..rng.u8(4..9)).map(|_| rng.u64(..1 << 20)));
+        let account = Account {
+            balances: [(QUANTITY, INITIAL_BALANCE)].into(),
+            ..Account::default()
+        };
+        self.regions.push(id);
+        self.added_region_count += 1;
+        self.cell_total += u128::from(cells.iter().sum::<u64>());
+        self.account_total += u128::from(INITIAL_BALANCE);
+        NewRegion {
+            id,
+            cell_count: cells.len() as u32,
+            tick_rate: TickRate::from_hz(if rng.bool() { 2.0 } else { 30.0 })
+                .expect("the rate is valid"),
+            contents: RegionContents {
+                columns: vec![cells],
+                accounts: [(AccountId(FIRST_ACCOUNT + u64::from(id.0)), account)].into(),
+                ..RegionContents::default()
+            },
+        }
+    }
+
+    fn draw_border(&mut self, rng: &mut Rng) -> Option<NewBorder> {
+        let mut regions = [*rng.choice(&self.regions)?, *self.regions.last()?];
+        regions.sort_unstable();
+        let cell_pairs = (0..rng.u8(1..3))
+            .map(|_| [rng.u32(..4), rng.u32(..4)])
+            .collect();
+        (regions[0] != regions[1] && self.borders.insert(regions)).then_some(NewBorder {
+            regions,
+            cell_pairs,
+        })
+    }
+}
+
+async fn run_player(simulation: &Simulation, model: &RefCell<Model>) {
+    let rng = &mut simulation.fork_rng();
+    while is_loaded(simulation) {
+        simulation.sleep_briefly(rng).await;
+        let accounts = [(); 2].map(|()| rng.choice(&model.borrow().accounts).copied());
+        let [Some(account), Some(to_account)] = accounts else {
+            continue;
+        };
+        let to_region = *rng
+            .choice(&model.borrow().regions)
+            .expect("an account has a region");
+        let region = match simulation.locate_account(account, None).await {
+            Some(Some(location)) => location.region,
+            Some(None) => {
+                return simulation.record_error(format!("imported account {account} is not found"));
+            }
+            None => continue,
+        };
+        let operation = match rng.u8(..3) {
+            0 => Operation::Carry { account, to_region },
+            1 if account != to_account => Operation::Transfer {
+                account,
+                to_account,
+                assets: AssetSelection {
+                    amounts: [(QUANTITY, 1)].into(),
+                    ..Default::default()
+                },
+            },
+            _ => Operation::Source {
+                to: Location::Account(account),
+                quantity: QUANTITY,
+                amount: 1,
+                reason: "reward".into(),
+            },
+        };
+        let is_source = matches!(operation, Operation::Source { .. });
+        let command = simulation.build_command(vec![operation]);
+        let mut outcomes = [false; 2];
+        for is_applied in &mut outcomes {
+            *is_applied = loop {
+                match send_until_answered(simulation, region, &command, RETRY_TIMEOUT).await {
+                    Ok(reply) => break matches!(reply.outcome, CommandOutcome::Applied { .. }),
+                    Err(CommandError::RegionRemoved { .. }) => {
+                        simulation.mark_path(FaultPath::HeirRefusedCommand);
+                        break false;
+                    }
+                    Err(_) => simulation.sleep(POLL_INTERVAL).await,
+                }
+            };
+            simulation.sleep_briefly(rng).await;
+        }
+        if outcomes[0] != outcomes[1] {
+            simulation.record_error(format!(
+                "region {region}: a retry of {command:?} has another outcome"
+            ));
+        }
+        model.borrow_mut().account_total += u128::from(is_source && outcomes[0]);
+    }
+}
+
+async fn run_backups(simulation: &Simulation) {
+    while is_loaded(simulation) {
+        simulation.sleep(POLL_INTERVAL).await;
+        restore_backup(simulation).await;
+    }
+}
+
+/// Returns the added regions of a new cut as a restore prepares them, unless a fault interferes.
+async fn restore_backup(simulation: &Simulation) -> Option<Vec<RegionState>> {
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let Ok(ControlResponse::Audit(audit)) = simulation.submit_control_request(request).await else {
+        return None;
+    };
+    let epoch = audit.result.epoch;
+    if let Some(violation) = audit.result.violations.first() {
+        simulation.record_error(format!("audit of epoch {epoch}: {violation}"));
+    }
+    let response = simulation
+        .submit_control_request(ControlRequest::GetCutRegions(epoch))
+        .await;
+    let (
+        Ok(ControlResponse::CutRegions {
+            topology_version,
+            regions,
+        }),
+        AuditVerdict::Balanced,
+    ) = (response, audit.result.verdict)
+    else {
+        return None;
+    };
+    let read_state = async |region| {
+        let request = RegionRequest::ReadCutSnapshot { epoch };
+        match simulation
+            .submit_region_request(simulation.choose_node(), region, request)
+            .await
+            .ok()?
+        {
+            RegionResponse::Snapshot(snapshot) => {
+                Some(RegionState::decode_snapshot(&snapshot).expect("a cut's snapshot is valid"))
+            }
+            response => panic!("ReadCutSnapshot received {response:?}"),
+        }
+    };
+    let added_regions = regions
+        .iter()
+        .filter(|&region| region >= FIRST_ADDED_REGION);
+    let mut states: Vec<_> = join_all(added_regions.map(read_state))
+        .await
+        .into_iter()
+        .collect::<Option<_>>()?;
+    let outlines = Vec::from_iter(states.iter().map(RegionState::get_outline));
+    let topology = WorldTopology::from_cut(topology_version, Default::default(), &outlines);
+    for state in &mut states {
+        let (phase, link_count) = (state.get_phase(), state.list_neighbors().len());
+        state.restore_topology(&topology);
+        if phase != RegionPhase::Active || state.list_neighbors().len() != link_count {
+            simulation.mark_path(FaultPath::CutWithinTopologyChange);
+        }
+    }
+    let reports = Vec::from_iter(states.iter().map(|state| Some(state.build_cut_report())));
+    if let Some(violation) = audit_cut(epoch, &reports, &[]).violations.first() {
+        simulation.record_error(format!("restore of epoch {epoch}: {violation}"));
+    }
+    Some(states)
+}
+
+/// Compares `states` with `model`. Returns false if units are still in transit.
+fn check_contents(simulation: &Simulation, model: &Model, states: &[RegionState]) -> bool {
+    let reports = Vec::from_iter(states.iter().map(|state| Some(state.build_cut_report())));
+    if audit_cut(0, &reports, &[])
+        .quantities
+        .iter()
+        .any(|balance| balance.escrow_total > 0)
+    {
+        return false;
+    }
+    let cells = states
+        .iter()
+        .filter_map(|state| state.get_cells(QUANTITY))
+        .flatten();
+    let accounts = || {
+        states
+            .iter()
+            .flat_map(|state| state.get_accounts().values())
+    };
+    let actual = (
+        BTreeSet::from_iter(states.iter().map(RegionState::get_id)),
+        cells.map(u128::from).sum(),
+        accounts().count(),
+        accounts()
+            .map(|account| u128::from(account.get_balance(QUANTITY)))
+            .sum(),
+    );
+    let expected = (
+        BTreeSet::from_iter(model.regions.iter().copied()),
+        model.cell_total,
+        model.accounts.len(),
+        model.account_total,
+    );
+    if actual != expected {
+        simulation.record_error(format!("added regions, cell total, account count and account total are {actual:?}; expected {expected:?}"));
+    }
+    true
+}
