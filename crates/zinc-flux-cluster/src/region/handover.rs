@@ -40,7 +40,8 @@ impl Handover {
 
     /// Asks `successor` to campaign after the last record that the leader of `group` has proposed.
     pub fn begin_drain(context: &mut Context, group: GroupId, successor: Option<NodeId>) -> Self {
-        let deadline = context.now.monotonic + DRAIN_TIMEOUT;
+        let deadline =
+            context.now.monotonic + DRAIN_TIMEOUT + context.replication.get_handover_allowance();
         match context.replication.hand_over_leadership(group, successor) {
             Ok(_) => Self::Draining { deadline },
             Err(_) => Self::Inactive,
@@ -48,9 +49,10 @@ impl Handover {
     }
 
     /// `is_drained` tells whether every proposed record has committed.
-    pub fn advance(&mut self, now: Duration, is_drained: bool) {
+    pub fn advance(&mut self, context: &Context, is_drained: bool) {
+        let now = context.now.monotonic;
         if is_drained && matches!(self, Self::Draining { .. }) {
-            let deadline = now + TRANSFER_TIMEOUT;
+            let deadline = now + TRANSFER_TIMEOUT + context.replication.get_handover_allowance();
             *self = Self::Transferring { deadline };
         }
         if self.get_deadline().is_some_and(|deadline| deadline <= now) {

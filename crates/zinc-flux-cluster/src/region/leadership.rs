@@ -258,7 +258,7 @@ impl Leadership {
             self.flush_open_record(context, Replication::propose);
             self.handover = Handover::begin_drain(context, get_group_id(self.region), successor);
         }
-        (self.handover).advance(now, self.commit_queue.count_records() == 0);
+        (self.handover).advance(context, self.commit_queue.count_records() == 0);
         (self.marker_gate).observe_marker(self.exchange.get_received_marker());
         self.marker_gate.request_admission(now, state, pacer);
         self.advance_writes(context, state);

@@ -88,6 +88,15 @@ impl Peers {
         })
     }
 
+    /// Returns the time that the messages of one stage of a handover may take: two round trips.
+    pub fn get_handover_allowance(&self) -> Duration {
+        let round_trips = self
+            .monitored_nodes
+            .iter()
+            .map(|node| self.peers[node].detector.get_round_trip());
+        2 * round_trips.max().unwrap_or_default()
+    }
+
     pub fn iter_monitored_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.monitored_nodes.iter().copied()
     }

@@ -55,6 +55,8 @@ pub(super) struct Handover {
     /// The term in which `role` applies.
     term: u64,
     start_time: Duration,
+    /// What the round trips to the other voters add to each timeout.
+    network_allowance: Duration,
     deadline: Duration,
     retry_time: Duration,
     /// Inbound messages and their arrival times, oldest first.
@@ -79,11 +81,13 @@ fn build_acknowledgement(consensus: &Consensus, request: &Message) -> Option<Mes
 
 impl Handover {
     fn new(context: &Context, role: Role, term: u64, timeout: Duration) -> Box<Self> {
+        let network_allowance = context.peers.get_handover_allowance();
         Box::new(Self {
             role,
             term,
             start_time: context.now,
-            deadline: context.now + timeout,
+            network_allowance,
+            deadline: context.now + timeout + network_allowance,
             retry_time: context.now,
             deferred_messages: Vec::new(),
         })
@@ -178,7 +182,7 @@ impl Handover {
         message: &Message,
     ) -> bool {
         let log = &consensus.raft.raft_log;
-        context.now < arrival_time + MAX_DEFERRAL
+        context.now < arrival_time + MAX_DEFERRAL + self.network_allowance
             && self.is_role_current(consensus)
             && match self.role {
                 // The leader first learns that its last entries committed, and answers their callers.
@@ -213,7 +217,7 @@ impl Handover {
         match self.role {
             Role::Leader { .. } if raft.term > self.term => {
                 (self.role, self.term) = (Role::Predecessor, raft.term);
-                self.deadline = context.now + CAMPAIGN_TIMEOUT;
+                self.deadline = context.now + CAMPAIGN_TIMEOUT + self.network_allowance;
             }
             Role::Leader { successor }
                 if !context.peers.is_reachable(successor.node)
@@ -222,12 +226,16 @@ impl Handover {
                 return false;
             }
             Role::Leader { .. } if raft.raft_log.applied == raft.raft_log.last_index() => {
-                self.deadline = self.deadline.min(context.now + CAMPAIGN_TIMEOUT);
+                self.deadline = self
+                    .deadline
+                    .min(context.now + CAMPAIGN_TIMEOUT + self.network_allowance);
             }
             Role::Successor { .. } if is_serving => return false,
             // The deferred votes must outlast a slow sync.
             Role::Successor { .. } if !writer.is_synced(context) => {
-                self.deadline = self.deadline.max(context.now + CAMPAIGN_TIMEOUT);
+                self.deadline = self
+                    .deadline
+                    .max(context.now + CAMPAIGN_TIMEOUT + self.network_allowance);
             }
             _ => {}
         }

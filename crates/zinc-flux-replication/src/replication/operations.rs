@@ -192,6 +192,11 @@ impl Replication {
         replica.hand_over_leadership(context, node)
     }
 
+    /// Returns what the network's round trips add to the timeout of each stage of a handover.
+    pub fn get_handover_allowance(&self) -> Duration {
+        self.context.peers.get_handover_allowance()
+    }
+
     /// Whether a replica takes part in a handover, which stopping this node could delay.
     pub fn has_handover(&self) -> bool {
         (self.groups.replicas.values()).any(|replica| replica.has_handover())

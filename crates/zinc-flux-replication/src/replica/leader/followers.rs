@@ -76,6 +76,19 @@ impl Follower {
         }
     }
 
+    /// Makes the unacknowledged entries pending again if they are small. That saves the round trip in
+    /// which the follower would report a gap.
+    fn rewind_small_suffix(&self, consensus: &mut Consensus) {
+        let progress = consensus.get_progress(self.member.replica);
+        if progress.state == ProgressState::Replicate
+            && is_small_suffix(consensus, progress.matched)
+        {
+            let progress = consensus.get_progress_mut(self.member.replica);
+            progress.next_idx = progress.matched + 1;
+            progress.ins.reset();
+        }
+    }
+
     /// Sends what the follower has not acknowledged. Until it reports a gap, entries that were
     /// already sent are represented by an empty append, so a slow follower gets no second copy.
     fn resend_entries(&self, consensus: &mut Consensus) {
@@ -89,11 +102,7 @@ impl Follower {
                 consensus.raft.send_append(replica.0)
             }
             ProgressState::Probe if progress.paused => {
-                let is_retained = progress.next_idx > log.store.get_base_index();
-                let is_small = is_retained && {
-                    let entries = log.store.iter_after(progress.next_idx - 1);
-                    entries.map(|entry| entry.data.len()).sum::<usize>() <= MAX_RESEND_BYTES
-                };
+                let is_small = is_small_suffix(consensus, progress.next_idx - 1);
                 let is_queued = consensus.raft.msgs.iter().any(|message| {
                     message.to == replica.0 && message.msg_type == MessageType::MsgAppend
                 });
@@ -302,6 +311,7 @@ impl Followers {
     pub fn resend_entries(&self, context: &Context, consensus: &mut Consensus) {
         for follower in &self.followers {
             if follower.accepts_entries(context) {
+                follower.rewind_small_suffix(consensus);
                 follower.resend_entries(consensus);
             }
         }
@@ -419,4 +429,15 @@ impl Followers {
             follower.stalled_index = stalled_index;
         }
     }
+}
+
+/// Whether the log retains the entries after `index`, and they are cheap to send again.
+fn is_small_suffix(consensus: &Consensus, index: u64) -> bool {
+    let log = consensus.raft.store();
+    index >= log.get_base_index()
+        && log
+            .iter_after(index)
+            .map(|entry| entry.data.len())
+            .sum::<usize>()
+            <= MAX_RESEND_BYTES
 }
