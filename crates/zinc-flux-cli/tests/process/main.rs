@@ -11,3 +11,4 @@ mod operations;
 mod partitions;
 mod players;
 mod recovery;
+mod topology;

@@ -26,6 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
 
 use crate::context::Context;
@@ -98,6 +100,18 @@ impl Control {
     /// Returns this node's cached copy of the directory.
     pub(crate) fn get_view(&self) -> &Arc<ClusterView> {
         self.agent.get_view()
+    }
+
+    /// Returns the error for `region`, which the view lacks. An outdated view proves nothing, and a
+    /// retry of a command that another node has executed must not be told otherwise.
+    pub(crate) fn explain_unknown_region(&self, region: RegionId) -> RequestError {
+        if self.agent.is_view_current || region.0 > MAX_REGION_ID {
+            return RequestError::UnknownRegion(region);
+        }
+        ControlError::Unavailable(format!(
+            "region {region} is unknown to this node, which cannot reach the directory"
+        ))
+        .into()
     }
 
     pub(crate) fn get_config_status(&self) -> &ConfigStatus {

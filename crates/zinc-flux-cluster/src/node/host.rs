@@ -11,8 +11,8 @@ use crate::config::Now;
 use crate::event::{CommitId, HostEvent};
 use crate::local_regions::LocalRegions;
 use crate::message::{
-    Destination, LOCATOR_TIMEOUT, RegionRequest, RegionStatus, Request, RequestError, RequestId,
-    RequestResult, get_group_id,
+    Destination, LOCATOR_TIMEOUT, RegionRequest, RegionStatus, Request, RequestId, RequestResult,
+    get_group_id,
 };
 use crate::region::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
 use crate::request::Requester;
@@ -91,7 +91,7 @@ impl NodeCore {
                 region_hint: Some(region),
                 ..
             } if context.routes.is_unknown_region(*region) => {
-                let error = RequestError::UnknownRegion(*region);
+                let error = self.control.explain_unknown_region(*region);
                 return context
                     .outbound_requests
                     .refuse_request(Requester::Driver, error);

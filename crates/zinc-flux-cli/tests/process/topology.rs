@@ -1,0 +1,96 @@
+//! `region add`, `region remove` and `border` on a running cluster.
+
+use std::fs;
+
+use serde_json::json;
+use uuid::Uuid;
+
+use crate::harness::{
+    Cluster, FAST_REGION, Workspace, build_carry, build_source, parse_amount, wait_for_value,
+};
+use crate::players::Players;
+
+const DUNGEON: &str = r#"{"quantity": {"name": "gold", "expected_total": 15}}
+{"region": {"id": 700, "cell_count": 4, "tick_hz": 20, "cells": {"gold": [1, 2, 3, 4]}}}
+{"region": {"id": 701, "cell_count": 1, "tick_hz": 1}}
+{"border": {"regions": [4, 700], "cell_pairs": [[63, 3]]}}
+{"account": {"id": 42, "region": 700, "balances": {"gold": 5}}}
+{"state": {"region": 700, "key": "boss", "value": "alive"}}
+"#;
+
+#[test]
+fn regions_and_borders_change_under_load_and_survive_a_restore() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let api = cluster.connect_api();
+    let players = Players::start(&api);
+    let workspace = &cluster.workspace;
+    let add_command = "region add --import dungeon.jsonl --reason dungeon";
+    let write_import = |text: &str| fs::write(workspace.get_path("dungeon.jsonl"), text).unwrap();
+    write_import(&DUNGEON.replace("63", "64"));
+    workspace.assert_failure(
+        add_command,
+        2,
+        "names cell 64, but region 4 has cell_count 64",
+    );
+    write_import(&DUNGEON.replace("gold", "mana"));
+    workspace.assert_failure(add_command, 2, "no quantity \"mana\"");
+    write_import(DUNGEON);
+    workspace.run_command(add_command);
+    workspace.assert_failure(add_command, 2, "region 700 already exists");
+    write_import(&DUNGEON.replace("70", "80"));
+    workspace.assert_failure(add_command, 2, "account 42 already exists");
+
+    workspace.run_command("border close 700 4");
+    let (_, problem) =
+        api.post_command(700, Uuid::now_v7(), &json!([build_carry(42, FAST_REGION)]));
+    assert_eq!(problem["code"], "border_closed");
+    assert_eq!(
+        api.get_region(FAST_REGION)["closed_neighbors"],
+        json!([700])
+    );
+    workspace.run_command("border open 4 700");
+    workspace.run_command("border remove 4 3");
+    workspace.assert_failure("border open 4 3", 2, "share no border");
+
+    let (key, reward) = (Uuid::now_v7(), json!([build_source(42, "ore", 5, "quest")]));
+    assert_eq!(api.post_command(700, key, &reward).0, 200);
+    workspace.run_command("region remove 700 --into 4");
+    workspace.run_command("region remove 0 --into 701");
+    assert_eq!(api.post_command(700, key, &reward).0, 200);
+    let (status, problem) = api.post_command(700, Uuid::now_v7(), &reward);
+    assert_eq!(
+        (status, &problem["code"], &problem["to_region"]),
+        (404, &json!("region_removed"), &json!(4))
+    );
+    write_import(DUNGEON.lines().nth(1).unwrap());
+    workspace.assert_failure(add_command, 2, "never reused");
+    players.wait_for_progress();
+    workspace.run_command("backup world.backup");
+    drop(players);
+    let initial_totals = cluster.check_export()["initial"].take();
+
+    let workspace = Workspace::new();
+    for name in ["world.backup", "dungeon.jsonl"] {
+        fs::copy(cluster.workspace.get_path(name), workspace.get_path(name)).unwrap();
+    }
+    let mut restored = Cluster::start_in(workspace, "--no-init --nodes 1");
+    restored.workspace.run_command("restore world.backup");
+    restored
+        .workspace
+        .assert_failure(add_command, 2, "never reused");
+    restored.workspace.run_command("region remove 701 --into 8");
+    let api = restored.connect_api();
+    assert_eq!(
+        wait_for_value("the account is read", || api.get_balance(
+            FAST_REGION,
+            42,
+            "gold"
+        )),
+        5
+    );
+    let totals = restored.check_export();
+    assert_eq!(
+        (&totals["initial"], parse_amount(&totals["sources"]["ore"])),
+        (&initial_totals, 5)
+    );
+}
