@@ -189,7 +189,9 @@ async fn traces_a_source_of_a_quantity_added_while_a_node_is_down() {
 async fn a_cut_is_readable_as_soon_as_its_audit_returns() {
     let cluster = HttpCluster::start(3);
     for _ in 0..20 {
-        let audit = cluster.client.run_audit(false).await.unwrap();
+        let mut audit = cluster.client.run_audit(false).await.unwrap();
+        // The history does not store these fields.
+        (audit.topology_version, audit.regions) = (None, None);
         cluster.client.get_region_cut(0, audit.epoch).await.unwrap();
         assert!(
             cluster
