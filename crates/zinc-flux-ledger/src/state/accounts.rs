@@ -13,6 +13,7 @@ use super::sizes::{
 use super::{AccountTable, Undo};
 use crate::limits::{
     ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
+    MAX_STATE_KEY_BYTES,
 };
 use crate::record::Sign;
 use crate::trade::OfferMaps;

@@ -5,9 +5,9 @@
 use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
 use super::{Parcel, RegionState, Undo};
-use crate::limits::{MAX_OUTBOUND_BYTES, MAX_STATE_KEY_BYTES};
+use crate::limits::MAX_OUTBOUND_BYTES;
 use crate::record::Sign;
-use crate::{Account, AccountId, AccountPointer, ApplicationState, Location, Refusal, RegionId};
+use crate::{Account, AccountId, AccountPointer, Location, Refusal, RegionId};
 
 impl RegionState {
     /// Moves an account into a parcel to `to_region`.
