@@ -21,9 +21,6 @@ use crate::error::FatalError;
 const BACKLOG_DELAY_MS: Range<u64> = 2000..6000;
 /// A backlog of this size is due at once, which bounds the work of a failover.
 const DUE_BACKLOG_BYTES: usize = 96 << 10;
-/// A region with more bytes of link counters waits for as many bytes of records, up to this size, so
-/// that one load of the counters serves many writes.
-const MAX_DUE_BACKLOG_BYTES: usize = 1 << 20;
 /// While a node's backlogs hold more than this, records are applied on arrival.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -51,8 +48,6 @@ impl BacklogQueue {
 pub(super) struct Backlog {
     records: Vec<(u64, Bytes)>,
     byte_count: usize,
-    /// The size of the link counters at the latest application.
-    counter_bytes: usize,
     /// The entry in the [`BacklogQueue`].
     due_time: Option<Duration>,
 }
@@ -73,13 +68,7 @@ impl Backlog {
         is_urgent: bool,
     ) {
         let now = context.now.monotonic;
-        let due_bytes = match queue.byte_count < MAX_BACKLOG_BYTES / 2 {
-            true => self
-                .counter_bytes
-                .clamp(DUE_BACKLOG_BYTES, MAX_DUE_BACKLOG_BYTES),
-            false => DUE_BACKLOG_BYTES,
-        };
-        let is_due = is_urgent || self.byte_count >= due_bytes;
+        let is_due = is_urgent || self.byte_count >= DUE_BACKLOG_BYTES;
         let due_time = match self.due_time {
             Some(time) if !is_due || time <= now => return,
             _ if is_due => now,
@@ -104,7 +93,6 @@ impl Backlog {
         if let Some(due_time) = self.due_time.take() {
             queue.regions.remove(&(due_time, state.get_id()));
         }
-        self.counter_bytes = state.measure_counters();
         state.prefetch_counters(self.byte_count);
         queue.byte_count -= std::mem::take(&mut self.byte_count);
         let mut records = self.records.drain(..).peekable();

@@ -5,7 +5,7 @@
 
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
-use zinc_flux_prefetch::{load_values, prefetch_slice};
+use zinc_flux_prefetch::prefetch_slice;
 
 use super::{Link, RegionState};
 use crate::codec::{DecodeError, Reader, check_field, for_each_section_vector};
@@ -17,8 +17,6 @@ use crate::{
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
 const MIN_BUSY_LINK_BYTES: usize = 64;
-/// A lone transfer takes up to 16 bytes of a record, and writes one cache line of counters.
-const COUNTER_BYTES_PER_RECORD_BYTE: usize = 4;
 
 /// An account that a parcel delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,22 +172,6 @@ impl RegionState {
             prefetch_slice(&self.links);
             self.links.iter().for_each(Link::prefetch_counters);
         }
-        if record_bytes * COUNTER_BYTES_PER_RECORD_BYTE > self.measure_counters() {
-            self.list_lane_counters().for_each(load_values);
-        }
-    }
-
-    /// Returns the bytes of all lane counters.
-    pub fn measure_counters(&self) -> usize {
-        self.list_lane_counters().map(size_of_val).sum()
-    }
-
-    fn list_lane_counters(&self) -> impl Iterator<Item = &[u64]> {
-        let ends = self
-            .links
-            .iter()
-            .flat_map(|link| [&link.inbound, &link.outbound]);
-        ends.map(|end| end.counters.lanes.get_values())
     }
 
     /// Applies entries that the leader has just encoded to its speculative state.

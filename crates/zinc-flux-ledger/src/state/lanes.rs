@@ -58,11 +58,6 @@ impl LaneTable {
         Some(&self.values[self.find_row(quantity)? * self.pair_count..][..self.pair_count])
     }
 
-    /// Returns the counters of all rows.
-    pub fn get_values(&self) -> &[u64] {
-        &self.values
-    }
-
     pub fn get_rows(&self) -> &[LaneRow] {
         &self.rows
     }
