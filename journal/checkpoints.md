@@ -4,6 +4,8 @@ Times are for one tick over all three replicas, on one core and without I/O, fro
 `cargo bench -p zinc-flux-ledger`. The 32-vCPU EPYC host had other load, and one binary varied by a
 factor of two over time, so variants ran side by side. Byte counts do not depend on load.
 
+[Overdrawn cells](overdrawn-cells.md) have since replaced the margins, the balance check and the rollback described here.
+
 ## Problem
 
 A record must hold a tick's sends atomically with its cells. Logging every changed cell costs

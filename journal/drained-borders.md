@@ -1,5 +1,7 @@
 # Drained border cells
 
+[Overdrawn cells](overdrawn-cells.md) have since replaced the forced checkpoints that this entry describes.
+
 ## Problem
 
 Every published run of `exchange_only.toml` lasts 15 s. A longer one showed that its cost rises. Links have different activity, so the

@@ -150,18 +150,17 @@ impl HaloView {
                  cell_values,
                  applied_counters,
              }| {
-                self.columns
-                    .resize_with(link.bounds.len(), HaloColumn::default);
                 // The neighbor may have registered a quantity earlier than this region.
-                let Some(column) = self.columns.get_mut(quantity) else {
+                if quantity >= link.bounds.len() {
                     return;
-                };
+                }
+                (self.columns).resize_with(self.columns.len().max(quantity + 1), Default::default);
                 let HaloColumn {
                     is_present,
                     published_values,
                     later_sends,
                     values,
-                } = column;
+                } = &mut self.columns[quantity];
                 *is_present = true;
                 cell_values.copy_to(published_values);
                 link.get_lanes_or_zeros(Direction::Outbound, quantity)

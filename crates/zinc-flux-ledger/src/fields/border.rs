@@ -29,12 +29,19 @@ pub(super) fn for_each_net_flow(
 ) {
     let mut first_pair = 0;
     for link in links {
-        let [applied, sent] = [Direction::Inbound, Direction::Outbound]
-            .map(|direction| link.get_end(direction).counters.get_lanes(quantity));
-        if applied.is_some() || sent.is_some() {
-            for (pair, &cell) in link.local_cells.iter().enumerate() {
-                let [applied, sent] = [applied, sent].map(|lanes| lanes.map_or(0, |l| l[pair]));
-                visit(first_pair + pair, cell, applied.wrapping_sub(sent));
+        let directions = [Direction::Inbound, Direction::Outbound];
+        let has_lanes = |direction| {
+            link.get_end(direction)
+                .counters
+                .get_lanes(quantity)
+                .is_some()
+        };
+        if directions.into_iter().any(has_lanes) {
+            let [applied, sent] = directions.map(|end| link.get_lanes_or_zeros(end, quantity));
+            let flows =
+                (applied.iter().zip(sent)).map(|(applied, &sent)| applied.wrapping_sub(sent));
+            for (pair, (&cell, flow)) in link.local_cells.iter().zip(flows).enumerate() {
+                visit(first_pair + pair, cell, flow);
             }
         }
         first_pair += link.get_pair_count();

@@ -8,12 +8,9 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use zinc_flux_prefetch::load_values;
 
-use super::encoding::{CellVector, encode_dense_cells, encode_sparse_cells};
+use super::encoding::{CellVector, encode_dense_cells, encode_sparse_cells, get_max_sparse_count};
 use super::flux::Flux;
 use super::kernels::{add_values, has_few_values, sum_values};
-
-/// A column becomes dense above one non-zero value per this many cells.
-const CELLS_PER_SPARSE_VALUE: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(super) enum Column {
@@ -216,11 +213,6 @@ impl Column {
             Self::Dense(_) => {}
         }
     }
-}
-
-/// Returns the most non-zero values that the sparse form holds, in memory and in an encoding.
-pub(super) fn get_max_sparse_count(cell_count: usize) -> usize {
-    cell_count / CELLS_PER_SPARSE_VALUE
 }
 
 #[cfg(test)]

@@ -12,7 +12,6 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::column::get_max_sparse_count;
 use super::kernels::{has_few_values, list_values};
 use crate::codec::{
     BLOCK_LENGTH, DecodeError, PackedVector, Reader, check_field, encode_vector, write_integer,
@@ -25,6 +24,13 @@ const SPARSE: u8 = 2;
 const SAMPLE_STRIDE: usize = 13;
 /// The values that are transformed at a time. It is a multiple of [`BLOCK_LENGTH`].
 const CHUNK_LENGTH: usize = 512;
+/// A column is dense above one non-zero value per this many cells.
+const CELLS_PER_SPARSE_VALUE: usize = 16;
+
+/// Returns the most non-zero values that the sparse form holds, in memory and in an encoding.
+pub(super) fn get_max_sparse_count(cell_count: usize) -> usize {
+    cell_count / CELLS_PER_SPARSE_VALUE
+}
 
 #[inline(always)]
 fn encode_zigzag(amount: u64) -> u64 {

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use smallvec::SmallVec;
 use zinc_flux_prefetch::load_values;
 
-use super::column::{Column, get_max_sparse_count};
+use super::column::Column;
+use super::encoding::get_max_sparse_count;
 use super::flux::{Flux, FluxList, move_until_failure};
 use super::kernels::{Change, add_changes, scan_amounts};
 use super::pending::{Baseline, Pending};

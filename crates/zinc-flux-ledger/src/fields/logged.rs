@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use super::border::{count_pairs, for_each_net_flow, sum_net_flow};
-use super::column::{Column, get_max_sparse_count};
-use super::encoding::CellVector;
+use super::column::Column;
+use super::encoding::{CellVector, get_max_sparse_count};
 use super::parallel::map_columns;
 use crate::codec::{DecodeError, PackedVector, Reader, write_value};
 use crate::record::Sign;
