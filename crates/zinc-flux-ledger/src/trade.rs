@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{AccountId, OfferId, QuantityId};
+use crate::ids::{AccountId, OfferId, QuantityId, RegionId};
 use crate::state_entry::ApplicationState;
 
 /// Names units and entries of application state that an account gives up.
@@ -55,6 +55,8 @@ pub struct Offer {
     pub take: AssetSelection,
     /// The Unix time at which the offer expires.
     pub expiry_unix_ms: u64,
+    /// Where the offer was made. Its settlement goes there first, which saves a search.
+    pub(crate) from_region: RegionId,
     /// Distinguishes successive offers with one ID, so that a late cancellation misses a later one.
     pub(crate) nonce: u64,
 }

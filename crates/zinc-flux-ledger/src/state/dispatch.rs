@@ -86,7 +86,7 @@ impl RegionState {
         }
     }
 
-    fn check_delivery_capacity(
+    pub(super) fn check_delivery_capacity(
         &self,
         to_region: RegionId,
         byte_count: usize,

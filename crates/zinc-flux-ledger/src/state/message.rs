@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::sizes::{MESSAGE_HEADER_BYTES, measure_assets, measure_selection};
-use crate::{AccountId, AssetSelection, Assets, NoticeKind, OfferId};
+use crate::{AccountId, AssetSelection, Assets, NoticeKind, OfferId, RegionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -23,6 +23,7 @@ pub(crate) enum MessageKind {
         nonce: u64,
         take: AssetSelection,
         expiry_unix_ms: u64,
+        from_region: RegionId,
     },
     Cancellation {
         offer: OfferId,

@@ -46,7 +46,11 @@ impl Execution<'_> {
             .unwrap_or_else(|| self.state.accounts.find_departure_region(account))
     }
 
-    fn send_message(&mut self, to_region: RegionId, message: Message) -> Result<(), Refusal> {
+    pub(super) fn send_message(
+        &mut self,
+        to_region: RegionId,
+        message: Message,
+    ) -> Result<(), Refusal> {
         self.emit_effect(Effect::SendMessage {
             to_region,
             message: message.into(),
@@ -207,11 +211,13 @@ impl Execution<'_> {
                 nonce,
                 take,
                 expiry_unix_ms,
+                from_region,
             } => {
                 let terms = Offer {
                     give: assets,
                     take,
                     expiry_unix_ms,
+                    from_region,
                     nonce,
                 };
                 self.emit_effect(Effect::SetOffer(build_key(offer), Some(terms.into())))?;

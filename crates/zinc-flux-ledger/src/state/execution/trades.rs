@@ -12,7 +12,7 @@ use crate::state::message::{Message, MessageKind};
 use crate::state::offers::OfferKey;
 use crate::{
     AccountId, AssetSelection, Assets, Location, MadeOffer, Notice, NoticeKind, OfferId,
-    OfferTerms, Refusal,
+    OfferTerms, Refusal, RegionId,
 };
 
 /// The attempts of one cancellation, which take about a minute.
@@ -110,6 +110,7 @@ impl Execution<'_> {
             offer,
             nonce,
             take: terms.take.clone(),
+            from_region: self.state.id,
             expiry_unix_ms: (self.get_unix_time_ms())
                 .saturating_add(1000 * u64::from(terms.timeout_s)),
         };
@@ -138,7 +139,7 @@ impl Execution<'_> {
         self.emit_effect(Effect::SetOffer(key, None))?;
         self.check_credit(key.account, &offer.give)?;
         self.credit_assets(key.account, offer.give)?;
-        self.send_settlement(key, NoticeKind::OfferAccepted, price)
+        self.send_settlement(key, offer.from_region, NoticeKind::OfferAccepted, price)
     }
 
     pub(super) fn cancel_offer(
@@ -198,28 +199,39 @@ impl Execution<'_> {
 
     /// Removes an offer that was cancelled or has expired, and refunds it.
     pub fn withdraw_offer(&mut self, key: OfferKey, outcome: NoticeKind) -> Result<(), Refusal> {
-        let refund = self.state.accounts.find_offer(key)?.give.clone();
+        let offer = self.state.accounts.find_offer(key)?.clone();
         self.emit_effect(Effect::SetOffer(key, None))?;
         self.emit_notice(Notice {
             counterparty: Some(key.from_account),
             offer: Some(key.offer),
             ..Notice::new(outcome, key.account)
         })?;
-        self.send_settlement(key, outcome, refund)
+        self.send_settlement(key, offer.from_region, outcome, offer.give)
     }
 
     fn send_settlement(
         &mut self,
         key: OfferKey,
+        to_region: RegionId,
         outcome: NoticeKind,
         assets: Assets,
     ) -> Result<(), Refusal> {
         let offer = key.offer;
-        self.post_message(Message {
+        let message = Message {
             from_account: key.account,
             to_account: key.from_account,
             kind: MessageKind::Settlement { offer, outcome },
             assets,
-        })
+        };
+        let state = &self.state;
+        if to_region == state.id
+            || state.get_accounts().contains_key(&message.to_account)
+            || state
+                .check_delivery_capacity(to_region, message.measure_bytes())
+                .is_err()
+        {
+            return self.post_message(message);
+        }
+        self.send_message(to_region, message)
     }
 }
