@@ -13,7 +13,7 @@ overflows. The other empties replica sets, but only if the rest could take 1.1 t
 - The unit is the replica set, not the node. A follower of a fast region wakes and syncs in every frame too, so emptying single
   nodes saves little.
 - Slow regions join the sets of fast ones, where their records share a sync.
-- If at least half of the sets go, all regions are tiled again. Over half of the fast borders then lie inside one node. Clusters that
+- If over 35% of the regions must move, all regions are tiled again. Over half of the fast borders then lie inside one node. Clusters that
   move across the map erode that to 36-47%, for 6-26 moves per step of 21 regions.
 
 ## Measurements
@@ -32,3 +32,8 @@ overdrawn cells and the quiet failure detector.
   replica set, and caused another to be emptied: 111 moves for one step of a cluster.
 - Separate limits, but a node had to be within all of them to take a region. A region that slowed down blocked its node for fast
   ones: 118 moves. A node now needs room only in the resources that the region takes.
+- Packing beside the unchanged rule for slow nodes, on 25 machines with up to 20% CPU steal. Ninety snapshots at once delayed their
+  target, which then counted as slow. Its regions went to the idlest sets, and their cooldown blocked packing: 53 evacuations in
+  70 s and 6.8 cores in the worst of four runs, against 7.1 for `256d7e3`. Moves are now staggered, no node becomes slow during them,
+  and an evacuated region goes to a packed node with room. One run then had 5 evacuations and 3.6 cores, and the p99 pause of a
+  move fell from 146-176 to 51 ms. The changes were not measured separately.

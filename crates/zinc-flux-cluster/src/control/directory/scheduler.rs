@@ -29,6 +29,10 @@ const DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
 /// The time for which balancing waits after a node returns, so that snapshots do not compete with
 /// the catch-up of its links and replicas.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
+/// The time between the starts of two packing moves to one node.
+const PACKING_MOVE_INTERVAL: Duration = Duration::from_millis(333);
+/// The time from the start of a move until the tick latency of its target no longer shows it.
+const MOVE_SETTLING_TIME: Duration = Duration::from_secs(6);
 const MIN_TRANSFER_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(60);
 
@@ -48,6 +52,8 @@ pub(super) struct Scheduler {
     max_fast_region_count: u32,
     meters: FxHashMap<RegionId, RegionMeter>,
     change_times: FxHashMap<GroupId, Duration>,
+    /// When each planned packing move may begin.
+    move_start_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
     slow_nodes: SlowNodes,
 }
@@ -63,6 +69,7 @@ impl Scheduler {
             max_fast_region_count,
             meters: FxHashMap::default(),
             change_times: FxHashMap::default(),
+            move_start_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
             slow_nodes: SlowNodes::new(),
         }
@@ -100,6 +107,7 @@ impl Scheduler {
         }
         self.change_times
             .retain(|_, time| now < *time + MOVE_COOLDOWN);
+        self.move_start_times.retain(|_, time| now < *time);
         self.transfer_backoffs
             .retain(|_, backoff| now < backoff.next_time + MAX_TRANSFER_BACKOFF);
         if !view.is_running() || view.directory_nodes.len() < REPLICA_COUNT {
@@ -132,7 +140,7 @@ impl Scheduler {
                 .saturating_sub(view.iter_groups().filter(is_moving).count());
             let move_count =
                 (self.slow_nodes).plan_moves(view, observations, &mut planner, max_move_count);
-            planner.plan_packing();
+            self.stagger_moves(now, planner.plan_packing());
             planner.plan_moves(max_move_count - move_count);
         }
         let mut changes = planner.into_changes();
@@ -143,6 +151,20 @@ impl Scheduler {
                 })
         }));
         changes
+    }
+
+    /// Spreads `moves` over time, because a node that receives many snapshots at once misses ticks.
+    fn stagger_moves(&mut self, now: Duration, moves: Vec<(GroupId, NodeId)>) {
+        let mut next_times = FxHashMap::default();
+        for (group, target) in moves {
+            let time = next_times.entry(target).or_insert(now);
+            self.move_start_times.insert(group, *time);
+            if *time > now + 2 * PACKING_MOVE_INTERVAL {
+                let resume_time = &mut self.slow_nodes.resume_time;
+                *resume_time = (*time + MOVE_SETTLING_TIME).max(*resume_time);
+            }
+            *time += PACKING_MOVE_INTERVAL;
+        }
     }
 
     fn update_region_loads(
@@ -202,6 +224,9 @@ impl Scheduler {
         observations: &Observations,
         group: GroupId,
     ) -> Option<Directive> {
+        if (self.move_start_times.get(&group)).is_some_and(|&time| observations.now < time) {
+            return None;
+        }
         let leader = observations.get_leader(group)?;
         let voter_nodes = &observations.get_group_report(group)?.voter_nodes;
         let target_nodes = view

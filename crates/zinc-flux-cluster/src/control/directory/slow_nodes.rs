@@ -20,6 +20,8 @@ const MIN_DELAY_RATIO: u32 = 2;
 const MEDIAN_ROUND_COUNT: usize = 3;
 /// At most one member in this many is slow. A more common delay is not a fault of the nodes.
 const MEMBERS_PER_SLOW_NODE: usize = 4;
+/// The same share of the nodes with fast regions may be slow, or this many if that is more.
+const MIN_SLOW_NODE_LIMIT: usize = 4;
 /// The time for which a slow node receives no region to lead, at first.
 const MIN_NODE_PENALTY: Duration = Duration::from_secs(120);
 /// The time before a region leaves a second slow node.
@@ -67,6 +69,8 @@ pub(super) struct SlowNodes {
     /// The median delays of the latest rounds, newest first.
     median_delays: [Duration; MEDIAN_ROUND_COUNT],
     previous_outliers: Vec<NodeId>,
+    /// No node becomes slow before this time, because the moves under way delay their targets.
+    pub resume_time: Duration,
 }
 
 impl SlowNodes {
@@ -76,6 +80,7 @@ impl SlowNodes {
             regions: Penalties::new(MIN_REGION_PENALTY),
             median_delays: Default::default(),
             previous_outliers: Vec::new(),
+            resume_time: Duration::ZERO,
         }
     }
 
@@ -90,9 +95,17 @@ impl SlowNodes {
         max_move_count: usize,
     ) -> usize {
         let now = observations.now;
-        let max_node_count = (view.iter_members().count() / MEMBERS_PER_SLOW_NODE).max(1);
+        let delays: Vec<_> = (view.members.keys())
+            .filter_map(|&node| Some((compute_delay(observations, node)?, node)))
+            .collect();
+        let max_node_count = (delays.len() / MEMBERS_PER_SLOW_NODE)
+            .max(MIN_SLOW_NODE_LIMIT)
+            .min((view.iter_members().count() / MEMBERS_PER_SLOW_NODE).max(1));
         let mut sources = Vec::new();
-        let (median_delay, outliers) = self.update_outliers(view, observations);
+        let (median_delay, mut outliers) = self.update_outliers(delays);
+        if now < self.resume_time {
+            outliers.clear();
+        }
         for (delay, node) in outliers {
             let is_delayed = |group: &GroupId| {
                 let status = observations.get_region_status(*group);
@@ -112,6 +125,7 @@ impl SlowNodes {
             }
         }
         (self.nodes.list_active_keys(now)).for_each(|node| planner.mark_slow(node));
+        (self.regions.list_active_keys(now)).for_each(|group| planner.exempt_region(group));
         let mut move_count = 0;
         for (node, delay, mut groups) in sources {
             groups.truncate(max_move_count - move_count);
@@ -132,12 +146,8 @@ impl SlowNodes {
     /// row, the slowest first. In one round, a node may just be the first to report a common delay.
     fn update_outliers(
         &mut self,
-        view: &ClusterView,
-        observations: &Observations,
+        mut delays: Vec<(Duration, NodeId)>,
     ) -> (Duration, Vec<(Duration, NodeId)>) {
-        let mut delays: Vec<_> = (view.members.keys())
-            .filter_map(|&node| Some((compute_delay(observations, node)?, node)))
-            .collect();
         delays.sort_unstable_by(|first, second| second.cmp(first));
         self.median_delays.rotate_right(1);
         self.median_delays[0] = delays

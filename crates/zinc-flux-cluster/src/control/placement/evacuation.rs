@@ -32,9 +32,19 @@ impl Planner<'_> {
     pub fn plan_evacuation(&mut self, source: NodeId, groups: &[GroupId]) -> Vec<GroupId> {
         let max_shared_load = self.nodes[&source].tick_load * (1.0 + MIN_RELATIVE_GAP);
         let max_load = max_shared_load.max(MIN_TICK_LOAD_GAP);
+        if let Some(capacity) = self.capacity {
+            self.place_regions(
+                capacity,
+                groups
+                    .iter()
+                    .filter_map(|&group| self.find_index(group))
+                    .collect(),
+            );
+        }
         let mut previous_target = None;
-        let mut moved_groups = Vec::new();
-        for &group in groups {
+        let (remaining_groups, mut moved_groups): (Vec<GroupId>, Vec<_>) =
+            groups.iter().partition(|&&group| self.is_movable(group));
+        for group in remaining_groups {
             let region_load = self.find_load(group).map_or(0.0, |load| load.tick_load);
             let has_capacity = |planner: &Self, nodes: &ReplicaNodes, max_load| {
                 planner.nodes[&nodes[0]].tick_load + region_load <= max_load

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::REPLICA_COUNT;
 use super::demand::Demand;
@@ -19,25 +19,41 @@ use crate::message::ReplicaNodes;
 const SPARE_CAPACITY_FACTOR: f64 = 1.1;
 /// Sets are emptied only once this share of their regions is measured and may move.
 const MIN_MOVABLE_FRACTION: f64 = 0.9;
+/// All regions get new tiles if more than this share of them must move.
+const MIN_RETILED_FRACTION: f64 = 0.35;
 
 /// The regions of each replica set, by its sorted nodes.
 type RegionsBySet = BTreeMap<ReplicaNodes, Vec<usize>>;
 
 impl Planner<'_> {
     /// Plans the moves that pack regions, fast ones first. Slow ones then join the sets of fast
-    /// ones, where their ticks need no wake-up of their own.
-    pub fn plan_packing(&mut self) {
+    /// ones, where their ticks need no wake-up of their own. Returns each moved region with its new
+    /// leader, in the order of their IDs.
+    pub fn plan_packing(&mut self) -> Vec<(GroupId, NodeId)> {
         let Some(capacity) = self.capacity else {
-            return;
+            return Vec::new();
         };
+        let earlier_changes = self.changes.clone();
         self.relieve_nodes(capacity);
         self.empty_sets(capacity, true);
         self.empty_sets(capacity, false);
+        (self.changes.iter())
+            .filter(|(group, _)| !earlier_changes.contains_key(group))
+            .map(|(&group, nodes)| (group, nodes[0]))
+            .collect()
+    }
+
+    /// Makes packing leave `group` where it is.
+    pub fn exempt_region(&mut self, group: GroupId) {
+        self.exempt_regions.extend(self.find_index(group));
     }
 
     fn is_packable(&self, capacity: Demand, region: usize) -> bool {
         let load = &self.region_loads[region];
-        self.is_movable(self.get_group(region)) && load.is_measured && load.demand.fits(capacity)
+        self.is_movable(self.get_group(region))
+            && !self.exempt_regions.contains(&region)
+            && load.is_measured
+            && load.demand.fits(capacity)
     }
 
     fn is_fast(&self, region: usize) -> bool {
@@ -101,7 +117,7 @@ impl Planner<'_> {
             return;
         }
         let is_selected = |region: &usize| {
-            self.is_fast(*region) == moves_fast_regions && !self.regions[*region].1.is_pinned
+            self.is_fast(*region) == moves_fast_regions && !self.exempt_regions.contains(region)
         };
         let mut unassigned: BTreeSet<_> = regions().filter(is_selected).collect();
         let selected_count = unassigned.len();
@@ -109,18 +125,21 @@ impl Planner<'_> {
         if (unassigned.len() as f64) < selected_count as f64 * MIN_MOVABLE_FRACTION {
             return;
         }
-        // If most regions move anyway, new tiles for all of them have fewer remote borders.
-        let retiles_all = sets.len() >= 2 * spare_count;
-        let kept_count = if retiles_all {
-            required_count.ceil() as usize
+        let mut kept_sets = self.choose_sets(&sets, spare_count, !moves_fast_regions);
+        let kept_regions: BTreeSet<_> = kept_sets
+            .iter()
+            .flat_map(|set| &sets[set])
+            .copied()
+            .collect();
+        let displaced_regions = &unassigned - &kept_regions;
+        // If many regions move anyway, new tiles for all of them have fewer remote borders.
+        let retiles_all =
+            displaced_regions.len() as f64 > unassigned.len() as f64 * MIN_RETILED_FRACTION;
+        if retiles_all {
+            kept_sets =
+                self.choose_sets(&sets, required_count.ceil() as usize, !moves_fast_regions);
         } else {
-            spare_count
-        };
-        let kept_sets = self.choose_sets(&sets, kept_count, !moves_fast_regions);
-        if !retiles_all {
-            for region in kept_sets.iter().flat_map(|set| &sets[set]) {
-                unassigned.remove(region);
-            }
+            unassigned = displaced_regions;
         }
         let moving_regions = unassigned.clone();
         let mut tiling = Tiling::new(self, capacity, unassigned);
@@ -152,7 +171,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Moves the outermost regions of each node that overflows, to idle nodes if no other has room.
+    /// Moves the outermost regions of each node that overflows.
     fn relieve_nodes(&mut self, capacity: Demand) {
         let mut unassigned = BTreeSet::new();
         for load in self.nodes.values() {
@@ -178,6 +197,11 @@ impl Planner<'_> {
                 unassigned.insert(region);
             }
         }
+        self.place_regions(capacity, unassigned);
+    }
+
+    /// Gives the `unassigned` regions to nodes with room, and to idle ones only if there is no other.
+    pub(super) fn place_regions(&mut self, capacity: Demand, unassigned: BTreeSet<usize>) {
         if unassigned.is_empty() {
             return;
         }
@@ -208,13 +232,17 @@ impl Planner<'_> {
         self.apply_assignments(tiling.assignments);
     }
 
-    /// Returns up to three of `nodes` in distinct failure domains, on the least loaded machines.
+    /// Returns up to three of `nodes` in distinct failure domains, on the least loaded machines
+    /// without a slow node.
     fn form_idle_set(&self, mut nodes: Vec<NodeId>) -> ReplicaNodes {
-        let mut replica_counts = vec![0; self.topology.get_index_limit()];
+        let mut machine_ranks = vec![(false, 0); self.topology.get_index_limit()];
         for (&node, load) in &self.nodes {
-            replica_counts[self.topology.get_domain(node).machine_index] += load.replica_count;
+            let (is_slow, replica_count) =
+                &mut machine_ranks[self.topology.get_domain(node).machine_index];
+            *is_slow |= load.is_slow;
+            *replica_count += load.replica_count;
         }
-        nodes.sort_by_key(|&node| replica_counts[self.topology.get_domain(node).machine_index]);
+        nodes.sort_by_key(|&node| machine_ranks[self.topology.get_domain(node).machine_index]);
         let mut set = ReplicaNodes::new();
         for &node in &nodes {
             if set.len() < REPLICA_COUNT

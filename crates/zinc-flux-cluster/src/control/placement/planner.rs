@@ -56,6 +56,8 @@ pub(in crate::control) struct Planner<'a> {
     pub(super) changes: BTreeMap<GroupId, ReplicaNodes>,
     /// What packing may give one node, or `None` if it is off.
     pub(super) capacity: Option<Demand>,
+    /// The regions that packing leaves where they are.
+    pub(super) exempt_regions: BTreeSet<usize>,
     /// The completion of each sorted partial set, so that its regions stay in one replica set.
     completed_sets: BTreeMap<ReplicaNodes, ReplicaNodes>,
 }
@@ -97,6 +99,9 @@ impl<'a> Planner<'a> {
                 .collect(),
             region_loads,
             changes: BTreeMap::new(),
+            exempt_regions: (view.regions.values().enumerate())
+                .filter_map(|(index, region)| region.is_pinned.then_some(index))
+                .collect(),
             completed_sets: BTreeMap::new(),
         };
         for (region_index, region) in view.regions.values().enumerate() {
@@ -186,7 +191,7 @@ impl<'a> Planner<'a> {
         get_group_id(self.regions[region_index].0)
     }
 
-    fn find_index(&self, group: GroupId) -> Option<usize> {
+    pub(super) fn find_index(&self, group: GroupId) -> Option<usize> {
         self.regions
             .binary_search_by_key(&group.0, |(id, _)| id.0)
             .ok()
