@@ -208,3 +208,30 @@ def test_the_manual_example_runs(cluster_path: Path) -> None:
         [sys.executable, "-c", example], cwd=cluster_path.parents[1], text=True
     )
     assert output.splitlines() == ["{'ore': 2}", "1 bootstrap", "2 bootstrap", "balanced"]
+
+
+def test_adds_closes_and_removes_a_region(client: zf.Client) -> None:
+    region = client.get_topology().next_region_id + 100
+    account = zf.NewAccount(2**60, {"ore": 2**55 + 1}, {"name": b"\xff"})
+    dungeon = zf.NewRegion(region, 2, 1, {"ore": [5, 6]}, [account], {"door": b"open"})
+    assert client.add_regions(
+        [dungeon], [zf.NewBorder((0, region), [(3, 1)])], reason="dungeon"
+    ).is_complete
+    assert client.read_state(region, "door").value == b"open"
+    client.execute_command(region, [zf.Move(zf.Cell(1), zf.Account(account.id), "ore", 6)])
+
+    client.close_border(0, region)
+    assert client.get_topology().regions[-1].closed_neighbors == [0]
+    with pytest.raises(zf.RefusedError) as refusal:
+        client.execute_command(region, [zf.Carry(account.id, 0)])
+    assert refusal.value.problem.code == "border_closed"
+    client.open_border(0, region)
+    assert client.get_topology().regions[-1].closed_neighbors == []
+    client.remove_border(0, region)
+    assert client.get_topology().regions[-1].neighbors == []
+
+    assert client.remove_region(region, heir=1).is_complete
+    assert client.get_account(1, account.id).balances == {"ore": 2**55 + 7}
+    with pytest.raises(zf.ApiError, match="never reused"):
+        client.add_regions([zf.NewRegion(region, 1, 1)], reason="dungeon")
+    assert client.run_audit().verdict == "balanced"

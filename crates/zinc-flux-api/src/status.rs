@@ -204,6 +204,8 @@ pub struct RegionStatus {
     pub tick_cost_us: u64,
     /// The cores that the region's ticks need at the nominal rate.
     pub tick_load: f64,
+    /// The number of cells.
+    pub cell_count: u32,
     /// The number of resident accounts.
     pub account_count: u32,
     /// The highest ratio of escrow to its bound, over all outbound links and quantities.

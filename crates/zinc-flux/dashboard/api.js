@@ -2,17 +2,15 @@
 
 /**
  * @typedef {{name: string, unit: string, scale: string}} Quantity
- * @typedef {{topology: string, column_count: number, row_count: number,
- *   cells: {rectangle?: {width: number, height: number}, uniform?: {cell_count: number}}}} Grid
- * @typedef {{id: string, name: string, region_count: number, quantities: Quantity[],
- *   grid: Grid | null}} World
+ * @typedef {{topology: string, column_count: number, row_count: number}} Grid
+ * @typedef {{id: string, name: string, quantities: Quantity[], grid: Grid | null}} World
  * @typedef {{peer: number, is_halted: boolean, cause: string}} DegradedLink
  * @typedef {{state: string, leader: number | null, replicas: number[],
  *   blocked_cause: string | null}} Group
  * @typedef {Group & {id: number, tick: number, tick_hz: number, tick_cost_us: number,
  *   achieved_tick_hz: number | null, is_overloaded: boolean, tick_load: number,
  *   neighbors: number[], account_count: number, escrow_fraction: number,
- *   degraded_links: DegradedLink[]}} Region
+ *   closed_neighbors: number[], cell_count: number, degraded_links: DegradedLink[]}} Region
  * @typedef {{id: number, http_url: string, machine: string, state: string, is_live: boolean,
  *   is_ready: boolean, is_overloaded: boolean, leader_count: number, replica_count: number,
  *   tick_load: number}} NodeStatus

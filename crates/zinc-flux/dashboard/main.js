@@ -65,7 +65,7 @@ function renderMapPanel() {
   map.scheduleDraw();
   if (!currentWorld) return;
   renderLegend(map, currentWorld.quantities);
-  renderRegionDetails(currentWorld, map.regions[map.selectedRegion], regionSample);
+  renderRegionDetails(currentWorld, map.regionsById.get(map.selectedRegion), regionSample);
 }
 
 function updateLayers() {
@@ -81,8 +81,11 @@ function updateLayers() {
 function setWorld(world) {
   const previousWorld = currentWorld;
   currentWorld = world;
-  if (world.id !== previousWorld?.id || world.region_count !== previousWorld.region_count)
-    map.viewport.setWorld(world);
+  map.viewport.arrangeRegions(
+    world.grid,
+    map.regions.map(({ id }) => id),
+  );
+  if (world.id !== previousWorld?.id) map.viewport.fitWorld();
   if (world.id !== previousWorld?.id || world.quantities.length !== previousWorld.quantities.length)
     updateLayers();
 }
@@ -131,7 +134,7 @@ async function refreshMap(client) {
 
 /** @param {ApiClient} client */
 async function refreshRegion(client) {
-  const region = map.regions[regionInput.valueAsNumber];
+  const region = map.regionsById.get(regionInput.valueAsNumber);
   if (!currentWorld || !region || region.leader === null) return;
   const sample = await sampleRegion(client, currentWorld, region);
   if (region.id === regionInput.valueAsNumber) regionSample = sample;

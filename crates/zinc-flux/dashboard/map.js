@@ -30,6 +30,8 @@ export class WorldMap {
   layer;
   /** @type {Map<number, Tile>} */
   #tiles = new Map();
+  /** @type {Map<number, Region>} */
+  regionsById = new Map();
   #canvas;
   #isDrawScheduled = false;
 
@@ -47,13 +49,14 @@ export class WorldMap {
   }
 
   /**
-   * Replaces the regions' states, and discards the cells of those without a leader.
+   * Replaces the regions' states, and discards the cells of those that are removed or have no leader.
    * @param {Region[]} regions
    */
   setRegions(regions) {
     this.regions = regions;
+    this.regionsById = new Map(regions.map((region) => [region.id, region]));
     const tileCount = this.#tiles.size;
-    for (const { id, leader } of regions) if (leader === null) this.#tiles.delete(id);
+    for (const id of this.#tiles.keys()) if (!this.#hasLeader(id)) this.#tiles.delete(id);
     if (this.#tiles.size !== tileCount) this.#updateRanges();
   }
 
@@ -66,7 +69,7 @@ export class WorldMap {
     if (!layer) return;
     const positions = this.viewport.listVisiblePositions();
     const resolution = selectResolution(positions.length);
-    const regions = positions.map(({ id }) => id).filter((id) => this.regions[id].leader !== null);
+    const regions = positions.map(({ id }) => id).filter((id) => this.#hasLeader(id));
     for (let start = 0; start < regions.length; start += MAX_TILES_PER_REQUEST) {
       const page = regions.slice(start, start + MAX_TILES_PER_REQUEST);
       const tiles = await client.sampleMap(page, layer.quantities, resolution);
@@ -75,6 +78,11 @@ export class WorldMap {
       this.#updateRanges();
     }
     this.scheduleDraw();
+  }
+
+  /** @param {number} region */
+  #hasLeader(region) {
+    return typeof this.regionsById.get(region)?.leader === "number";
   }
 
   #updateRanges() {
@@ -106,7 +114,8 @@ export class WorldMap {
     context.imageSmoothingEnabled = false;
     if (this.layer) this.#drawCells(context, this.layer, positions, scale);
     for (const { id, x, y } of positions) {
-      this.#drawRegion(context, this.regions[id], x * scale, y * scale, scale);
+      const region = this.regionsById.get(id);
+      if (region) this.#drawRegion(context, region, x * scale, y * scale, scale);
     }
   }
 
@@ -184,6 +193,11 @@ export class WorldMap {
     }
     if (region.leader !== null && region.degraded_links.length > 0)
       outlineRegion("#f0c05a", Math.min(4, size / 4));
+    if (region.closed_neighbors.length > 0) {
+      context.setLineDash([6, 6]);
+      outlineRegion("#000", Math.min(4, size / 4));
+      context.setLineDash([]);
+    }
     if (region.id === this.selectedRegion) outlineRegion("#fff", 2);
   }
 }

@@ -8,7 +8,8 @@ import { formatAmount, formatPercent, formatTickRate, UNKNOWN } from "./format.j
 const MAX_SAMPLE_COUNT = 50000;
 const HELP_TEXT =
   "Click a region for details. Drag or use the arrow keys to pan; scroll, pinch or press + and − to zoom. " +
-  "Red: not serving. Gray: unknown. Orange corner: overloaded. Yellow border: a throttled or halted link.";
+  "Red: not serving. Gray: unknown. Orange corner: overloaded. Yellow border: a throttled or halted link. " +
+  "Dashes: a closed border.";
 
 /**
  * Returns evenly spaced cells of every quantity, or undefined if `region` does not answer.
@@ -39,7 +40,7 @@ export function renderRegionDetails(world, region, sample) {
   const cells = sample?.region === region.id && region.leader !== null ? sample.cells : {};
   const amounts = world.quantities.map((quantity) =>
     createElement("span", [
-      `${quantity.name}: ${describeAmounts(world, quantity, cells[quantity.name])}`,
+      `${quantity.name}: ${describeAmounts(region, quantity, cells[quantity.name])}`,
     ]),
   );
   const links = region.degraded_links.map(({ peer, cause, is_halted: isHalted }) =>
@@ -52,7 +53,9 @@ export function renderRegionDetails(world, region, sample) {
   updateChildren("region-details", [
     createElement("p", [
       heading.join(" · "),
-      ...region.neighbors.map((id) => createRegionButton(id)),
+      ...region.neighbors.map((id) =>
+        createRegionButton(id, region.closed_neighbors.includes(id) ? `${id} (closed)` : `${id}`),
+      ),
     ]),
     createElement("p", [region.blocked_cause ?? ""], "critical"),
     ...links,
@@ -71,15 +74,13 @@ function describeActivity(region) {
 }
 
 /**
- * @param {World} world
+ * @param {Region} region
  * @param {Quantity} quantity
  * @param {string[] | undefined} samples
  */
-function describeAmounts({ grid }, quantity, samples) {
+function describeAmounts({ cell_count: cellCount }, quantity, samples) {
   if (!samples) return UNKNOWN;
   const mean = samples.reduce((sum, sample) => sum + Number(sample), 0) / samples.length;
-  const { rectangle, uniform } = grid?.cells ?? {};
-  const cellCount = rectangle ? rectangle.width * rectangle.height : uniform?.cell_count;
   const perCell = `${cellCount === samples.length ? "" : "about "}${formatAmount(mean, quantity)} per cell`;
-  return cellCount ? `${perCell}, ${formatAmount(mean * cellCount, quantity)} in all` : perCell;
+  return `${perCell}, ${formatAmount(mean * cellCount, quantity)} in all`;
 }

@@ -1,7 +1,7 @@
 // Positions, panning and zooming. In world coordinates, each region is a unit square.
 
 /**
- * @import {World} from "./api.js"
+ * @import {Grid} from "./api.js"
  * @typedef {{id: number, x: number, y: number}} RegionPosition
  */
 
@@ -59,18 +59,28 @@ export class Viewport {
   }
 
   /**
-   * Arranges the regions of `world`. Without a grid they fill a square in order of ID.
-   * @param {World} world
+   * Arranges the regions. Those outside `grid` fill further rows below it, in order of ID.
+   * @param {Grid | null} grid
+   * @param {number[]} ids In ascending order.
    */
-  setWorld({ grid, region_count: regionCount }) {
-    const columnCount = grid?.column_count ?? Math.ceil(Math.sqrt(regionCount));
+  arrangeRegions(grid, ids) {
+    const [gridColumnCount, gridRowCount] = [grid?.column_count ?? 0, grid?.row_count ?? 0];
     const rowOffset = grid?.topology === "hexagonal_torus" ? 0.5 : 0;
-    this.positions = Array.from({ length: regionCount }, (_, id) => {
-      const y = Math.floor(id / columnCount);
-      return { id, x: (id + y * rowOffset) % columnCount, y };
-    });
-    this.#size = { x: columnCount + rowOffset, y: Math.ceil(regionCount / columnCount) };
-    this.fitWorld();
+    const gridIds = ids.filter((id) => id < gridColumnCount * gridRowCount);
+    const otherIds = ids.slice(gridIds.length);
+    const columnCount = Math.max(gridColumnCount, Math.ceil(Math.sqrt(otherIds.length)), 1);
+    const firstOtherRow = grid ? gridRowCount + 1 : 0;
+    this.positions = [
+      ...gridIds.map((id) => {
+        const y = Math.floor(id / gridColumnCount);
+        return { id, x: (id + y * rowOffset) % gridColumnCount, y };
+      }),
+      ...otherIds.map((id, index) => {
+        return { id, x: index % columnCount, y: firstOtherRow + Math.floor(index / columnCount) };
+      }),
+    ];
+    this.#size = { x: columnCount + rowOffset, y: (this.positions.at(-1)?.y ?? 0) + 1 };
+    this.multiplyZoom(1);
   }
 
   fitWorld() {
@@ -87,7 +97,7 @@ export class Viewport {
 
   /** @param {number} region */
   centerRegion(region) {
-    const position = this.positions[region];
+    const position = this.positions.find(({ id }) => id === region);
     if (!position) return;
     this.#moveCenter(position.x + 0.5 - this.#center.x, position.y + 0.5 - this.#center.y);
   }

@@ -42,6 +42,7 @@ from .operations import (
     Source,
     Transfer,
 )
+from .topology import ChangeProgress, NewAccount, NewBorder, NewRegion, Topology
 
 __all__ = [
     "AcceptOffer",
@@ -53,6 +54,7 @@ __all__ = [
     "Carry",
     "Cell",
     "CellRange",
+    "ChangeProgress",
     "Client",
     "CloseAccount",
     "Command",
@@ -65,6 +67,9 @@ __all__ = [
     "Get",
     "MadeOffer",
     "Move",
+    "NewAccount",
+    "NewBorder",
+    "NewRegion",
     "Notice",
     "Offer",
     "Operation",
@@ -78,6 +83,7 @@ __all__ = [
     "Sink",
     "Source",
     "StateEntry",
+    "Topology",
     "Transfer",
     "UnavailableError",
     "ZincFluxError",

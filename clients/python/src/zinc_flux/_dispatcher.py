@@ -43,6 +43,7 @@ AnyFuture = Future[CommandResult] | asyncio.Future[CommandResult]
 class _RouteTable(BaseModel):
     node_urls: dict[int, str]
     replicas: list[list[int]]
+    later_replicas: dict[int, list[int]] = {}
 
 
 @dataclass(slots=True, eq=False)
@@ -271,7 +272,7 @@ class Dispatcher:
             urls = {node: validate_url(url) for node, url in table.node_urls.items()}
             self._replica_urls = {
                 region: [urls[node] for node in nodes if node in urls]
-                for region, nodes in enumerate(table.replicas)
+                for region, nodes in [*enumerate(table.replicas), *table.later_replicas.items()]
             }
         except (*ATTEMPT_ERRORS, ValueError):
             self._default_url = self._settings.choose_other_url(self._default_url)

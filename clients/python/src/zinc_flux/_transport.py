@@ -40,6 +40,7 @@ class Request:
     region: int | None = None
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     attempt_timeout_s: float = ATTEMPT_TIMEOUT_S
+    body: object = None
 
 
 class FailedAttempts:
@@ -158,6 +159,7 @@ class Transport:
             request.method,
             f"{url}/v1/{prefix}{request.path}",
             params={name: value for name, value in request.query.items() if value is not None},
+            json=request.body,
             timeout=request.attempt_timeout_s,
         )
         if self._settings.routes_to_leaders:

@@ -1,6 +1,7 @@
-"""Commands, reads, the command feed and audits."""
+"""Commands, reads, the command feed, audits and the topology."""
 
 import asyncio
+import contextlib
 import os
 import random
 import threading
@@ -8,7 +9,7 @@ import time
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Self
 from uuid import UUID
@@ -18,7 +19,7 @@ from pydantic import BaseModel
 from ._encoding import generate_key_text
 from ._transport import Request, Settings, Transport
 from ._worker import Worker
-from .errors import FeedGapError, ZincFluxError
+from .errors import FeedGapError, UnavailableError, ZincFluxError
 from .models import (
     AccountState,
     Audit,
@@ -32,9 +33,10 @@ from .models import (
     StateEntry,
 )
 from .operations import Operation
+from .topology import ChangeProgress, NewBorder, NewRegion, Topology, encode_region
 
 _DEFAULT_RETRY_TIMEOUT_S = 30
-_AUDIT_ATTEMPT_TIMEOUT_S = 20
+_LONG_ATTEMPT_TIMEOUT_S = 20
 _FEED_POLL_INTERVAL_S = 0.1
 
 
@@ -248,10 +250,55 @@ class Client:
 
     def run_audit(self) -> Audit:
         """Takes and checks a cut of the whole world."""
-        request = Request("POST", "audits", attempt_timeout_s=_AUDIT_ATTEMPT_TIMEOUT_S)
+        request = Request("POST", "audits", attempt_timeout_s=_LONG_ATTEMPT_TIMEOUT_S)
         return self._transport.fetch_model(Audit, request)
 
     def list_audits(self, max_count: int | None = None) -> list[Audit]:
         """Returns at most the `max_count` latest retained audits, oldest first."""
         request = Request("GET", "audits", query={"limit": max_count})
         return self._transport.fetch_model(AuditList, request).audits
+
+    def get_topology(self) -> Topology:
+        """Returns the regions and borders, including the changes that are not complete yet."""
+        return self._transport.fetch_model(Topology, Request("GET", "topology"))
+
+    def add_regions(
+        self, regions: Iterable[NewRegion], borders: Iterable[NewBorder] = (), *, reason: str
+    ) -> ChangeProgress:
+        """Adds regions, borders or both. The regions' contents are a source with `reason`."""
+        addition = {
+            "reason": reason,
+            "regions": [encode_region(region) for region in regions],
+            "borders": [asdict(border) for border in borders],
+        }
+        return self._change_topology({"add": addition})
+
+    def remove_region(self, region: int, *, heir: int) -> ChangeProgress:
+        """Drains the borders of `region`, and gives its contents to `heir`."""
+        return self._change_topology({"remove_region": {"region": region, "heir": heir}})
+
+    def close_border(self, region: int, peer: int) -> ChangeProgress:
+        """Stops sends and carries in both directions. Escrow still drains."""
+        return self._change_topology({"close_border": [region, peer]})
+
+    def open_border(self, region: int, peer: int) -> ChangeProgress:
+        """Resumes sends and carries."""
+        return self._change_topology({"open_border": [region, peer]})
+
+    def remove_border(self, region: int, peer: int) -> ChangeProgress:
+        """Closes, drains and retires the border."""
+        return self._change_topology({"remove_border": [region, peer]})
+
+    def wait_for_change(self, progress: ChangeProgress) -> ChangeProgress:
+        """Waits up to `retry_timeout_s` for an accepted change, and returns its latest progress."""
+        deadline = time.monotonic() + self._settings.retry_timeout_s
+        request = Request("GET", f"topology/changes/{progress.version:d}")
+        with contextlib.suppress(UnavailableError):
+            while not progress.is_complete and time.monotonic() < deadline:
+                progress = self._transport.fetch_model(ChangeProgress, request)
+        return progress
+
+    def _change_topology(self, change: object) -> ChangeProgress:
+        query = {"key": str(generate_command_key())}
+        request = Request("POST", "topology/changes", None, query, _LONG_ATTEMPT_TIMEOUT_S, change)
+        return self.wait_for_change(self._transport.fetch_model(ChangeProgress, request))

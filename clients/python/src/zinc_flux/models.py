@@ -108,6 +108,7 @@ class Region(BaseModel):
     is_overloaded: bool
     tick: int
     neighbors: list[int]
+    closed_neighbors: list[int]
     blocked_cause: str | None
 
 

@@ -1,6 +1,8 @@
 // Drives the dashboard of real clusters.
 
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import { LocalCluster, waitUntil } from "./cluster.js";
 import { BROWSER_NAMES, visitDashboard } from "./page.js";
@@ -122,6 +124,42 @@ testInEachBrowser("shows overload, throttled links and amounts", async (browserN
       await page.select("#overlay", "escrow");
       await dashboard.waitForText("#overlay-legend > :last-child", /^100.0%$/);
       await dashboard.saveScreenshot("overloaded");
+    },
+  );
+});
+
+testInEachBrowser("follows changes of the topology", async (browserName, cluster) => {
+  const { token, nodes } = await cluster.startNodes(["--nodes=1"]);
+  const records = [
+    { region: { id: 900, cell_count: 4, tick_hz: 1, cells: { gold: [1, 2, 3, 6] } } },
+    { border: { regions: [1, 900], cell_pairs: [[0, 0]] } },
+  ];
+  await writeFile(
+    join(cluster.directory, "cave.jsonl"),
+    records.map((record) => JSON.stringify(record)).join("\n"),
+  );
+  await visitDashboard(
+    browserName,
+    cluster,
+    `${nodes[0].http_url}/#token=${token}`,
+    async (dashboard) => {
+      const { page } = dashboard;
+      await dashboard.waitForCells();
+      await cluster.runCommand("quantity add gold --unit kg");
+      await cluster.runCommand("region add --import cave.jsonl --reason expansion");
+      await cluster.runCommand("region remove 0 --into 1");
+      await cluster.runCommand("border close 1 900");
+      await page.locator("#region-id").fill("1");
+      await page.locator("#region-details button::-p-text(closed)").click();
+      await dashboard.waitForText(
+        "#region-details",
+        /^Region 900 .*neighbors 1 \(closed\).*gold: 3 kg per cell, 12 kg in all/,
+      );
+      await dashboard.saveScreenshot("topology");
+      await page.locator("#region-id").fill("0");
+      await dashboard.waitForText("#region-details", /^Click a region/);
+      await dashboard.waitForText("#error", /^$/);
+      assert.deepEqual(await dashboard.runAudit(), BALANCED_ROW);
     },
   );
 });

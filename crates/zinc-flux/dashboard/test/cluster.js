@@ -1,13 +1,14 @@
 // Runs clusters of real processes. ZINC_FLUX is the path of the binary.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 /**
  * @import {TestContext} from "node:test"
@@ -15,6 +16,7 @@ import { setTimeout as sleep } from "node:timers/promises";
  * @typedef {{token: string, nodes: ClusterNode[]}} ClusterFile
  */
 
+const PROGRAM = process.env.ZINC_FLUX ?? "zinc-flux";
 export const TIMEOUT_MS = 180000;
 
 /** @param {() => boolean | Promise<boolean>} condition */
@@ -56,7 +58,7 @@ export class LocalCluster {
     if (worldText) await writeFile(join(this.directory, "world.toml"), worldText);
     const clusterPath = join(this.directory, "data", "cluster.json");
     await rm(clusterPath, { force: true });
-    const command = [process.env.ZINC_FLUX ?? "zinc-flux", "up", "--data-dir", "data", ...options];
+    const command = [PROGRAM, "up", "--data-dir", "data", ...options];
     const child = this.spawnProcess(worldText ? [...command, "world.toml"] : command, "inherit");
     await waitUntil(() => existsSync(clusterPath) || child.exitCode !== null);
     return JSON.parse(await readFile(clusterPath, "utf8"));
@@ -94,6 +96,12 @@ export class LocalCluster {
       return exit;
     });
     return child;
+  }
+
+  /** @param {string} command The arguments of `zinc-flux`. */
+  runCommand(command) {
+    const options = [...command.split(" "), "--cluster=data/cluster.json"];
+    return promisify(execFile)(PROGRAM, options, { cwd: this.directory });
   }
 
   async #stopProcesses() {

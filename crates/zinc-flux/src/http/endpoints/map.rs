@@ -33,22 +33,23 @@ pub async fn sample_map(
             "resolution {resolution} gives {sample_count} samples; expected 1 to {MAX_SAMPLE_COUNT}"
         )));
     }
-    let row_length = session
-        .view
-        .world
-        .as_ref()
-        .and_then(|world| match world.grid?.cells {
-            CellLayout::Rectangle { width, .. } => Some(width),
-            CellLayout::Uniform { .. } => None,
-        });
-    let request = RegionRequest::SampleCells {
-        quantities,
-        row_length,
+    let grid = session.view.world.as_ref().and_then(|world| world.grid);
+    let build_request = |region| RegionRequest::SampleCells {
+        quantities: quantities.clone(),
+        row_length: grid.and_then(|grid| match grid.cells {
+            CellLayout::Rectangle { width, .. } if region < grid.column_count * grid.row_count => {
+                Some(width)
+            }
+            _ => None,
+        }),
         resolution,
     };
     let _permit = session.begin_bulk_read().await?;
     let reads = regions.into_iter().map(|region| {
-        tokio::time::timeout(TILE_TIMEOUT, read_tile(&session, region, request.clone()))
+        tokio::time::timeout(
+            TILE_TIMEOUT,
+            read_tile(&session, region, build_request(region)),
+        )
     });
     let tiles = join_all(reads)
         .await

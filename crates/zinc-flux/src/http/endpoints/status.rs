@@ -149,6 +149,7 @@ fn encode_region(registry: Registry<'_>, region: &RegionOverview) -> RegionStatu
         neighbors: region.neighbors.iter().map(|neighbor| neighbor.0).collect(),
         tick_cost_us: status.map_or(0, |status| status.tick_cost.as_micros() as u64),
         tick_load: region.tick_load,
+        cell_count: status.map_or(0, |status| status.cell_count),
         account_count: status.map_or(0, |status| status.account_count),
         escrow_fraction: status.map_or(0.0, |status| status.escrow_fraction),
         is_paused: status.is_some_and(|status| status.is_paused),
