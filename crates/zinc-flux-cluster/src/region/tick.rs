@@ -24,7 +24,9 @@ pub(super) struct TickSchedule {
     pub tick_rate: Option<TickRate>,
     /// When the host is expected to begin the next tick.
     pub next_tick_time: Option<Duration>,
+    /// The smoothed duration of a tick; zero until the second one.
     pub tick_cost: Duration,
+    has_ticked: bool,
     pub pause_deadline: Option<Duration>,
 }
 
@@ -41,6 +43,10 @@ impl TickSchedule {
     }
 
     pub fn record_cost(&mut self, cost: Duration) {
+        // The first tick pays for the leader's memory, so its cost would cause further moves.
+        if !std::mem::replace(&mut self.has_ticked, true) {
+            return;
+        }
         self.tick_cost = match self.tick_cost {
             Duration::ZERO => cost,
             average => smooth_duration(average, cost, COST_SMOOTHING_DIVISOR),
