@@ -29,6 +29,9 @@ pub(super) enum Content {
     Receipt {
         destination: NodeId,
     },
+    /// Asks the destination to use a direct connection instead of the overlay.
+    ShortcutRequest,
+    ShortcutGrant,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@
 mod envelope;
 mod overlay;
 mod search;
+mod shortcuts;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use zinc_flux_replication::{NodeId, Outbox};
 use self::envelope::{Content, Envelope};
 use self::overlay::{Overlay, Path};
 use self::search::{Round, Searches};
+use self::shortcuts::Shortcuts;
 use crate::error::PacketError;
 
 /// The channel of a packet that carries envelopes.
@@ -61,6 +63,7 @@ pub(crate) struct Relay {
     is_member: bool,
     detours: FxHashMap<PathKey, (Path, DetourRole)>,
     searches: Searches,
+    shortcuts: Shortcuts,
     random: fastrand::Rng,
     forwarded_message_count: u64,
 }
@@ -73,6 +76,7 @@ impl Relay {
             is_member: false,
             detours: FxHashMap::default(),
             searches: Searches::default(),
+            shortcuts: Shortcuts::new(max_full_mesh_node_count as usize / 2),
             random: fastrand::Rng::with_seed(seed),
             forwarded_message_count: 0,
         }
@@ -108,8 +112,10 @@ impl Relay {
 
     fn find_default_path(&self, (peer, kind): PathKey) -> Path {
         match kind {
-            PathKind::Direct => Path::from_slice(&[self.node, peer]),
-            PathKind::Overlay => self.overlay.find_path(self.node, peer),
+            PathKind::Overlay if !self.shortcuts.contains(peer) => {
+                self.overlay.find_path(self.node, peer)
+            }
+            _ => Path::from_slice(&[self.node, peer]),
         }
     }
 
@@ -143,7 +149,12 @@ impl Relay {
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let key @ (_, kind) = self.build_key(peer, kind);
+        let needs_shortcut =
+            kind == PathKind::Overlay && self.is_member && self.shortcuts.count_message(now, peer);
         let (path, is_detour) = self.select_path(outbox, now, key);
+        if needs_shortcut && (path.len() > 2 || self.shortcuts.contains(peer)) {
+            send_control(outbox, path.clone(), kind, Content::ShortcutRequest);
+        }
         if path.len() == 2 && !is_detour {
             return outbox.push(peer, channel, encode);
         }
@@ -252,6 +263,17 @@ impl Relay {
                     .record_round_trip(now, now.saturating_sub(send_time));
                 self.handle_probe_reply(now, (source, kind), path);
             }
+            Content::ShortcutRequest => {
+                if self.shortcuts.accept_shortcut(now, source) {
+                    send_control(
+                        outbox,
+                        Path::from_slice(&[self.node, source]),
+                        kind,
+                        Content::ShortcutGrant,
+                    );
+                }
+            }
+            Content::ShortcutGrant => _ = self.shortcuts.accept_shortcut(now, source),
             Content::Receipt { destination } => {
                 self.searches.record_receipt(now, (destination, kind))
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::{RegionRequest, Request};
 use zinc_flux_ledger::Operation;
 use zinc_flux_ledger::audit::AuditVerdict;
 
@@ -119,4 +120,27 @@ fn a_node_without_a_view_joins_an_overlay() {
     cluster.run_for(Duration::from_secs(3));
     cluster.wait_for_full_replication(node, 5);
     cluster.assert_balanced(node);
+}
+
+#[test]
+fn steady_traffic_gets_a_limited_number_of_shortcuts_and_survives_their_cut() {
+    let mut cluster = start_overlay_world();
+    let leader = cluster.wait_for_leader(REGION_1);
+    let send_requests = |cluster: &mut TestCluster, nodes: std::ops::Range<u32>| {
+        let start_time = cluster.time;
+        let request = Request::Region(REGION_1, RegionRequest::GetStatus);
+        for node in nodes.cycle().take(1000) {
+            cluster.execute_request(node, request.clone()).unwrap();
+        }
+        (cluster.time - start_time) / 1000
+    };
+    assert_eq!(send_requests(&mut cluster, 80..81).as_millis(), 2);
+    cluster.nodes[80].blocked_peers = vec![leader];
+    assert!(send_requests(&mut cluster, 80..81).as_millis() >= 4);
+
+    cluster.nodes[leader as usize].senders.clear();
+    send_requests(&mut cluster, 50..80);
+    // Six shortcuts beside the usual connections.
+    let sender_count = cluster.nodes[leader as usize].senders.len();
+    assert!(sender_count <= 20, "{sender_count}");
 }
