@@ -55,6 +55,9 @@ pub struct CoreConfig {
     pub open_tick_timeout: Duration,
     /// The time between scheduled audits, or `None` for no scheduled audits.
     pub audit_interval: Option<Duration>,
+    /// The size from which snapshots are left to [`poll_snapshot_job`](crate::NodeCore::poll_snapshot_job).
+    /// By default none is, which suits a driver with one thread.
+    pub min_snapshot_job_bytes: usize,
 }
 
 impl CoreConfig {
@@ -74,6 +77,7 @@ impl CoreConfig {
             link_events: false,
             requires_region_ready: false,
             open_tick_timeout: Duration::from_secs(5),
+            min_snapshot_job_bytes: usize::MAX,
             audit_interval: Some(Duration::from_secs(60)),
         }
     }

@@ -294,6 +294,8 @@ impl NodeConfig {
         core.requires_region_ready = self.requires_region_ready;
         core.link_events = self.link_events;
         core.tuning = self.tuning;
+        // A smaller snapshot takes under half a millisecond, which is not worth two wake-ups.
+        core.min_snapshot_job_bytes = 512 << 10;
         core
     }
 }

@@ -1,17 +1,19 @@
 //! Connects the sans-IO node to sockets, the disk, the clock and the host.
 //!
 //! Invariant: the thread that has an input runs the node and writes the sockets itself, under one
-//! lock, because waking another thread costs more than most inputs do. Disk writes, physics and
-//! callbacks run outside the lock. Either of two I/O threads writes the log while the other serves
-//! the network, so a stalled disk never silences the node. Between writes only one of them runs.
+//! lock, because waking another thread costs more than most inputs do. Disk writes, physics, large
+//! snapshots and callbacks run outside the lock. Either of two I/O threads writes the log while the
+//! other serves the network, so a stalled disk never silences the node. Between writes only one runs.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, LockResult, MutexGuard, OnceLock, Weak};
+use std::sync::{Arc, Condvar, LockResult, MutexGuard, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_cluster::{FatalError, NodeCore, Now, RequestError, RequestId, RequestResult};
+use zinc_flux_cluster::{
+    FatalError, NodeCore, Now, RequestError, RequestId, RequestResult, SnapshotJob,
+};
 use zinc_flux_storage::{WalWriter, WriteBatch};
 
 use crate::Clock;
@@ -110,6 +112,8 @@ pub(crate) struct DriverState {
     /// `None` during a write, and after the node has stopped.
     writer: Option<WalWriter>,
     pending_batch: Option<WriteBatch>,
+    /// `None` after the node has stopped, which ends the snapshot thread.
+    snapshot_jobs: Option<mpsc::Sender<SnapshotJob>>,
     timer_deadline: Duration,
     disk_metrics: IoMetrics,
 }
@@ -121,6 +125,7 @@ impl Driver {
         core: NodeCore,
         writer: WalWriter,
         transport: Option<Transport>,
+        snapshot_jobs: mpsc::Sender<SnapshotJob>,
     ) -> Self {
         let state = DriverState {
             core,
@@ -131,6 +136,7 @@ impl Driver {
             exit_result: None,
             writer: Some(writer),
             pending_batch: None,
+            snapshot_jobs: Some(snapshot_jobs),
             timer_deadline: Duration::MAX,
             disk_metrics: IoMetrics::default(),
         };
@@ -198,6 +204,7 @@ impl Driver {
             tracing::error!(%error, "the node stopped");
         }
         (state.exit_result, state.transport, state.writer) = (Some(result), None, None);
+        state.snapshot_jobs = None;
         self.state_changed.notify_all();
         self.wake_io_thread();
     }
@@ -265,6 +272,14 @@ impl Driver {
         if state.pending_batch.is_none() {
             state.pending_batch = state.core.take_write_batch(now);
         }
+        while let Some((job, sender)) = state
+            .core
+            .poll_snapshot_job()
+            .zip(state.snapshot_jobs.as_ref())
+        {
+            // The snapshot thread stops the node before it drops the receiver.
+            let _ = sender.send(job);
+        }
         let had_lifecycle_event = state.events.has_lifecycle_event;
         // The core dates events at the start of `process`, which can take milliseconds.
         let mut end_time = None;
@@ -318,6 +333,23 @@ impl Driver {
                 .map(|callback| (callback, Err(RequestError::Timeout)))
                 .collect(),
         );
+    }
+
+    /// The body of the snapshot thread. It returns when the node has stopped.
+    pub fn run_snapshot_thread(&self, jobs: &mpsc::Receiver<SnapshotJob>) {
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            for job in jobs {
+                job.encode();
+                let Some((mut state, now)) = self.lock_running_state() else {
+                    return;
+                };
+                state.core.finish_snapshot_job(now, job);
+                self.process_host_input(state, now);
+            }
+        }));
+        if result.is_err() {
+            self.stop_node(&mut self.lock_state(), Err(NodeFailure::Panic));
+        }
     }
 
     fn lock_io_state(&self) -> Option<(StateGuard<'_>, Now)> {

@@ -64,7 +64,7 @@ pub enum StartError {
 /// Dropping it stops the node as a crash would; [`Node::shut_down`] first hands its regions over.
 pub struct Node {
     handle: NodeHandle,
-    io_threads: Vec<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
     http_server: Option<HttpServer>,
     config_monitor: Option<ConfigMonitor>,
 }
@@ -138,10 +138,11 @@ impl Node {
             cause,
         })?;
         check_seeds(&config, &core)?;
-        let driver = Driver::new(clock, poller, core, writer, transport);
+        let (job_sender, snapshot_jobs) = std::sync::mpsc::channel();
+        let driver = Driver::new(clock, poller, core, writer, transport, job_sender);
         let mut node = Self {
             handle: NodeHandle::new(config, driver, credentials),
-            io_threads: Vec::new(),
+            threads: Vec::new(),
             http_server: None,
             config_monitor: None,
         };
@@ -149,9 +150,15 @@ impl Node {
         for (index, role) in [IoRole::Primary, IoRole::Standby].into_iter().enumerate() {
             let handle = node.get_handle();
             let builder = thread::Builder::new().name(format!("flux-io-{index}"));
-            node.io_threads
+            node.threads
                 .push(builder.spawn(move || handle.get_driver().run_io_thread(role))?);
         }
+        let (handle, builder) = (
+            node.get_handle(),
+            thread::Builder::new().name("flux-snapshot".to_owned()),
+        );
+        node.threads
+            .push(builder.spawn(move || handle.get_driver().run_snapshot_thread(&snapshot_jobs))?);
         if let Some(listener) = http_listener {
             node.http_server = Some(HttpServer::start(
                 node.get_handle(),
@@ -191,7 +198,7 @@ impl Drop for Node {
     fn drop(&mut self) {
         let driver = self.handle.get_driver();
         driver.stop_node(&mut driver.lock_state(), Ok(()));
-        for thread in self.io_threads.drain(..) {
+        for thread in self.threads.drain(..) {
             // The thread catches its own panics and records them as the node's failure.
             let _ = thread.join();
         }

@@ -24,7 +24,7 @@ use crate::error::{FatalError, PacketError};
 use crate::local_regions::LocalRegions;
 use crate::message::{RequestId, RequestResult};
 use crate::metrics::CoreMetrics;
-use crate::region::{Reconciler, RegionHost};
+use crate::region::{Reconciler, RegionHost, SnapshotJob};
 use crate::registry::{AccountLocator, ShardHost};
 use crate::relay::Relay;
 use crate::request::OutboundRequests;
@@ -229,6 +229,17 @@ impl NodeCore {
     /// Removes the seconds by which the host should postpone its frames. They may be negative.
     pub fn take_frame_shift_s(&mut self) -> f64 {
         self.context.replication.take_frame_shift_s()
+    }
+
+    /// Removes the next snapshot to encode. Every job must be returned, in any order.
+    pub fn poll_snapshot_job(&mut self) -> Option<SnapshotJob> {
+        self.regions.poll_snapshot_job()
+    }
+
+    /// Uses the snapshot of `job`, from [`poll_snapshot_job`](Self::poll_snapshot_job).
+    pub fn finish_snapshot_job(&mut self, now: Now, job: SnapshotJob) {
+        self.context.set_time(now);
+        job.finish(&mut self.context);
     }
 
     /// Removes the next packet to send.

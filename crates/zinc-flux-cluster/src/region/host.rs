@@ -18,6 +18,7 @@ use super::leadership::Leadership;
 use super::prefetch::{MAX_LINK_COUNT, prefetch_links, prefetch_regions};
 use super::replica::{NodeCondition, Replica, SharedResources};
 use super::replica_set::ReplicaSet;
+use super::snapshot_jobs::{SnapshotJob, SnapshotUse};
 use super::takeover::{LargeRegions, MAX_VALUE_COUNT, count_values};
 use super::tick::{Checkout, Checkouts, RegionCheckout, RegionTick, SealedRegionTick, TickError};
 use super::tick_latency::TickLatency;
@@ -257,8 +258,11 @@ impl RegionHost {
                 // Every replica of a growing region takes snapshots to compact its log.
                 let allowance = (self.large_regions).update_region(region, Some(&replica.state));
                 context.replication.set_stall_allowance(allowance);
-                let snapshot = replica.state.encode_snapshot();
-                (context.replication).provide_snapshot(request, snapshot.into());
+                let (jobs, snapshot) = (
+                    &mut self.shared.snapshot_jobs,
+                    replica.state.capture_snapshot(),
+                );
+                jobs.start_job(context, snapshot, SnapshotUse::Replication(request));
             }
             (GroupEvent::ReplicaRemoved { .. }, Some(replica)) => {
                 replica.discard_history(context);
@@ -304,7 +308,7 @@ impl RegionHost {
             self.apply_backlog(context, region)?;
         }
         match self.replicas.mark_dirty(region) {
-            Some(replica) => replica.handle_request(context, reply_to, request),
+            Some(replica) => replica.handle_request(context, &mut self.shared, reply_to, request),
             None => context.redirect_origin(reply_to, get_group_id(region)),
         }
         Ok(())
@@ -405,6 +409,10 @@ impl RegionHost {
             Some(replica) => replica.apply_backlog(context, &mut self.shared),
             None => Ok(()),
         }
+    }
+
+    pub fn poll_snapshot_job(&mut self) -> Option<SnapshotJob> {
+        self.shared.snapshot_jobs.poll_job()
     }
 
     /// Reports to the account registry, if that is due.

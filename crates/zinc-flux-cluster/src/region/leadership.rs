@@ -20,6 +20,7 @@ use super::commit_queue::{
 use super::cut_pacing::{MarkerGate, SnapshotPacer};
 use super::handover::Handover;
 use super::reads::{ReadQueue, evaluate_read};
+use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
 use super::writes::{
@@ -30,8 +31,8 @@ use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::event::HostEventKind;
 use crate::message::{
-    AnyRegionRequest, ChangeCursor, RegionPeerRequest, RegionRequest, RegionResponse, RegionStatus,
-    RequestError, Response, TraceRequest, get_group_id,
+    AnyRegionRequest, ChangeCursor, MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest,
+    RegionResponse, RegionStatus, RequestError, Response, TraceRequest, get_group_id,
 };
 use crate::request::ReplyTo;
 
@@ -56,7 +57,6 @@ pub(super) struct Leadership {
     released_responses: DeferredResponses,
     reads: ReadQueue,
     change_tracker: Option<Box<ChangeTracker>>,
-    marker_gate: MarkerGate,
     pub handover: Handover,
 }
 
@@ -88,12 +88,11 @@ impl Leadership {
             has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
             schedule: TickSchedule::default(),
-            writes: WriteExecutor::new(clock),
+            writes: WriteExecutor::new(MarkerGate::new(state), clock),
             batch_deadline: None,
             commit_queue: CommitQueue::new(get_group_id(state.get_id()), term),
             released_responses: Vec::new(),
             reads: ReadQueue::default(),
-            marker_gate: MarkerGate::new(state),
             handover: Handover::default(),
             change_tracker: None,
         }
@@ -127,10 +126,10 @@ impl Leadership {
             });
         }
         let mut leader = (self.leader.take()).ok_or(TickError::AlreadyOpen { region })?;
-        if self.marker_gate.is_open() {
-            // A host that ticks back to back must not starve the queued commands.
-            let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
-            (self.writes).execute_writes(context, &mut leader, state, queue, tick_time);
+        // A host that ticks back to back must not starve the queued commands.
+        let (queue, tick_time) = (&mut self.commit_queue, self.schedule.next_tick_time);
+        (self.writes).execute_writes(context, &mut leader, state, queue, tick_time);
+        if self.writes.marker_gate.is_open() {
             self.writes.delivery_sender.log_receipts(&mut leader);
             leader.collect_input(&mut self.exchange);
         }
@@ -259,8 +258,8 @@ impl Leadership {
             self.handover = Handover::begin_drain(context, get_group_id(self.region), successor);
         }
         (self.handover).advance(context, self.commit_queue.count_records() == 0);
-        (self.marker_gate).observe_marker(self.exchange.get_received_marker());
-        self.marker_gate.request_admission(now, state, pacer);
+        (self.writes.marker_gate).observe_marker(self.exchange.get_received_marker());
+        self.writes.marker_gate.request_admission(now, state, pacer);
         self.advance_writes(context, state);
         self.writes.delivery_sender.send_batches(context, state);
         (self.change_tracker).take_if(|tracker| !tracker.serve_readers(context, state));
@@ -270,10 +269,9 @@ impl Leadership {
     fn advance_writes(&mut self, context: &mut Context, state: &RegionState) {
         self.batch_deadline = None;
         while !self.handover.is_active()
-            && self.marker_gate.is_open()
             && let Some(leader) = &mut self.leader
         {
-            if leader.has_urgent_input(&self.exchange) {
+            if self.writes.marker_gate.is_open() && leader.has_urgent_input(&self.exchange) {
                 leader.apply_urgent_input(&mut self.exchange);
             }
             let tick_time = self.schedule.next_tick_time;
@@ -301,6 +299,7 @@ impl Leadership {
         &mut self,
         context: &mut Context,
         state: &RegionState,
+        jobs: &mut SnapshotJobs,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) {
@@ -310,25 +309,33 @@ impl Leadership {
         }
         let result = match request {
             Peer(RegionPeerRequest::Deliver(ref batch)) => {
-                self.marker_gate.observe_marker(batch.marker);
+                self.writes.marker_gate.observe_marker(batch.marker);
                 self.writes.queue.push(reply_to, request)
             }
             Peer(RegionPeerRequest::TakeCut(marker, _)) if marker.epoch > state.get_epoch() => {
-                self.marker_gate.observe_marker(marker);
+                self.writes.marker_gate.observe_marker(marker);
                 self.writes.queue.push(reply_to, request)
             }
             Peer(RegionPeerRequest::ExecuteStep(ref step)) => {
-                self.marker_gate.observe_marker(step.marker);
+                self.writes.marker_gate.observe_marker(step.marker);
                 self.writes.queue.push(reply_to, request)
             }
             // A committed cut or estate never changes, so even a deposed leader may report it.
+            Public(RegionRequest::ReadCutSnapshot { epoch }) => {
+                let read = SnapshotUse::Read(reply_to, 0..usize::MAX);
+                return jobs.start_cut_job(context, state, epoch, read);
+            }
+            Public(RegionRequest::ReadCutSnapshotPart { epoch, offset }) => {
+                let range = offset..offset.saturating_add(MAX_SNAPSHOT_PART_BYTES);
+                return jobs.start_cut_job(
+                    context,
+                    state,
+                    epoch,
+                    SnapshotUse::Read(reply_to, range),
+                );
+            }
             Peer(RegionPeerRequest::TakeCut(..) | RegionPeerRequest::ReadEstate)
-            | Public(
-                RegionRequest::ReadCutSnapshot { .. }
-                | RegionRequest::ReadCutSnapshotPart { .. }
-                | RegionRequest::SampleCells { .. }
-                | RegionRequest::GetStatus,
-            ) => {
+            | Public(RegionRequest::SampleCells { .. } | RegionRequest::GetStatus) => {
                 return self.send_response(
                     context,
                     state,
@@ -498,7 +505,7 @@ impl Leadership {
             self.writes.message_router.get_next_timeout(now),
             self.writes.delivery_sender.get_next_timeout(now),
             self.schedule.pause_deadline,
-            self.marker_gate.retry_time,
+            self.writes.marker_gate.retry_time,
             self.handover.get_deadline(),
             self.change_tracker
                 .as_ref()

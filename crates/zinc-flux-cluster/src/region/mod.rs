@@ -26,6 +26,7 @@ mod reads;
 mod reconcile;
 mod replica;
 mod replica_set;
+mod snapshot_jobs;
 mod status;
 mod takeover;
 mod tick;
@@ -35,4 +36,5 @@ mod writes;
 
 pub(crate) use self::host::RegionHost;
 pub(crate) use self::reconcile::Reconciler;
+pub use self::snapshot_jobs::SnapshotJob;
 pub use self::tick::{RegionCheckout, RegionTick, SealedRegionTick, TickError};

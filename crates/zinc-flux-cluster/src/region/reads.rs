@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use zinc_flux_ledger::{Account, AccountTrace, LinkExchange, QuantityId, RegionState};
 use zinc_flux_replication::GroupId;
 
@@ -14,8 +13,7 @@ use super::commit_queue::DeferredResponse;
 use crate::context::Context;
 use crate::message::{
     AnyRegionRequest, CellSample, ControlError, MAX_BATCH_ACCOUNT_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    MAX_SNAPSHOT_PART_BYTES, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
-    TraceRequest,
+    RegionPeerRequest, RegionRequest, RegionResponse, RequestError, TraceRequest,
 };
 use crate::request::ReplyTo;
 
@@ -109,15 +107,6 @@ pub(super) fn evaluate_read(
             RegionResponse::Feed(state.read_feed(after_sequence, max_count))
         }
         RegionRequest::ReadCut { epoch } => read_cut(state, epoch)?,
-        RegionRequest::ReadCutSnapshot { epoch } => {
-            RegionResponse::Snapshot(get_cut_snapshot(state, epoch)?.clone())
-        }
-        RegionRequest::ReadCutSnapshotPart { epoch, offset } => {
-            let snapshot = get_cut_snapshot(state, epoch)?;
-            let mut part = snapshot.slice(offset.min(snapshot.len())..);
-            part.truncate(MAX_SNAPSHOT_PART_BYTES);
-            RegionResponse::Snapshot(part)
-        }
         request => unreachable!("{request:?} is not a read"),
     })
 }
@@ -144,12 +133,6 @@ fn trace_account(state: &RegionState, request: TraceRequest) -> AccountTrace {
         *contents = Account::default();
     }
     trace
-}
-
-fn get_cut_snapshot(state: &RegionState, epoch: u64) -> Result<&Bytes, RequestError> {
-    let (region, cut) = (state.get_id(), state.get_cut(epoch).ok());
-    cut.and_then(|cut| cut.snapshot.as_ref())
-        .ok_or(RequestError::CutEvicted { region, epoch })
 }
 
 fn sample_cells(

@@ -17,6 +17,7 @@ use super::cuts::CutRetention;
 use super::failure::{FailureHistory, TickFailure};
 use super::frames::FrameRouter;
 use super::leadership::Leadership;
+use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::takeover::{TakeoverBudget, is_large_region};
 use super::tick_outcomes::TickOutcomes;
 use crate::context::Context;
@@ -43,6 +44,7 @@ pub(super) struct SharedResources {
     pub backlogs: BacklogQueue,
     pub frame_router: FrameRouter,
     pub cut_retention: CutRetention,
+    pub snapshot_jobs: SnapshotJobs,
     snapshot_pacer: SnapshotPacer,
     takeover_budget: TakeoverBudget,
 }
@@ -118,6 +120,12 @@ impl Replica {
             if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
                 let (now, is_leader) = (context.now.monotonic, self.leadership.is_some());
                 (shared.cut_retention).track_snapshot(now, state, marker.epoch, is_leader);
+                (shared.snapshot_jobs).start_cut_job(
+                    context,
+                    state,
+                    marker.epoch,
+                    SnapshotUse::Retention,
+                );
             }
             if let Some(leadership) = &mut self.leadership {
                 leadership.handle_applied(context, state.get_applied_index(), &applied);
@@ -137,6 +145,7 @@ impl Replica {
     pub fn handle_request(
         &mut self,
         context: &mut Context,
+        shared: &mut SharedResources,
         reply_to: ReplyTo,
         request: AnyRegionRequest,
     ) {
@@ -149,7 +158,13 @@ impl Replica {
             self.failures.clear_failures(context, region);
             leadership.schedule.pause_deadline = None;
         }
-        leadership.handle_request(context, &self.state, reply_to, request);
+        leadership.handle_request(
+            context,
+            &self.state,
+            &mut shared.snapshot_jobs,
+            reply_to,
+            request,
+        );
     }
 
     pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {

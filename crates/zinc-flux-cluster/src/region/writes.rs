@@ -14,6 +14,7 @@ use zinc_flux_replication::Replication;
 use super::account_gate::AccountGate;
 use super::cell_reads::CellReads;
 use super::commit_queue::{CommitQueue, DeferredResponse, ProposeFunction};
+use super::cut_pacing::MarkerGate;
 use super::delivery_sender::DeliverySender;
 use super::message_router::MessageRouter;
 use crate::clocks::GroupClock;
@@ -43,6 +44,8 @@ const MAX_TICK_LATENESS: Duration = Duration::from_millis(3);
 #[derive(Default)]
 pub(super) struct WriteQueue {
     requests: VecDeque<(ReplyTo, AnyRegionRequest, usize)>,
+    /// The requests that would log a marker which must wait. Later requests pass them.
+    postponed_requests: VecDeque<(ReplyTo, AnyRegionRequest, usize)>,
     byte_count: usize,
 }
 
@@ -77,20 +80,35 @@ impl WriteQueue {
         Ok(())
     }
 
-    fn pop(&mut self) -> Option<(ReplyTo, AnyRegionRequest)> {
-        let (reply_to, request, byte_count) = self.requests.pop_front()?;
+    fn pop(&mut self, admits_markers: bool) -> Option<(ReplyTo, AnyRegionRequest)> {
+        while let Some(entry) = self.requests.pop_front_if(|(_, request, _)| {
+            !admits_markers
+                && matches!(
+                    request,
+                    Peer(
+                        RegionPeerRequest::TakeCut(..)
+                            | RegionPeerRequest::Deliver(_)
+                            | RegionPeerRequest::ExecuteStep(_)
+                    )
+                )
+        }) {
+            self.postponed_requests.push_back(entry);
+        }
+        let postponed = self.postponed_requests.pop_front_if(|_| admits_markers);
+        let (reply_to, request, byte_count) = postponed.or_else(|| self.requests.pop_front())?;
         self.byte_count -= byte_count;
         Some((reply_to, request))
     }
 
     fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
-        self.requests.into_iter().map(|(reply_to, ..)| reply_to)
+        (self.requests.into_iter().chain(self.postponed_requests)).map(|(reply_to, ..)| reply_to)
     }
 }
 
 /// Takes a leader's writes from their arrival to the open record.
 pub(super) struct WriteExecutor {
     pub queue: WriteQueue,
+    pub marker_gate: MarkerGate,
     pub account_gate: AccountGate,
     pub message_router: MessageRouter,
     pub delivery_sender: DeliverySender,
@@ -104,9 +122,10 @@ pub(super) struct WriteExecutor {
 }
 
 impl WriteExecutor {
-    pub fn new(clock: GroupClock) -> Self {
+    pub fn new(marker_gate: MarkerGate, clock: GroupClock) -> Self {
         Self {
             queue: WriteQueue::default(),
+            marker_gate,
             account_gate: AccountGate::default(),
             message_router: MessageRouter::default(),
             delivery_sender: DeliverySender::default(),
@@ -130,11 +149,14 @@ impl WriteExecutor {
             (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
         leader.set_time(context.now.monotonic, unix_time_ms);
         leader.set_world_regions(&context.routes.regions);
+        let admits_markers = self.marker_gate.is_open();
         let gate = &mut self.account_gate;
         gate.advance(context, leader);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
             && let Some((reply_to, request)) =
-                gate.poll_request(context, leader, next_tick_time, || self.queue.pop())
+                gate.poll_request(context, leader, next_tick_time, || {
+                    self.queue.pop(admits_markers)
+                })
         {
             if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
                 && next_tick_time.is_some_and(|time| is_imminent(context, time))
@@ -150,10 +172,12 @@ impl WriteExecutor {
         if leader.get_phase() == RegionPhase::Active {
             self.message_router.advance(context, leader);
         }
-        if let Some(epoch) = self.settled_epoch.take() {
-            leader.settle_epoch(epoch);
+        if admits_markers {
+            if let Some(epoch) = self.settled_epoch.take() {
+                leader.settle_epoch(epoch);
+            }
+            (self.delivery_sender).log_due_receipts(context.now.monotonic, leader);
         }
-        (self.delivery_sender).log_due_receipts(context.now.monotonic, leader);
         for (reply_to, range) in (self.cell_reads).checkpoint_reads(leader, context.now.monotonic) {
             let cells = DeferredResponse::Ready(RegionResponse::Cells(range));
             commit_queue.defer_response(reply_to, cells);

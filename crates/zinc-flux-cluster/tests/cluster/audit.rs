@@ -6,12 +6,13 @@ use bytes::Bytes;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, Violation};
-use zinc_flux_ledger::{AccountId, RegionContents, RegionId, RegionState};
+use zinc_flux_ledger::{AccountId, Operation, RegionContents, RegionId, RegionState};
 
 use crate::harness::TestCluster;
 use crate::operator::{
     CELL_COUNT, INITIAL_CELL_VALUE, build_plan, build_sized_plan, build_snapshots, start_world,
 };
+use crate::player::{REGION_0, mine_ore};
 
 fn download_region(cluster: &mut TestCluster, region: u32, epoch: u64) -> Option<RegionState> {
     let request = Request::Region(RegionId(region), RegionRequest::ReadCutSnapshot { epoch });
@@ -233,4 +234,78 @@ fn only_the_leader_of_a_large_region_encodes_its_cut() {
         });
         assert_eq!(holders.count(), expected_count);
     }
+}
+
+#[test]
+fn commands_pass_a_marker_that_waits_for_its_turn() {
+    const REGION_COUNT: u32 = 12;
+    let mut cluster = TestCluster::new(1, |_| {});
+    let plan = build_sized_plan(1, REGION_COUNT, 0.1, 1 << 20);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    let audit = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let id = cluster.submit_request(0, Request::Control(audit));
+    let list_waiting_regions = |cluster: &mut TestCluster| -> Vec<_> {
+        let core = cluster.get_core(0);
+        (0..REGION_COUNT)
+            .map(RegionId)
+            .filter(|&region| {
+                core.get_region_state(region)
+                    .unwrap()
+                    .get_cut_snapshot_bytes()
+                    == 0
+            })
+            .collect()
+    };
+    cluster.wait_for(|cluster| (list_waiting_regions(cluster).len() <= 6).then_some(()));
+    let command_ids = Vec::from_iter(list_waiting_regions(&mut cluster).into_iter().map(
+        |region| {
+            let put = Operation::Put {
+                account: None,
+                key: "door".to_owned(),
+                value: "open".into(),
+                expected_version: None,
+            };
+            let commands = RegionRequest::ExecuteCommands(vec![cluster.build_command(0, put)]);
+            cluster.submit_request(0, Request::Region(region, commands))
+        },
+    ));
+    for command_id in command_ids {
+        cluster.wait_for_response(command_id).unwrap();
+    }
+    assert!(list_waiting_regions(&mut cluster).len() >= 3);
+    cluster.wait_for_response(id).unwrap();
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn only_the_download_waits_for_a_snapshot_job() {
+    let mut cluster = TestCluster::new(1, |config| config.min_snapshot_job_bytes = 0);
+    let plan = build_plan(1, 2, 10.0);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    let epoch = cluster.run_audit(0, true).result.epoch;
+    let request = Request::Region(REGION_0, RegionRequest::ReadCutSnapshot { epoch });
+    let id = cluster.submit_request(0, request);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    cluster.run_for(Duration::from_millis(1500));
+    let now = cluster.get_now();
+    let jobs = Vec::from_iter(std::iter::from_fn(|| {
+        cluster.get_core(0).poll_snapshot_job()
+    }));
+    assert_eq!(jobs.len(), 3, "two cuts and one read");
+    for job in jobs.into_iter().rev() {
+        cluster.get_core(0).finish_snapshot_job(now, job);
+    }
+    let Ok(Response::Region(RegionResponse::Snapshot(snapshot))) = cluster.wait_for_response(id)
+    else {
+        panic!("request {id:?} returned no snapshot");
+    };
+    let state = RegionState::decode_snapshot(&snapshot).unwrap();
+    let current_state = cluster.get_core(0).get_region_state(REGION_0).unwrap();
+    assert!(state.get_accounts().is_empty());
+    assert_eq!(
+        state.build_cut_report(),
+        current_state.get_cut(epoch).unwrap().report
+    );
 }

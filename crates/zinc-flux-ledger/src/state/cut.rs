@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::lazy_snapshot::LazySnapshot;
 use super::link::add_to_totals;
 use super::{RecordError, RegionState};
 use crate::QuantityId;
@@ -30,7 +30,7 @@ pub struct Cut {
     /// The recomputed sums and the link totals.
     pub report: CutReport,
     /// The snapshot at the marker, if it was requested and has not been released.
-    pub snapshot: Option<Bytes>,
+    pub snapshot: Option<LazySnapshot>,
     /// The epoch of the previous marker. This marker serves every later epoch up to its own.
     previous_epoch: u64,
 }
@@ -77,7 +77,7 @@ impl RetainedCuts {
         self.cuts
             .iter()
             .flat_map(|cut| &cut.snapshot)
-            .map(Bytes::len)
+            .map(LazySnapshot::estimate_bytes)
             .sum()
     }
 
@@ -109,7 +109,7 @@ impl RegionState {
         self.cuts.find_cut(epoch)
     }
 
-    /// Returns the size of the retained cut snapshots.
+    /// Returns the approximate size of the retained cut snapshots.
     pub fn get_cut_snapshot_bytes(&self) -> usize {
         self.cuts.measure_snapshots()
     }
@@ -177,8 +177,8 @@ impl RegionState {
     /// Advances to `marker` and retains its cut.
     pub(super) fn take_cut(&mut self, marker: CutMarker) -> Result<(), RecordError> {
         let previous_epoch = std::mem::replace(&mut self.marker, marker).epoch;
-        let snapshot = (marker.retains_state && !self.cuts.omits_snapshots)
-            .then(|| Bytes::from(self.encode_snapshot()));
+        let snapshot =
+            (marker.retains_state && !self.cuts.omits_snapshots).then(|| self.capture_snapshot());
         let report = self.build_cut_report();
         self.fields.check_totals(&report.cell_totals)?;
         self.cuts.push_cut(Cut {

@@ -9,6 +9,7 @@ use super::dense_link::DenseLink;
 use super::departures::decode_departures;
 use super::format_1_account::decode_accounts;
 use super::keys::KeyTable;
+use super::lazy_snapshot::LazySnapshot;
 use super::sizes::measure_parcel;
 
 use super::{Link, RegionState};
@@ -19,6 +20,18 @@ use crate::limits::{
     MAX_QUANTITY_COUNT, MAX_REGION_VALUE_COUNT,
 };
 use crate::{CutMarker, LinkDefinition, RegionContents, RegionDefinition};
+
+fn estimate_field_bytes(fields: &LoggedFields) -> usize {
+    fields.count_stored_values() * 4
+}
+
+fn append_fields(mut snapshot: Vec<u8>, fields: &LoggedFields, links: &[Link]) -> Vec<u8> {
+    // Growing the buffer would touch more than twice its final size in new pages.
+    snapshot.reserve_exact(estimate_field_bytes(fields));
+    fields.encode(links, &mut snapshot);
+    snapshot.shrink_to_fit();
+    snapshot
+}
 
 impl RegionState {
     /// Creates a region at tick 0. The sums of `contents` become its initial totals.
@@ -120,10 +133,22 @@ impl RegionState {
 
     /// Encodes everything except the retained cuts. Equal states have equal snapshots.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        // Growing the buffer would touch more than twice its final size in new pages.
-        let column_bytes = self.count_stored_values() * 4;
-        let command_bytes = self.feed.measure_bytes() + self.keys.measure_bytes();
-        let mut snapshot = Vec::with_capacity(column_bytes + command_bytes);
+        append_fields(self.encode_head(), &self.fields, &self.links)
+    }
+
+    /// Like [`encode_snapshot`](Self::encode_snapshot), but takes no time per cell until the result is
+    /// encoded.
+    pub fn capture_snapshot(&self) -> LazySnapshot {
+        let (head, fields, links) = (self.encode_head(), self.fields.clone(), self.links.clone());
+        let estimated_bytes = head.len() + estimate_field_bytes(&fields);
+        let encode = move || append_fields(head, &fields, &links).into();
+        LazySnapshot::new(estimated_bytes, Box::new(encode))
+    }
+
+    /// Encodes the part of a snapshot that precedes the fields.
+    fn encode_head(&self) -> Vec<u8> {
+        let mut snapshot =
+            Vec::with_capacity(self.feed.measure_bytes() + self.keys.measure_bytes());
         snapshot.push(FORMAT_VERSION);
         write_value(&self.id, &mut snapshot);
         write_value(&self.cell_count, &mut snapshot);
@@ -148,8 +173,6 @@ impl RegionState {
         write_value(&self.topology, &mut snapshot);
         write_value(&self.deliveries, &mut snapshot);
         write_value(&self.held_messages, &mut snapshot);
-        self.fields.encode(&self.links, &mut snapshot);
-        snapshot.shrink_to_fit();
         snapshot
     }
 

@@ -25,7 +25,8 @@ fn frame_from_after_the_cut_is_credited_after_the_receivers_marker() {
         (AuditVerdict::Balanced, 7)
     );
     let cut = world.regions[1].state.get_cut(marker.epoch).unwrap();
-    let state_at_cut = RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap()).unwrap();
+    let state_at_cut =
+        RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap().encode()).unwrap();
     assert_eq!(state_at_cut.get_cut_contents().cells[0][0], 1000);
     assert_eq!(state_at_cut.build_cut_report(), cut.report);
 }
@@ -58,7 +59,10 @@ fn retention_of_cuts_is_bounded() {
     ));
     state.release_cut_snapshots(last_epoch - 1);
     let last_snapshot = state.get_cut(last_epoch).unwrap().snapshot.as_ref();
-    assert_eq!(state.get_cut_snapshot_bytes(), last_snapshot.unwrap().len());
+    assert_eq!(
+        state.get_cut_snapshot_bytes(),
+        last_snapshot.unwrap().estimate_bytes()
+    );
     state.release_cut_snapshots(last_epoch);
     assert_eq!(state.get_cut(last_epoch).unwrap().snapshot, None);
 }
@@ -77,7 +81,7 @@ fn overlapping_snapshots_outlast_later_audits() {
     }
     for epoch in snapshot_epochs {
         let cut = region.state.get_cut(epoch).unwrap();
-        let state = RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap()).unwrap();
+        let state = RegionState::decode_snapshot(cut.snapshot.as_ref().unwrap().encode()).unwrap();
         assert_eq!(state.get_epoch(), epoch);
     }
     assert_eq!(region.state.get_cut(9), Err(CutError::Evicted { epoch: 9 }));
@@ -104,7 +108,7 @@ fn restored_world_delivers_the_escrow_of_its_cut() {
             .snapshot
             .as_ref()
             .unwrap();
-        region.state = RegionState::decode_snapshot(snapshot).unwrap();
+        region.state = RegionState::decode_snapshot(snapshot.encode()).unwrap();
         region.state.reset_for_restore();
         region.fail_over();
     }
@@ -117,4 +121,22 @@ fn restored_world_delivers_the_escrow_of_its_cut() {
         (1007, Some(30))
     );
     restored.assert_balanced();
+}
+
+#[test]
+fn captured_snapshot_excludes_later_records() {
+    let mut world = World::create_pair();
+    let region = &mut world.regions[0];
+    region.commit_send([1, 2, 3, 4]);
+    let (expected, captured) = (
+        region.state.encode_snapshot(),
+        region.state.capture_snapshot(),
+    );
+    region.commit_send([5, 6, 7, 8]);
+    region.commit_command(&[mine_ore(5, 9)]).unwrap();
+    region.commit_tick(|tick| tick.apply_deltas(ORE, 0, &[-3, 3]).unwrap());
+    region.get_leader().checkpoint_fields();
+    region.commit_all();
+    assert_ne!(region.state.encode_snapshot(), expected);
+    assert_eq!(*captured.encode(), expected);
 }

@@ -109,7 +109,14 @@ fn backup_cut_and_cell_read_show_the_live_values() {
     region
         .commit_tick(|tick| tick.apply_deferred_sinks(ORE, "decay", 0, &[1]))
         .unwrap();
-    let snapshot = region.state.get_cut(1).unwrap().snapshot.as_ref().unwrap();
+    let snapshot = region
+        .state
+        .get_cut(1)
+        .unwrap()
+        .snapshot
+        .as_ref()
+        .unwrap()
+        .encode();
     let state = RegionState::decode_snapshot(snapshot).unwrap();
     assert_eq!(state.get_cut_contents().cells[0], expected);
 
