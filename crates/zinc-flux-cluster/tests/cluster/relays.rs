@@ -134,9 +134,10 @@ fn steady_traffic_gets_a_limited_number_of_shortcuts_and_survives_their_cut() {
         }
         (cluster.time - start_time) / 1000
     };
-    assert_eq!(send_requests(&mut cluster, 80..81).as_millis(), 2);
+    // One step submits a request, and each hop takes another.
+    assert_eq!(send_requests(&mut cluster, 80..81).as_millis(), 3);
     cluster.nodes[80].blocked_peers = vec![leader];
-    assert!(send_requests(&mut cluster, 80..81).as_millis() >= 4);
+    assert!(send_requests(&mut cluster, 80..81).as_millis() >= 5);
 
     cluster.nodes[leader as usize].senders.clear();
     send_requests(&mut cluster, 50..80);
