@@ -153,7 +153,6 @@ impl Agent {
         regions: &dyn LocalRegions,
         shards: &ShardHost,
     ) {
-        self.cache.delete_removed_groups(context);
         let report = self.build_report(context, regions, shards);
         self.add_missing_quantities(context, &report);
         let config = &context.config;

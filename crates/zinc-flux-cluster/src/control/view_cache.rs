@@ -102,13 +102,9 @@ impl ViewCache {
         context
             .relay
             .set_members(members.copied().collect(), self.removed_nodes.clone());
-        self.delete_removed_groups(context);
-    }
-
-    /// A peer with an older view may create such a replica again, so this is repeated.
-    pub fn delete_removed_groups(&self, context: &mut Context) {
-        context.replication.delete_groups(|group, term| {
-            let (removals, region) = (&self.view.removals, RegionId(group.0));
+        let removals = self.view.removals.clone();
+        context.replication.set_deleted_groups(move |group, term| {
+            let region = RegionId(group.0);
             removals.is_deleted(region)
                 || removals
                     .first_terms

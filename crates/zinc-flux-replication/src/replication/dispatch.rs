@@ -157,6 +157,11 @@ impl Replication {
                 );
                 self.send_committed_membership(node, group, LogId::default());
             }
+            (
+                GroupMessage::CreateReplica { membership }
+                | GroupMessage::RestoreReplica { membership, .. },
+                _,
+            ) if (self.is_deleted)(group, membership.id.term) => {}
             (GroupMessage::CreateReplica { membership }, _) => {
                 self.create_replica(node, group, &membership)
             }

@@ -82,6 +82,9 @@ impl ReplicaSet {
     }
 }
 
+/// Selects groups by their ID and the term of their configuration.
+type GroupFilter = Box<dyn Fn(GroupId, u64) -> bool + Send + Sync>;
+
 /// All Raft groups of one node.
 pub struct Replication {
     context: Context,
@@ -100,6 +103,7 @@ pub struct Replication {
     snapshot_senders: Vec<GroupId>,
     periodic_checks: PeriodicChecks,
     is_superseded: bool,
+    is_deleted: GroupFilter,
 }
 
 impl Replication {
@@ -140,6 +144,7 @@ impl Replication {
             snapshot_senders: Vec::new(),
             periodic_checks: PeriodicChecks::default(),
             is_superseded: false,
+            is_deleted: Box::new(|_, _| false),
         };
         for (key, stored) in recovered.groups {
             replication

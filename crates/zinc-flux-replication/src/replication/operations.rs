@@ -81,8 +81,17 @@ impl Replication {
     }
 
     /// Deletes the replica and the tombstone of each group that `is_deleted` selects, by its ID and the
-    /// term of its configuration on this node. What it deletes must never be needed again.
-    pub fn delete_groups(&mut self, is_deleted: impl Fn(GroupId, u64) -> bool) {
+    /// term of its configuration on this node. What it deletes must never be needed again. Until the
+    /// next call, no peer can create such a replica here.
+    pub fn set_deleted_groups(
+        &mut self,
+        is_deleted: impl Fn(GroupId, u64) -> bool + Send + Sync + 'static,
+    ) {
+        self.delete_groups(&is_deleted);
+        self.is_deleted = Box::new(is_deleted);
+    }
+
+    fn delete_groups(&mut self, is_deleted: impl Fn(GroupId, u64) -> bool) {
         let context = &mut self.context;
         let tombstone_terms = context
             .tombstones
