@@ -582,6 +582,9 @@ fn removed_regions_leave_no_replicas_and_no_growing_state() {
     let sizes = [1100, 600].map(|cycle_count| {
         for _ in 0..cycle_count {
             cluster.apply_change(add_dungeon(RegionId(next_id)));
+            if next_id == DUNGEON.0 {
+                cluster.execute_operation(DUNGEON, mine_ore(5));
+            }
             cluster.apply_change(build_removal(RegionId(next_id), REGION_0));
             next_id += 1;
         }
@@ -609,4 +612,6 @@ fn removed_regions_leave_no_replicas_and_no_growing_state() {
         (0..4).all(|index| sizes[1][index] <= sizes[0][index] * 102 / 100),
         "{sizes:?}"
     );
+    // The view no longer names the heir of the player's first region.
+    assert_eq!(cluster.locate_player(), (REGION_0, 5));
 }

@@ -231,9 +231,18 @@ fn waits_for_lost_voter(cluster: &Cluster, group: GroupId) -> bool {
     let is_awaited = |node| {
         statuses.iter().any(|status| matches!(&status.rejoin, RejoinStatus::Waiting { nodes } if nodes.contains(node)))
     };
+    // A region that is added during a failure starts with two voters, and no third replica rejoins.
+    let is_second_voter_lost = |node| {
+        matches!(&statuses[..], [status] if status.voter_replicas.len() == 2)
+            && cluster
+                .get_nodes()
+                .iter()
+                .any(|other| other.context.id == node && other.get_core().is_none())
+    };
     let mut voters = statuses.iter().flat_map(|status| &status.voter_replicas);
     voters.any(|(node, replica)| {
-        is_awaited(node) && statuses.iter().all(|status| status.replica != *replica)
+        (is_awaited(node) || is_second_voter_lost(*node))
+            && statuses.iter().all(|status| status.replica != *replica)
     })
 }
 
