@@ -37,7 +37,9 @@ add 251. What remains is a disk loss that overlaps another fault, so that no dem
 - **An empty disk of one of two voters is restored under its old ID**, by the ordinary rejoin. An empty disk is only the oldest
   possible one. The survivor must not have restarted since, because it cannot rule out that its own disk is old.
 - **A silent second voter is never dropped automatically**, even if the demoted replica is back. The survivor does hold every
-  commit. But if it then lost its disk, the silent voter would restore it, and two histories would exist.
+  commit. But if it then lost its disk, the silent voter would restore it, and two histories would exist. To those two, that state is
+  indistinguishable from the one that demotion exists for. The whole-node simulator reaches this case in 10 of 30,000 seeds,
+  which healed unaided before, so its operator now runs the lossless recovery there.
 - **`region recover all` restarts from one of two voters** without the marks of a lossy recovery, so feeds skip nothing and the
   registry is not rebuilt. A restarted survivor that reaches neither other node is refused: its disk could date from a demotion
   that ended long ago.

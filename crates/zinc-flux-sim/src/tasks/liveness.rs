@@ -10,7 +10,7 @@ use std::time::Duration;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{NodeCore, RegionRequest, ShardId};
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, RejoinStatus};
+use zinc_flux_replication::{GroupId, NodeId, RejoinStatus};
 
 use super::accounts::use_first_accounts;
 use crate::FaultPath;
@@ -231,18 +231,15 @@ fn waits_for_lost_voter(cluster: &Cluster, group: GroupId) -> bool {
     let is_awaited = |node| {
         statuses.iter().any(|status| matches!(&status.rejoin, RejoinStatus::Waiting { nodes } if nodes.contains(node)))
     };
-    // A region that is added during a failure starts with two voters, and no third replica rejoins.
-    let is_second_voter_lost = |node| {
-        matches!(&statuses[..], [status] if status.voter_replicas.len() == 2)
-            && cluster
-                .get_nodes()
-                .iter()
-                .any(|other| other.context.id == node && other.get_core().is_none())
+    // A running node restores one of two voters by itself.
+    let is_lost_with_its_quorum = |node: &NodeId| {
+        let mut voter_sets = statuses.iter().flat_map(|status| &status.voter_sets);
+        cluster.get_nodes()[node.0 as usize].get_core().is_none()
+            && voter_sets.any(|set| set.len() == 2 && set.contains(node))
     };
     let mut voters = statuses.iter().flat_map(|status| &status.voter_replicas);
     voters.any(|(node, replica)| {
-        (is_awaited(node) || is_second_voter_lost(*node))
-            && statuses.iter().all(|status| status.replica != *replica)
+        (is_awaited(node) || is_lost_with_its_quorum(node)) && statuses.iter().all(|status| status.replica != *replica)
     })
 }
 
