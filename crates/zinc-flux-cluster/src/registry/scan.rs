@@ -81,7 +81,10 @@ impl Scan {
                 PAGE_TIMEOUT,
             ));
         }
-        while self.pending_pages.len() < MAX_PENDING_PAGE_COUNT
+        // Consecutive regions mostly share a leader, so requests that leave together share packets.
+        let is_batch_due = self.pending_pages.len() <= MAX_PENDING_PAGE_COUNT / 2;
+        while is_batch_due
+            && self.pending_pages.len() < MAX_PENDING_PAGE_COUNT
             && let Some((region, first_account)) = self.queued_pages.pop_front()
         {
             let request = RegionPeerRequest::ListAccounts(ListRequest {
@@ -107,6 +110,13 @@ impl Scan {
                     .iter()
                     .map(|region| (region, self.request.first_account)),
             );
+            // Shards that scan at once would otherwise all wait for the same few nodes.
+            let ListRequest {
+                reset, shard_count, ..
+            } = self.request;
+            let offset = reset.shard.0 as usize * self.queued_pages.len()
+                / shard_count.max(reset.shard.0 + 1) as usize;
+            self.queued_pages.rotate_left(offset);
         } else {
             self.retry_time = Some(now + RETRY_DELAY);
         }
