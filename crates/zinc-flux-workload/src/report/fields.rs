@@ -41,6 +41,8 @@ pub struct Report {
     pub max_node_connection_count: u64,
     /// The highest number of peer connections of the median node.
     pub median_node_connection_count: u64,
+    /// The highest number of peer connections of a node after warm-up.
+    pub steady_node_connection_count: u64,
     /// Links whose escrow bound refused outflow.
     pub throttled_link_count: u64,
     /// The refused share of the units that ticks offered.

@@ -67,6 +67,7 @@ impl LatestSamples {
 struct NodeGauges {
     peak_rss_bytes: u64,
     max_connection_count: u64,
+    steady_connection_count: u64,
     /// The second of the node's latest sample, and what the node adds to that second's totals.
     second_totals: (Option<usize>, [u64; 3]),
 }
@@ -92,6 +93,10 @@ impl ResourceMeter {
         node.peak_rss_bytes = node.peak_rss_bytes.max(sample.peak_rss_bytes);
         node.max_connection_count = node.max_connection_count.max(sample.connection_count);
         let index = self.series.find_index(sample.time_us);
+        if index.is_some() {
+            node.steady_connection_count =
+                node.steady_connection_count.max(sample.connection_count);
+        }
         if node.second_totals.0 != index {
             node.second_totals = (index, [0; 3]);
         }
@@ -134,6 +139,7 @@ impl ResourceMeter {
             report.max_node_connection_count,
             report.median_node_connection_count,
         ) = summarize(|node| node.max_connection_count);
+        report.steady_node_connection_count = summarize(|node| node.steady_connection_count).0;
         report.time_series = self.series.values;
     }
 }
