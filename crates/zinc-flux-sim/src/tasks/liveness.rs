@@ -25,12 +25,13 @@ const MAX_RECOVERY_ATTEMPT_COUNT: usize = 6;
 /// How long the operator waits before intervening.
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
 
-/// `allows_recovery` states whether the schedule destroyed a replica and restarted another node.
-pub(crate) async fn check_liveness(simulation: &Simulation, allows_recovery: bool) {
+/// `allows_blocked_rejoin` states whether the schedule destroyed a replica and restarted another node.
+pub(crate) async fn check_liveness(simulation: &Simulation, allows_blocked_rejoin: bool) {
     let is_healed = |cluster: &Cluster| list_degraded_groups(cluster).is_empty();
-    if allows_recovery {
-        simulation.spawn_task(recover_blocked_groups(simulation.clone()));
-    }
+    simulation.spawn_task(recover_blocked_groups(
+        simulation.clone(),
+        allows_blocked_rejoin,
+    ));
     simulation.spawn_task(reactivate_members(simulation.clone()));
     if !wait_until(simulation, HEALING_TIMEOUT, is_healed).await {
         let group = list_degraded_groups(&simulation.get_cluster())[0];
@@ -211,20 +212,20 @@ pub(super) fn list_degraded_groups(cluster: &Cluster) -> Vec<GroupId> {
 }
 
 /// Releases each group in which a replica waits for a lost one, periodically.
-async fn recover_blocked_groups(simulation: Simulation) {
+async fn recover_blocked_groups(simulation: Simulation, allows_blocked_rejoin: bool) {
     loop {
         simulation.sleep(OPERATOR_DELAY).await;
         let groups = list_degraded_groups(&simulation.get_cluster());
         futures::future::join_all(
             groups
                 .into_iter()
-                .map(|group| recover_group(&simulation, group)),
+                .map(|group| recover_group(&simulation, group, allows_blocked_rejoin)),
         )
         .await;
     }
 }
 
-fn waits_for_lost_voter(cluster: &Cluster, group: GroupId) -> bool {
+fn waits_for_lost_voter(cluster: &Cluster, group: GroupId, allows_blocked_rejoin: bool) -> bool {
     let statuses: Vec<_> = list_cores(cluster)
         .filter_map(|core| core.get_replication().get_group_status(group))
         .collect();
@@ -239,12 +240,13 @@ fn waits_for_lost_voter(cluster: &Cluster, group: GroupId) -> bool {
     };
     let mut voters = statuses.iter().flat_map(|status| &status.voter_replicas);
     voters.any(|(node, replica)| {
-        (is_awaited(node) || is_lost_with_its_quorum(node)) && statuses.iter().all(|status| status.replica != *replica)
+        ((allows_blocked_rejoin && is_awaited(node)) || is_lost_with_its_quorum(node))
+            && statuses.iter().all(|status| status.replica != *replica)
     })
 }
 
-async fn recover_group(simulation: &Simulation, group: GroupId) {
-    if !waits_for_lost_voter(&simulation.get_cluster(), group) {
+async fn recover_group(simulation: &Simulation, group: GroupId, allows_blocked_rejoin: bool) {
+    if !waits_for_lost_voter(&simulation.get_cluster(), group, allows_blocked_rejoin) {
         return;
     }
     for _ in 0..MAX_RECOVERY_ATTEMPT_COUNT {
