@@ -104,6 +104,10 @@ impl GroupClock {
                 .into();
         }
         let readings = (self.voters.iter()).filter_map(|voter| clocks.readings.get(voter));
+        if readings.clone().count() == 1 {
+            // Two clocks have no majority, as after a demotion, so other peers break the tie.
+            return find_median_ms(now, clocks.readings.values());
+        }
         find_median_ms(now, readings)
     }
 }
