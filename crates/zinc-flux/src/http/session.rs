@@ -57,6 +57,11 @@ impl ServerState {
             bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
         }
     }
+
+    pub fn find_leader_url<'a>(&self, view: &'a ClusterView, region: u32) -> Option<&'a str> {
+        let leader = (self.node).inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
+        Some(&view.members.get(&leader)?.descriptor.http_url)
+    }
 }
 
 /// An endpoint's only access to the node. It exists only for a valid token.
@@ -190,12 +195,6 @@ impl Session {
             Response::Control(response) = self.server.node.send_request(request).await?
         );
         Ok(response)
-    }
-
-    pub fn find_leader_url(&self, region: u32) -> Option<&str> {
-        let leader =
-            (self.server.node).inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
-        Some(&self.view.members.get(&leader)?.descriptor.http_url)
     }
 
     pub fn get_registry(&self) -> Registry<'_> {

@@ -176,7 +176,7 @@ fn create_leader_header(
     session: &Session,
     region: u32,
 ) -> Option<[(&'static str, HeaderValue); 1]> {
-    let url = session.find_leader_url(region)?;
+    let url = session.server.find_leader_url(&session.view, region)?;
     Some([(LEADER_HEADER, url.parse().ok()?)])
 }
 

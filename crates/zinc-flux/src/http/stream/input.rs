@@ -3,16 +3,16 @@
 //! Invariant: a command gets the document that it would get over plain HTTP. The token and the rate
 //! are checked at each read, so a revocation applies to open streams.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::OwnedSemaphorePermit;
-use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BODY_BYTES};
+use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply};
 use zinc_flux_ledger::Command;
 
+use super::batches::BatchBuilder;
 use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
 use super::parser::{parse_command, parse_moves};
 use super::replies::{ReplyAddress, ReplyQueue};
@@ -24,43 +24,6 @@ use crate::http::session::Session;
 /// only at an interval, so that it is parsed while other threads hold the lock.
 const BUSY_READ_BYTES: usize = 16 << 10;
 const BUSY_TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Consecutive commands of one stream for one region.
-pub(super) struct CommandBatch {
-    pub region: u32,
-    pub commands: Vec<Command>,
-    pub address: ReplyAddress,
-    pub session: Session,
-    pub is_forwarded: bool,
-}
-
-impl CommandBatch {
-    /// Moves the commands at the ascending `positions` to a new batch, unless they are none or all.
-    pub fn split_off_commands(&mut self, positions: &[usize]) -> Option<Self> {
-        if positions.is_empty() || positions.len() == self.commands.len() {
-            return None;
-        }
-        let mut address = ReplyAddress::new(&self.address.output);
-        address.commands = extract_items(&mut self.address.commands, positions);
-        Some(Self {
-            commands: extract_items(&mut self.commands, positions),
-            address,
-            session: self.session.clone(),
-            ..*self
-        })
-    }
-}
-
-fn extract_items<T>(items: &mut Vec<T>, positions: &[usize]) -> Vec<T> {
-    let (mut all_positions, mut positions) = (0.., positions.iter().copied().peekable());
-    let is_selected = |_: &mut T| {
-        all_positions
-            .next()
-            .and_then(|position| positions.next_if_eq(&position))
-            .is_some()
-    };
-    items.extract_if(.., is_selected).collect()
-}
 
 pub(super) struct Input {
     pub output: SharedOutput,
@@ -110,7 +73,7 @@ impl Input {
         &mut self,
         buffer: &mut [u8],
         replies: &Arc<ReplyQueue>,
-        batches: &mut Vec<CommandBatch>,
+        batches: &mut BatchBuilder,
     ) -> bool {
         let mut output = self.output.lock();
         output.is_reader_waiting = output.is_blocked();
@@ -180,10 +143,10 @@ impl Input {
         &mut self,
         mut window: Window,
         replies: &Arc<ReplyQueue>,
-        batches: &mut Vec<CommandBatch>,
+        batches: &mut BatchBuilder,
     ) {
         let (access, first_index) = (self.check_access(), self.next_index);
-        let (mut open_batches, mut offset) = (BTreeMap::<u32, CommandBatch>::new(), 0);
+        let mut offset = 0;
         let mut added_window = Window::default();
         let mut deferred_commands = Vec::new();
         self.has_lines = false;
@@ -207,28 +170,19 @@ impl Input {
                 byte_count: line.len(),
                 get_count: 0,
             };
-            match access
-                .clone()
-                .and_then(|()| decode_line(&self.session, line, &mut size))
-            {
+            let result =
+                (access.clone()).and_then(|()| decode_line(&self.session, line, &mut size));
+            let address = ReplyAddress {
+                output: self.output.clone(),
+                index,
+                size,
+            };
+            match result {
                 Ok(DecodedLine::Ready(region, command)) => {
-                    let batch = open_batches.entry(region).or_insert_with(|| CommandBatch {
-                        region,
-                        commands: Vec::new(),
-                        address: ReplyAddress::new(&self.output),
-                        session: self.session.clone(),
-                        is_forwarded: false,
-                    });
-                    batch.commands.push(command);
-                    batch.address.add_command(index, size);
-                    if batch.commands.len() == MAX_BATCH_COMMAND_COUNT {
-                        batches.extend(open_batches.remove(&region));
-                    }
+                    batches.push_command(region, command, address)
                 }
                 Ok(DecodedLine::UnknownQuantity(command)) => {
-                    let mut address = ReplyAddress::new(&self.output);
-                    address.add_command(index, size);
-                    deferred_commands.push((command, address));
+                    deferred_commands.push((command, address))
                 }
                 Err(error) => {
                     replies.send_error(&self.output, index, error);
@@ -240,7 +194,6 @@ impl Input {
         }
         self.bytes.drain(..offset);
         self.output.lock().unanswered.add_window(added_window);
-        batches.extend(open_batches.into_values());
         for (command, address) in deferred_commands {
             self.execute_with_current_registry(command, address, replies.clone());
         }
@@ -259,7 +212,7 @@ impl Input {
         let session = self.session.clone();
         replies.runtime.clone().spawn(async move {
             let results = execute_in_region(session, command.region, &[&command]).await;
-            replies.send_results(address, results.map(Vec::into_iter));
+            replies.send_results(&[address], None, results.map(Vec::into_iter));
             replies.flush_streams();
         });
     }

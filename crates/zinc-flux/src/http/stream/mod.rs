@@ -5,6 +5,7 @@
 //! replies. Otherwise the streams' own thread reads each command at once. See
 //! `journal/command-stream.md`.
 
+mod batches;
 mod input;
 mod output;
 mod parser;

@@ -7,15 +7,18 @@ use std::time::{Duration, Instant};
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 use zinc_flux_api::{LeaderHint, StreamReply};
+use zinc_flux_cluster::control::ClusterView;
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestResult, Response};
 use zinc_flux_ledger::RegionId;
 
-use super::input::{CommandBatch, Input};
+use super::batches::{BatchBuilder, CommandBatch};
+use super::input::Input;
 use super::replies::ReplyQueue;
 use crate::driver::ResponseCallback;
 use crate::handle::FlushMode;
 use crate::http::endpoints::commands::encode_reply;
 use crate::http::problem::{ApiResult, expect_response};
+use crate::http::registry::Registry;
 use crate::poller::SocketEvent;
 
 pub(super) const WAKER_TOKEN: Token = Token(0);
@@ -81,7 +84,7 @@ impl Reader {
             tracing::error!(%error, "cannot poll the command streams");
         }
         self.read_time = Instant::now();
-        let mut batches = Vec::new();
+        let mut batches = BatchBuilder::default();
         self.has_backlog = self.events.iter().count() == MAX_EVENT_COUNT;
         self.pending_tokens.sort_unstable();
         self.pending_tokens.dedup();
@@ -98,6 +101,7 @@ impl Reader {
             self.has_backlog |= is_admitted && input.has_pending_input();
             input.has_pending_input()
         });
+        let batches = batches.into_batches();
         let is_batching = (!batches.is_empty()).then(|| self.submit_batches(batches, flush_mode));
         if self.read_time >= self.sweep_time {
             self.close_inactive_streams();
@@ -156,7 +160,7 @@ impl Reader {
     /// Returns whether the node is batching commands with its ticks.
     fn submit_batches(&mut self, mut batches: Vec<CommandBatch>, flush_mode: FlushMode) -> bool {
         let (node, mut slow_batches) = (&self.replies.server.node, Vec::new());
-        let is_batching = node.inspect_core(|core| {
+        let (is_batching, view) = node.inspect_core(|core| {
             for batch in &mut batches {
                 self.command_count += batch.commands.len();
                 let leader = core.get_leader_hint(GroupId(batch.region));
@@ -164,44 +168,47 @@ impl Reader {
                 let indexes = core.list_slow_commands(RegionId(batch.region), &batch.commands);
                 slow_batches.extend(batch.split_off_commands(&indexes));
             }
-            core.is_batching_commands()
+            (core.is_batching_commands(), core.get_cluster_view().clone())
         });
         let batches = batches.into_iter().chain(slow_batches);
         let requests: Vec<_> = batches
-            .filter_map(|batch| self.create_request(batch))
+            .filter_map(|batch| self.create_request(batch, view.clone()))
             .collect();
         node.enqueue_requests(flush_mode, requests);
         is_batching
     }
 
     /// Returns `None` if the batch has been refused for lack of memory.
-    fn create_request(&self, batch: CommandBatch) -> Option<(Request, ResponseCallback)> {
-        let (replies, address, session) = (self.replies.clone(), batch.address, batch.session);
-        let reservation =
-            (replies.server.request_bytes).reserve_amount(address.sum_sizes().byte_count);
+    fn create_request(
+        &self,
+        batch: CommandBatch,
+        view: Arc<ClusterView>,
+    ) -> Option<(Request, ResponseCallback)> {
+        let (replies, addresses) = (self.replies.clone(), batch.addresses);
+        let sizes = addresses.iter().map(|address| address.size.byte_count);
+        let reservation = (replies.server.request_bytes).reserve_amount(sizes.sum());
         if let Err(error) = reservation {
-            replies.send_results(address, Err::<std::iter::Empty<_>, _>(error));
+            replies.send_results(&addresses, None, Err::<std::iter::Empty<_>, _>(error));
             return None;
         }
         let request = RegionRequest::ExecuteCommands(batch.commands);
         let callback = move |result: RequestResult| {
             drop(reservation);
-            if batch.is_forwarded && result.is_ok() {
-                let reply = StreamReply {
-                    leader: (session.find_leader_url(batch.region)).map(|url| LeaderHint {
+            let hint = (batch.is_forwarded && result.is_ok()).then(|| StreamReply {
+                leader: (replies.server.find_leader_url(&view, batch.region)).map(|url| {
+                    LeaderHint {
                         region: batch.region,
                         url: url.into(),
-                    }),
-                    ..StreamReply::default()
-                };
-                replies.send_replies(&address.output, |output| output.push_reply(&reply));
-            }
+                    }
+                }),
+                ..StreamReply::default()
+            });
             let encode_results = || -> ApiResult<_> {
                 expect_response!(Response::Region(RegionResponse::Commands(results)) = result?);
                 Ok((results.into_iter())
-                    .map(|result| encode_reply(session.get_registry(), result?)))
+                    .map(|result| encode_reply(Registry(view.get_quantities()), result?)))
             };
-            replies.send_results(address, encode_results());
+            replies.send_results(&addresses, hint.as_ref(), encode_results());
         };
         Some((
             Request::Region(RegionId(batch.region), request),

@@ -6,36 +6,18 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use mio::Waker;
-use zinc_flux_api::CommandResult;
+use zinc_flux_api::{CommandResult, StreamReply};
 
 use super::output::{Output, SharedOutput, Window};
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::ServerState;
 
-/// The commands that one list of results answers.
+/// Where the result of one command goes.
 pub(super) struct ReplyAddress {
     pub output: SharedOutput,
-    /// The number of each on its stream, and its size.
-    pub commands: Vec<(u64, Window)>,
-}
-
-impl ReplyAddress {
-    pub fn new(output: &SharedOutput) -> Self {
-        Self {
-            output: output.clone(),
-            commands: Vec::new(),
-        }
-    }
-
-    pub fn add_command(&mut self, index: u64, size: Window) {
-        self.commands.push((index, size));
-    }
-
-    pub fn sum_sizes(&self) -> Window {
-        let mut window = Window::default();
-        (self.commands.iter()).for_each(|&(_, size)| window.add_window(size));
-        window
-    }
+    /// The command's number on its stream.
+    pub index: u64,
+    pub size: Window,
 }
 
 pub(super) struct ReplyQueue {
@@ -80,21 +62,26 @@ impl ReplyQueue {
         });
     }
 
-    /// Sends one result per command, or one error for all of them.
+    /// Sends one result per address, or one error to all of them. Each stream first gets `hint`.
     pub fn send_results(
         &self,
-        address: ReplyAddress,
-        results: ApiResult<impl Iterator<Item = ApiResult<CommandResult>>>,
+        addresses: &[ReplyAddress],
+        hint: Option<&StreamReply>,
+        mut results: ApiResult<impl Iterator<Item = ApiResult<CommandResult>>>,
     ) {
-        let window = address.sum_sizes();
-        let indexes = address.commands.into_iter().map(|(index, _)| index);
-        self.send_replies(&address.output, |output| match results {
-            Ok(results) => output.push_results(window, indexes.zip(results)),
-            Err(error) => {
-                let errors = indexes.map(|index| (index, Err(error.clone())));
-                output.push_results(window, errors)
-            }
+        let mut results = std::iter::from_fn(|| match &mut results {
+            Ok(results) => results.next(),
+            Err(error) => Some(Err(error.clone())),
         });
+        for addresses in addresses.chunk_by(|left, right| left.output.is_same(&right.output)) {
+            let mut window = Window::default();
+            (addresses.iter()).for_each(|address| window.add_window(address.size));
+            let indexes = addresses.iter().map(|address| address.index);
+            self.send_replies(&addresses[0].output, |output| {
+                hint.inspect(|hint| output.push_reply(hint));
+                output.push_results(window, indexes.zip(&mut results));
+            });
+        }
     }
 
     pub fn flush_streams(&self) {

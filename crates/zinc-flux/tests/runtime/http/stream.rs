@@ -203,3 +203,28 @@ async fn overlapping_commands_join_ticks_and_lone_ones_do_not() {
     cluster.nodes.clear();
     scheduler.join().unwrap();
 }
+
+#[tokio::test]
+async fn clients_that_share_a_tick_each_get_their_own_results() {
+    let mut cluster = HttpCluster::start(1);
+    let scheduler = ExchangeKernel::new(|_| ()).spawn_scheduler(&cluster.nodes[0], 1);
+    let run_client = async |account: u64| {
+        let client = cluster.create_client(|_| ());
+        for round in 0..20 {
+            let value = format!("{account:02}{round:02}");
+            let put =
+                json!({"type": "put", "account": account.to_string(), "key": "id", "value": value});
+            let get = json!({"type": "get", "account": account.to_string(), "key": "id"});
+            let require = json!({"type": "require_account", "account": "99"});
+            let (refused, applied) = tokio::join!(
+                client.execute_operations(0, parse_operations([require])),
+                client.execute_operations(0, parse_operations([put, get])),
+            );
+            assert_eq!(refused.unwrap_err().get_status(), Some(409));
+            assert_eq!(json!(applied.unwrap().outputs[1].value), value);
+        }
+    };
+    futures_util::future::join_all((0..8).map(run_client)).await;
+    cluster.nodes.clear();
+    scheduler.join().unwrap();
+}
