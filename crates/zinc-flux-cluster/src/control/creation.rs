@@ -13,7 +13,7 @@ use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
 use super::Control;
 use super::directory::DirectoryState;
-use super::operation::{Continuation, SurveyPurpose, SurveyResult};
+use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::placement::REPLICA_COUNT;
 use super::protocol::{DIRECTORY_LEADER, Outcome, format_nodes};
 use super::replica::{log_refusal, summarize_replica};
@@ -48,35 +48,35 @@ impl Control {
                 get_seed_nodes(context),
                 PeerRequest::ProbeReplica(GroupId::DIRECTORY),
             );
-            self.operations.start_survey(
+            self.operations.start_broadcast(
                 context,
                 &seeds,
                 &request,
                 STEP_TIMEOUT,
-                SurveyPurpose::CreateDirectory(reply_to, input),
+                BroadcastPurpose::CreateDirectory(reply_to, input),
             );
         }
         Ok(None)
     }
 
     /// Asks the lowest seed to create the directory, so that concurrent requests create only one.
-    pub(super) fn finish_seed_survey(
+    pub(super) fn finish_seed_broadcast(
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
         input: WorldInput,
-        survey: &SurveyResult,
+        broadcast: &BroadcastResult,
     ) -> Outcome {
-        if survey.iter_probes().any(|(_, probe)| probe.has_world) {
+        if broadcast.iter_probes().any(|(_, probe)| probe.has_world) {
             self.place_world(context, reply_to, input);
             return Ok(None);
         }
-        let Some((seed, probe)) = survey
+        let Some((seed, probe)) = broadcast
             .iter_probes()
             .next()
-            .filter(|_| survey.silent_nodes.is_empty())
+            .filter(|_| broadcast.silent_nodes.is_empty())
         else {
-            return Err(build_unreachable_error(survey));
+            return Err(build_unreachable_error(broadcast));
         };
         let request = PeerRequest::CreateDirectory {
             boot_id: probe.boot_id,
@@ -145,8 +145,8 @@ impl Control {
             validate_snapshot(view, region, &snapshot).map_err(|cause| {
                 ControlError::Invalid(format!("the snapshot for region {region} {cause}"))
             })?;
-            let purpose = SurveyPurpose::CreateRegion(reply_to, region, snapshot);
-            self.operations.start_survey(
+            let purpose = BroadcastPurpose::CreateRegion(reply_to, region, snapshot);
+            self.operations.start_broadcast(
                 context,
                 nodes,
                 &PeerRequest::ProbeReplica(group),
@@ -167,22 +167,22 @@ impl Control {
         Ok(None)
     }
 
-    pub(super) fn finish_region_survey(
+    pub(super) fn finish_region_broadcast(
         &mut self,
         context: &mut Context,
         region: RegionId,
         snapshot: Bytes,
-        survey: &SurveyResult,
+        broadcast: &BroadcastResult,
     ) -> Outcome {
         let (view, group) = (self.agent.get_view(), GroupId(region.0));
         let exists = view.is_running()
             || summarize_replica(context, group).is_some()
-            || survey
+            || broadcast
                 .iter_probes()
                 .any(|(_, probe)| probe.replica.is_some());
         if !exists {
-            if !survey.silent_nodes.is_empty() {
-                return Err(build_unreachable_error(survey));
+            if !broadcast.silent_nodes.is_empty() {
+                return Err(build_unreachable_error(broadcast));
             }
             create_group(context, group, snapshot, view.get_group_nodes(group)?)?;
         }
@@ -224,8 +224,8 @@ impl Control {
                 && summarize_replica(context, plan.shard.get_group()).is_none()
             {
                 let request = PeerRequest::ProbeReplica(plan.shard.get_group());
-                let purpose = SurveyPurpose::CreateShard(plan.clone());
-                (self.operations).start_survey(
+                let purpose = BroadcastPurpose::CreateShard(plan.clone());
+                (self.operations).start_broadcast(
                     context,
                     &plan.nodes,
                     &request,
@@ -236,15 +236,15 @@ impl Control {
         }
     }
 
-    pub(super) fn finish_shard_survey(
+    pub(super) fn finish_shard_broadcast(
         &self,
         context: &mut Context,
         plan: &ShardPlan,
-        survey: &SurveyResult,
+        broadcast: &BroadcastResult,
     ) {
         let placement = self.agent.get_view().shards.get(plan.shard.0 as usize);
-        if survey.silent_nodes.is_empty()
-            && survey
+        if broadcast.silent_nodes.is_empty()
+            && broadcast
                 .iter_probes()
                 .all(|(_, probe)| probe.replica.is_none())
             && placement.is_none_or(|placement| !placement.is_created)
@@ -283,10 +283,10 @@ fn create_group(
     result.map_err(|error| ControlError::Conflict(error.to_string()))
 }
 
-pub(super) fn build_unreachable_error(survey: &SurveyResult) -> ControlError {
+pub(super) fn build_unreachable_error(broadcast: &BroadcastResult) -> ControlError {
     ControlError::Unavailable(format!(
         "nodes {} are unreachable",
-        format_nodes(&survey.silent_nodes)
+        format_nodes(&broadcast.silent_nodes)
     ))
 }
 

@@ -11,7 +11,7 @@ use zinc_flux_replication::NodeId;
 
 use super::Control;
 use super::observations::Observations;
-use super::operation::{Continuation, SurveyPurpose, SurveyResult};
+use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::overview::build_status;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
 use super::restart_check::check_restart;
@@ -43,13 +43,13 @@ impl Control {
 
     pub(super) fn finish_status(&mut self, context: &mut Context, result: ControlResult) {
         if result.is_err() {
-            let nodes = self.list_surveyed_nodes(context);
-            self.operations.start_survey(
+            let nodes = self.list_broadcast_nodes(context);
+            self.operations.start_broadcast(
                 context,
                 &nodes,
                 &PeerRequest::GetReport,
                 STATUS_TIMEOUT,
-                SurveyPurpose::BuildStatus,
+                BroadcastPurpose::BuildStatus,
             );
             return;
         }
@@ -58,12 +58,20 @@ impl Control {
         }
     }
 
-    pub(super) fn finish_status_survey(&mut self, context: &mut Context, survey: SurveyResult) {
+    pub(super) fn finish_status_broadcast(
+        &mut self,
+        context: &mut Context,
+        broadcast: BroadcastResult,
+    ) {
         let view = self.agent.get_view();
         let cause = (view.world.is_none())
-            .then(|| describe_missing_world(context.config.node_id, &survey))
+            .then(|| describe_missing_world(context.config.node_id, &broadcast))
             .flatten();
-        let mut status = build_status(&collect_observations(survey), view, context.config.node_id);
+        let mut status = build_status(
+            &collect_observations(broadcast),
+            view,
+            context.config.node_id,
+        );
         status.is_partial |= cause.is_some();
         status.directory.blocked_cause = cause.or(status.directory.blocked_cause);
         self.finish_status(context, Ok(ControlResponse::Status(Arc::new(status))));
@@ -91,32 +99,36 @@ impl Control {
             )
         } else {
             // The placement no longer names the partners of a draining node.
-            self.list_surveyed_nodes(context)
+            self.list_broadcast_nodes(context)
         };
-        self.operations.start_survey(
+        self.operations.start_broadcast(
             context,
             &nodes,
             &PeerRequest::GetReport,
             STATUS_TIMEOUT,
-            SurveyPurpose::CheckRestart(reply_to, node),
+            BroadcastPurpose::CheckRestart(reply_to, node),
         );
         Ok(None)
     }
 
-    pub(super) fn finish_restart_check(&self, node: NodeId, survey: SurveyResult) -> Outcome {
+    pub(super) fn finish_restart_check(&self, node: NodeId, broadcast: BroadcastResult) -> Outcome {
         let mut blockers = Vec::new();
-        for (&peer, response) in &survey.responses {
+        for (&peer, response) in &broadcast.responses {
             if let PeerResponse::Report(report) = response {
                 blockers.extend(find_config_blocker(peer, report, peer == node));
             }
         }
-        let mut check = check_restart(&collect_observations(survey), self.agent.get_view(), node);
+        let mut check = check_restart(
+            &collect_observations(broadcast),
+            self.agent.get_view(),
+            node,
+        );
         check.blockers.splice(..0, blockers);
         Ok(Some(ControlResponse::RestartCheck(check)))
     }
 
     /// Returns this node and the members of its view, and also the seeds while it knows no world.
-    pub(super) fn list_surveyed_nodes(&self, context: &Context) -> Vec<NodeId> {
+    pub(super) fn list_broadcast_nodes(&self, context: &Context) -> Vec<NodeId> {
         let mut nodes = self.get_node_ids();
         if !nodes.contains(&context.config.node_id) {
             nodes.push(context.config.node_id);
@@ -140,13 +152,13 @@ fn find_config_blocker(node: NodeId, report: &NodeReport, is_restarted: bool) ->
     })
 }
 
-/// Explains why `node` knows no world. Returns `None` if no surveyed node can hold one either.
-fn describe_missing_world(node: NodeId, survey: &SurveyResult) -> Option<String> {
-    let has_world = survey.responses.values().any(|response| {
+/// Explains why `node` knows no world. Returns `None` if no queried node can hold one either.
+fn describe_missing_world(node: NodeId, broadcast: &BroadcastResult) -> Option<String> {
+    let has_world = broadcast.responses.values().any(|response| {
         matches!(response, PeerResponse::Report(report)
             if report.view_version.index > 0 || report.replica_count > 0)
     });
-    let silent_nodes = BTreeSet::from_iter(&survey.silent_nodes);
+    let silent_nodes = BTreeSet::from_iter(&broadcast.silent_nodes);
     if !silent_nodes.is_empty() {
         Some(format!(
             "node {node} has no copy of the world, and nodes {}, which may have one, are unreachable; start them",
@@ -157,9 +169,9 @@ fn describe_missing_world(node: NodeId, survey: &SurveyResult) -> Option<String>
     }
 }
 
-fn collect_observations(survey: SurveyResult) -> Observations {
+fn collect_observations(broadcast: BroadcastResult) -> Observations {
     let mut observations = Observations::default();
-    for (node, response) in survey.responses {
+    for (node, response) in broadcast.responses {
         if let PeerResponse::Report(report) = response {
             observations.record_report(node, report);
         }

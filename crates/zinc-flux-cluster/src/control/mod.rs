@@ -48,7 +48,7 @@ use crate::request::ReplyTo;
 pub use access::AccessStatus;
 use agent::Agent;
 use directory::Directory;
-use operation::{Continuation, Operations, SurveyPurpose, SurveyResult};
+use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 
 /// One node's part of the control plane.
@@ -261,11 +261,11 @@ impl Control {
             Peer(PeerRequest::CreateDirectory { boot_id }) => {
                 self.create_directory(context, boot_id)
             }
-            Peer(PeerRequest::WaiveRejoin {
+            Peer(PeerRequest::ExcludeFromRejoin {
                 group,
                 boot_ids,
                 lost_nodes,
-            }) => self.waive_rejoin(context, group, &boot_ids, &lost_nodes),
+            }) => self.exclude_from_rejoin(context, group, &boot_ids, &lost_nodes),
             Peer(PeerRequest::RestartGroup {
                 group,
                 boot_id,
@@ -308,45 +308,47 @@ impl Control {
                 context.send_control_response(reply_to, result)
             }
             Some(Continuation::FinishStatus) => self.finish_status(context, result),
-            Some(Continuation::RecordSurveyResponse { survey_id, node }) => {
-                if let Some((purpose, survey)) = self
-                    .operations
-                    .record_survey_response(survey_id, node, result)
+            Some(Continuation::RecordBroadcastResponse { broadcast_id, node }) => {
+                if let Some((purpose, broadcast)) =
+                    self.operations
+                        .record_broadcast_response(broadcast_id, node, result)
                 {
-                    self.finish_survey(context, purpose, survey);
+                    self.finish_broadcast(context, purpose, broadcast);
                 }
             }
         }
     }
 
-    fn finish_survey(
+    fn finish_broadcast(
         &mut self,
         context: &mut Context,
-        purpose: SurveyPurpose,
-        survey: SurveyResult,
+        purpose: BroadcastPurpose,
+        broadcast: BroadcastResult,
     ) {
         let (reply_to, outcome) = match purpose {
-            SurveyPurpose::CreateShard(plan) => {
-                return self.finish_shard_survey(context, &plan, &survey);
+            BroadcastPurpose::CreateShard(plan) => {
+                return self.finish_shard_broadcast(context, &plan, &broadcast);
             }
-            SurveyPurpose::BuildStatus => return self.finish_status_survey(context, survey),
-            SurveyPurpose::CreateDirectory(reply_to, plan) => (
+            BroadcastPurpose::BuildStatus => {
+                return self.finish_status_broadcast(context, broadcast);
+            }
+            BroadcastPurpose::CreateDirectory(reply_to, plan) => (
                 reply_to,
-                self.finish_seed_survey(context, reply_to, plan, &survey),
+                self.finish_seed_broadcast(context, reply_to, plan, &broadcast),
             ),
-            SurveyPurpose::CreateRegion(reply_to, region, snapshot) => (
+            BroadcastPurpose::CreateRegion(reply_to, region, snapshot) => (
                 reply_to,
-                self.finish_region_survey(context, region, snapshot, &survey),
+                self.finish_region_broadcast(context, region, snapshot, &broadcast),
             ),
-            SurveyPurpose::CheckRestart(reply_to, node) => {
-                (reply_to, self.finish_restart_check(node, survey))
+            BroadcastPurpose::CheckRestart(reply_to, node) => {
+                (reply_to, self.finish_restart_check(node, broadcast))
             }
-            SurveyPurpose::ConfirmRecovery(reply_to, report) => {
-                (reply_to, recovery::confirm_recovery(report, &survey))
+            BroadcastPurpose::ConfirmRecovery(reply_to, report) => {
+                (reply_to, recovery::confirm_recovery(report, &broadcast))
             }
-            SurveyPurpose::RecoverGroup(reply_to, options) => (
+            BroadcastPurpose::RecoverGroup(reply_to, options) => (
                 reply_to,
-                self.finish_recovery_survey(context, reply_to, options, &survey),
+                self.finish_recovery_broadcast(context, reply_to, options, &broadcast),
             ),
         };
         send_outcome(context, reply_to, outcome);

@@ -25,11 +25,11 @@ pub(super) enum Continuation {
     Respond(ReplyTo),
     PlaceWorld(ReplyTo, WorldInput),
     FinishStatus,
-    RecordSurveyResponse { survey_id: u64, node: NodeId },
+    RecordBroadcastResponse { broadcast_id: u64, node: NodeId },
 }
 
 /// What to do with the responses of several nodes.
-pub(super) enum SurveyPurpose {
+pub(super) enum BroadcastPurpose {
     CreateDirectory(ReplyTo, WorldInput),
     CreateRegion(ReplyTo, RegionId, Bytes),
     CreateShard(ShardPlan),
@@ -41,12 +41,12 @@ pub(super) enum SurveyPurpose {
 
 /// The outcome of one request to several nodes.
 #[derive(Default)]
-pub(super) struct SurveyResult {
+pub(super) struct BroadcastResult {
     pub responses: BTreeMap<NodeId, PeerResponse>,
     pub silent_nodes: Vec<NodeId>,
 }
 
-impl SurveyResult {
+impl BroadcastResult {
     pub fn iter_probes(&self) -> impl Iterator<Item = (NodeId, &ReplicaProbe)> {
         self.responses
             .iter()
@@ -57,18 +57,18 @@ impl SurveyResult {
     }
 }
 
-struct Survey {
-    purpose: SurveyPurpose,
+struct Broadcast {
+    purpose: BroadcastPurpose,
     remaining_count: usize,
-    result: SurveyResult,
+    result: BroadcastResult,
 }
 
 /// The operations that await responses.
 #[derive(Default)]
 pub(super) struct Operations {
     continuations: FxHashMap<RequestId, Continuation>,
-    surveys: FxHashMap<u64, Survey>,
-    next_survey_id: u64,
+    broadcasts: FxHashMap<u64, Broadcast>,
+    next_broadcast_id: u64,
 }
 
 impl Operations {
@@ -85,27 +85,30 @@ impl Operations {
     }
 
     /// Sends `request` to each of `nodes`, which must not be empty.
-    pub fn start_survey(
+    pub fn start_broadcast(
         &mut self,
         context: &mut Context,
         nodes: &[NodeId],
         request: &PeerRequest,
         timeout: Duration,
-        purpose: SurveyPurpose,
+        purpose: BroadcastPurpose,
     ) {
-        assert!(!nodes.is_empty(), "a survey of no nodes would never finish");
-        let survey_id = self.next_survey_id;
-        self.next_survey_id += 1;
-        self.surveys.insert(
-            survey_id,
-            Survey {
+        assert!(
+            !nodes.is_empty(),
+            "a broadcast of no nodes would never finish"
+        );
+        let broadcast_id = self.next_broadcast_id;
+        self.next_broadcast_id += 1;
+        self.broadcasts.insert(
+            broadcast_id,
+            Broadcast {
                 purpose,
                 remaining_count: nodes.len(),
-                result: SurveyResult::default(),
+                result: BroadcastResult::default(),
             },
         );
         for &node in nodes {
-            let continuation = Continuation::RecordSurveyResponse { survey_id, node };
+            let continuation = Continuation::RecordBroadcastResponse { broadcast_id, node };
             self.start_request(
                 context,
                 Destination::Node(node),
@@ -120,25 +123,25 @@ impl Operations {
         self.continuations.remove(&id)
     }
 
-    /// Records one node's result, and returns the survey if it was the last.
-    pub fn record_survey_response(
+    /// Records one node's result, and returns the broadcast if it was the last.
+    pub fn record_broadcast_response(
         &mut self,
-        survey_id: u64,
+        broadcast_id: u64,
         node: NodeId,
         result: ControlResult,
-    ) -> Option<(SurveyPurpose, SurveyResult)> {
-        let survey = self.surveys.get_mut(&survey_id)?;
+    ) -> Option<(BroadcastPurpose, BroadcastResult)> {
+        let broadcast = self.broadcasts.get_mut(&broadcast_id)?;
         if let Ok(ControlResponse::Peer(response)) = result {
-            survey.result.responses.insert(node, response);
+            broadcast.result.responses.insert(node, response);
         } else {
-            survey.result.silent_nodes.push(node);
+            broadcast.result.silent_nodes.push(node);
         }
-        survey.remaining_count -= 1;
-        if survey.remaining_count > 0 {
+        broadcast.remaining_count -= 1;
+        if broadcast.remaining_count > 0 {
             return None;
         }
-        self.surveys
-            .remove(&survey_id)
-            .map(|survey| (survey.purpose, survey.result))
+        self.broadcasts
+            .remove(&broadcast_id)
+            .map(|broadcast| (broadcast.purpose, broadcast.result))
     }
 }

@@ -12,7 +12,7 @@ use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
 use super::Control;
 use super::creation::build_unreachable_error;
-use super::operation::{SurveyPurpose, SurveyResult};
+use super::operation::{BroadcastPurpose, BroadcastResult};
 use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
 use super::replica::{holds_voter, summarize_replica};
@@ -24,7 +24,7 @@ use crate::message::{
 use crate::request::ReplyTo;
 
 /// Generous, because a recovery discards the entries of every node that misses it.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The fields of [`RecoverGroup`](super::ControlRequest::RecoverGroup).
 pub(super) struct RecoveryOptions {
@@ -55,40 +55,40 @@ impl Control {
             )));
         }
         view.get_group_nodes(options.group)?;
-        let nodes = self.list_surveyed_nodes(context);
-        self.operations.start_survey(
+        let nodes = self.list_broadcast_nodes(context);
+        self.operations.start_broadcast(
             context,
             &nodes,
             &PeerRequest::ProbeReplica(options.group),
-            SURVEY_TIMEOUT,
-            SurveyPurpose::RecoverGroup(reply_to, options),
+            BROADCAST_TIMEOUT,
+            BroadcastPurpose::RecoverGroup(reply_to, options),
         );
         Ok(None)
     }
 
-    pub(super) fn finish_recovery_survey(
+    pub(super) fn finish_recovery_broadcast(
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
         options: RecoveryOptions,
-        survey: &SurveyResult,
+        broadcast: &BroadcastResult,
     ) -> Outcome {
-        let plan = plan_recovery(self.agent.get_view(), &options, survey)?;
+        let plan = plan_recovery(self.agent.get_view(), &options, broadcast)?;
         if options.is_dry_run {
             return Ok(Some(ControlResponse::Recovery(plan.report)));
         }
-        let purpose = SurveyPurpose::ConfirmRecovery(reply_to, plan.report);
-        self.operations.start_survey(
+        let purpose = BroadcastPurpose::ConfirmRecovery(reply_to, plan.report);
+        self.operations.start_broadcast(
             context,
             &plan.recipients,
             &plan.request,
-            SURVEY_TIMEOUT,
+            BROADCAST_TIMEOUT,
             purpose,
         );
         Ok(None)
     }
 
-    pub(super) fn waive_rejoin(
+    pub(super) fn exclude_from_rejoin(
         &self,
         context: &mut Context,
         group: GroupId,
@@ -138,9 +138,9 @@ impl Control {
     }
 }
 
-pub(super) fn confirm_recovery(report: RecoveryReport, survey: &SurveyResult) -> Outcome {
-    if !survey.silent_nodes.is_empty() {
-        return Err(build_unreachable_error(survey));
+pub(super) fn confirm_recovery(report: RecoveryReport, broadcast: &BroadcastResult) -> Outcome {
+    if !broadcast.silent_nodes.is_empty() {
+        return Err(build_unreachable_error(broadcast));
     }
     Ok(Some(ControlResponse::Recovery(RecoveryReport {
         is_applied: true,
@@ -151,11 +151,11 @@ pub(super) fn confirm_recovery(report: RecoveryReport, survey: &SurveyResult) ->
 fn plan_recovery(
     view: &ClusterView,
     options: &RecoveryOptions,
-    survey: &SurveyResult,
+    broadcast: &BroadcastResult,
 ) -> Result<RecoveryPlan, ControlError> {
     let group = options.group;
     let name = describe_group(group);
-    let replicas: Vec<_> = survey
+    let replicas: Vec<_> = broadcast
         .iter_probes()
         .filter_map(|(node, probe)| Some((node, probe.boot_id, probe.replica.as_ref()?)))
         .collect();
@@ -199,7 +199,7 @@ fn plan_recovery(
         ));
         return Ok(RecoveryPlan {
             report,
-            request: PeerRequest::WaiveRejoin {
+            request: PeerRequest::ExcludeFromRejoin {
                 group,
                 boot_ids,
                 lost_nodes,
@@ -211,7 +211,7 @@ fn plan_recovery(
     let is_current = !active_nodes.is_empty()
         || voter_nodes.len() > 1
         || (newest.voter_nodes.iter())
-            .any(|node| !voter_nodes.contains(node) && survey.responses.contains_key(node));
+            .any(|node| !voter_nodes.contains(node) && broadcast.responses.contains_key(node));
     let is_lossless = is_current && !is_quorum(newest, &lost_nodes);
     if options.requires_quorum && !is_lossless {
         return Err(ControlError::Conflict(format!(
@@ -219,11 +219,11 @@ fn plan_recovery(
             format_nodes(&lost_nodes)
         )));
     }
-    require_stopped_nodes(options, survey)?;
+    require_stopped_nodes(options, broadcast)?;
     view.get_member(survivor)?;
     let (last_log_id, nodes) = (
         newest.last_log_id,
-        choose_new_nodes(view, group, survivor, &voter_nodes, survey),
+        choose_new_nodes(view, group, survivor, &voter_nodes, broadcast),
     );
     report.risks = if is_lossless {
         vec![format!(
@@ -248,9 +248,9 @@ fn plan_recovery(
 
 fn require_stopped_nodes(
     options: &RecoveryOptions,
-    survey: &SurveyResult,
+    broadcast: &BroadcastResult,
 ) -> Result<(), ControlError> {
-    let undeclared_nodes: BTreeSet<_> = (survey.silent_nodes.iter())
+    let undeclared_nodes: BTreeSet<_> = (broadcast.silent_nodes.iter())
         .filter(|node| !options.stopped_nodes.contains(node))
         .collect();
     if undeclared_nodes.is_empty() {
@@ -292,13 +292,13 @@ fn choose_new_nodes(
     group: GroupId,
     survivor: NodeId,
     voter_nodes: &[NodeId],
-    survey: &SurveyResult,
+    broadcast: &BroadcastResult,
 ) -> ReplicaNodes {
     let candidates = (voter_nodes.iter())
         .chain(view.find_group_nodes(group).into_iter().flatten())
         .chain(view.members.keys());
     let is_usable = |node: &&NodeId| {
-        survey.responses.contains_key(node) && view.members[node].state == MemberState::Active
+        broadcast.responses.contains_key(node) && view.members[node].state == MemberState::Active
     };
     Topology::new(&view.members).extend_set([survivor][..].into(), candidates.filter(is_usable))
 }

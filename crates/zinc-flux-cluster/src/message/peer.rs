@@ -38,7 +38,7 @@ pub(crate) enum PeerRequest {
     /// message cannot create a second directory on a disk that was emptied since.
     CreateDirectory { boot_id: u64 },
     /// Lets the local replica rejoin without `lost_nodes`. Returns `Probe`.
-    WaiveRejoin {
+    ExcludeFromRejoin {
         group: GroupId,
         boot_ids: Vec<u64>,
         lost_nodes: Vec<NodeId>,

@@ -200,7 +200,7 @@ impl LinkSession {
     }
 
     fn is_receiving(&self) -> bool {
-        self.inbound_evidence.is_none() && !self.committed.is_inbound_halted
+        self.inbound_halt_cause.is_none() && !self.committed.is_inbound_halted
     }
 
     fn get_received_checksum(&self) -> u64 {
@@ -246,11 +246,11 @@ impl LinkSession {
 
     /// The leader checks the totals when it logs them.
     fn handle_acknowledgement(&mut self, frame: &Frame) {
-        if self.outbound_evidence.is_some() || self.committed.is_outbound_halted {
+        if self.outbound_halt_cause.is_some() || self.committed.is_outbound_halted {
             return;
         }
         if frame.acknowledged_sequence > self.committed.sent_sequence {
-            self.outbound_evidence = Some(HaltCause::AppliedExceedsSent);
+            self.outbound_halt_cause = Some(HaltCause::AppliedExceedsSent);
         } else {
             self.acknowledgement
                 .assign(frame.acknowledged_sequence, frame.acknowledged_totals);
@@ -280,9 +280,9 @@ impl LinkSession {
         let digests = payload.parcels.iter().map(Parcel::compute_digest);
         self.received_parcel_digest = digests.fold(self.received_parcel_digest, u64::wrapping_add);
         self.needs_full_frame = false;
-        // With evidence, nothing more is received; reconciliation replaces the session.
+        // With a halt cause, nothing more is received; reconciliation replaces the session.
         if self.get_received_checksum() != frame.checksum {
-            self.inbound_evidence = Some(HaltCause::CounterMismatch);
+            self.inbound_halt_cause = Some(HaltCause::CounterMismatch);
             return;
         }
         if let Some(parcel) = payload.parcels.last() {
@@ -309,7 +309,7 @@ impl LinkSession {
         if frame.sequence == self.received.sequence
             && frame.checksum != self.get_received_checksum()
         {
-            self.inbound_evidence = Some(HaltCause::CounterMismatch);
+            self.inbound_halt_cause = Some(HaltCause::CounterMismatch);
         }
         // A duplicate is answered with an acknowledgement. That answer is an empty delta, or brings
         // new transfers, so it is not answered in turn.

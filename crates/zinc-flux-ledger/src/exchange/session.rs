@@ -47,8 +47,8 @@ pub(crate) struct LinkSession {
     peer: RegionId,
     pub(super) border_id: u64,
     generation: u32,
-    pub(super) inbound_evidence: Option<HaltCause>,
-    pub(super) outbound_evidence: Option<HaltCause>,
+    pub(super) inbound_halt_cause: Option<HaltCause>,
+    pub(super) outbound_halt_cause: Option<HaltCause>,
     pub(super) pair_count: usize,
     /// `None` while nothing limits the border.
     pub(super) conditions: Option<Box<LinkConditions>>,
@@ -192,27 +192,27 @@ impl LinkSession {
         self.received_parcel_sequence > self.committed.applied_sequence
     }
 
-    /// Returns whether the session involves parcels or evidence.
+    /// Returns whether the session involves parcels or a halt cause.
     pub(super) fn may_have_urgent_input(&self) -> bool {
         self.has_uncommitted_arrival()
             || self.committed.last_parcel_sequence != 0
-            || self.inbound_evidence.is_some()
-            || self.outbound_evidence.is_some()
+            || self.inbound_halt_cause.is_some()
+            || self.outbound_halt_cause.is_some()
     }
 
-    /// Returns the evidence that the fault model was exceeded, if this leader is current.
-    pub fn list_evidence(&self) -> impl Iterator<Item = (Direction, HaltCause)> + use<> {
+    /// Returns the detected violations of the fault model, if this leader is current.
+    pub fn list_halt_causes(&self) -> impl Iterator<Item = (Direction, HaltCause)> + use<> {
         let outbound = self
-            .outbound_evidence
+            .outbound_halt_cause
             .map(|cause| (Direction::Outbound, cause));
         outbound.into_iter().chain(
-            self.inbound_evidence
+            self.inbound_halt_cause
                 .map(|cause| (Direction::Inbound, cause)),
         )
     }
 
-    pub fn has_unlogged_evidence(&self, link: &Link) -> bool {
-        self.list_evidence()
+    pub fn has_unlogged_halt(&self, link: &Link) -> bool {
+        self.list_halt_causes()
             .any(|(direction, _)| link.get_end(direction).halt_cause.is_none())
     }
 }

@@ -20,7 +20,7 @@ const MIN_FAST_HZ: f64 = 10.0;
 
 impl RegionLeader {
     /// Returns whether `exchange` holds input that must not wait for the next tick: a parcel, a
-    /// higher epoch, evidence for a halt, or in a slow region the acknowledgement of a parcel.
+    /// higher epoch, a halt cause, or in a slow region the acknowledgement of a parcel.
     pub fn has_urgent_input(&self, exchange: &LinkExchange) -> bool {
         if !exchange.may_have_urgent_input {
             return false;
@@ -32,7 +32,7 @@ impl RegionLeader {
                 session.belongs_to(link)
                     && (!session.received.parcels.is_empty()
                         || self.has_creditable_parcel(index)
-                        || session.has_unlogged_evidence(link)
+                        || session.has_unlogged_halt(link)
                         || (is_slow
                             && link.outbound.halt_cause.is_none()
                             && link.has_parcel_up_to(session.acknowledgement.sequence)))
@@ -75,7 +75,7 @@ impl RegionLeader {
             {
                 continue;
             }
-            for (direction, cause) in session.list_evidence() {
+            for (direction, cause) in session.list_halt_causes() {
                 self.append_halt(index, direction, cause);
             }
             let link = &mut self.links[index];

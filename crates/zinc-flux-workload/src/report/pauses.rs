@@ -30,7 +30,7 @@ pub(super) struct Pause {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Evidence {
+enum LeaderEvent {
     Acquired {
         node: u32,
         term: u64,
@@ -50,7 +50,7 @@ enum Evidence {
 pub(super) struct PauseFinder {
     region: RegionId,
     /// What has not been processed, with its time.
-    evidence: Vec<(u64, Evidence)>,
+    leader_events: Vec<(u64, LeaderEvent)>,
     /// The term, time and node of every acquisition, ascending.
     acquisitions: Vec<(u64, u64, u32)>,
     leader: u32,
@@ -79,7 +79,7 @@ impl PauseFinder {
         let leader = plan.get_initial_leader(region);
         Self {
             region,
-            evidence: Vec::new(),
+            leader_events: Vec::new(),
             acquisitions: Vec::new(),
             leader,
             timing: plan.get_node_timing(leader),
@@ -91,19 +91,21 @@ impl PauseFinder {
     }
 
     pub fn count_records(&self) -> usize {
-        self.evidence.len()
+        self.leader_events.len()
     }
 
     pub fn record_event(&mut self, observation: &RegionObservation) {
         let (time_us, node) = (observation.time_us, observation.node);
         match observation.event {
             RegionEvent::Acquired { term, .. } => {
-                self.evidence
-                    .push((time_us, Evidence::Acquired { node, term }));
+                self.leader_events
+                    .push((time_us, LeaderEvent::Acquired { node, term }));
                 self.acquisitions.push((term, time_us, node));
                 self.acquisitions.sort();
             }
-            RegionEvent::Released => self.evidence.push((time_us, Evidence::Released { node })),
+            RegionEvent::Released => self
+                .leader_events
+                .push((time_us, LeaderEvent::Released { node })),
             _ => {}
         }
     }
@@ -116,9 +118,9 @@ impl PauseFinder {
         if let Some((true, time_us)) = tick.resolution.or(presumed_commit) {
             let (frame, term) = (tick.observation.frame, tick.observation.term);
             let scheduled_us = tick.observation.scheduled_us;
-            self.evidence.push((
+            self.leader_events.push((
                 time_us,
-                Evidence::Committed {
+                LeaderEvent::Committed {
                     frame,
                     term,
                     scheduled_us,
@@ -152,12 +154,12 @@ impl PauseFinder {
         horizon_us: u64,
         run_end_us: Option<u64>,
     ) -> Vec<Pause> {
-        self.evidence.sort();
-        let count = (self.evidence).partition_point(|&(time_us, _)| time_us < horizon_us);
-        let run_end = run_end_us.map(|time_us| (time_us, Evidence::RunEnd));
-        let evidence: Vec<_> = self.evidence.drain(..count).chain(run_end).collect();
-        let pauses = (evidence.into_iter()).filter_map(|(time_us, evidence)| {
-            self.end_pause(plan, faults.clone(), time_us, evidence)
+        self.leader_events.sort();
+        let count = (self.leader_events).partition_point(|&(time_us, _)| time_us < horizon_us);
+        let run_end = run_end_us.map(|time_us| (time_us, LeaderEvent::RunEnd));
+        let leader_events: Vec<_> = self.leader_events.drain(..count).chain(run_end).collect();
+        let pauses = (leader_events.into_iter()).filter_map(|(time_us, leader_event)| {
+            self.end_pause(plan, faults.clone(), time_us, leader_event)
         });
         let is_shutdown = |pause: &Pause| {
             run_end_us.is_some_and(|run_end_us| pause.end_us >= run_end_us)
@@ -172,15 +174,15 @@ impl PauseFinder {
         plan: &Plan,
         faults: impl Iterator<Item = &'a FaultObservation>,
         end_us: u64,
-        evidence: Evidence,
+        leader_event: LeaderEvent,
     ) -> Option<Pause> {
         let previous_leader = self.leader;
         // A node shifts its frames to those of its replica set, which only its ticks show.
-        if let Evidence::Committed {
+        if let LeaderEvent::Committed {
             frame,
             term,
             scheduled_us,
-        } = evidence
+        } = leader_event
             && !self.is_deposed(term, end_us)
         {
             let expected_us = to_microseconds(self.timing.get_frame_time(frame));
@@ -195,21 +197,21 @@ impl PauseFinder {
             .find_due_frame(self.region, self.next_frame.unwrap_or(first_frame));
         let mut start_us =
             to_microseconds(self.timing.get_frame_time(due_frame)).min(self.release_us);
-        match evidence {
-            Evidence::Committed { term, .. } | Evidence::Acquired { term, .. }
+        match leader_event {
+            LeaderEvent::Committed { term, .. } | LeaderEvent::Acquired { term, .. }
                 if self.is_deposed(term, end_us) =>
             {
                 return None;
             }
-            Evidence::Released { node } => {
+            LeaderEvent::Released { node } => {
                 if node == self.leader {
                     self.release_us = self.release_us.min(end_us);
                 }
                 return None;
             }
-            Evidence::Committed { .. } if self.release_us < end_us => return None,
-            Evidence::Committed { frame, .. } => self.next_frame = Some(frame + 1),
-            Evidence::Acquired { node, .. } => {
+            LeaderEvent::Committed { .. } if self.release_us < end_us => return None,
+            LeaderEvent::Committed { frame, .. } => self.next_frame = Some(frame + 1),
+            LeaderEvent::Acquired { node, .. } => {
                 let leader_failures = faults.filter(|fault| {
                     can_disable_leader(plan, fault)
                         && fault.nodes.contains(&self.leader)
@@ -221,14 +223,14 @@ impl PauseFinder {
                 self.timing = plan.get_node_timing(node);
                 (self.next_frame, self.acquisition_us) = (None, end_us);
             }
-            Evidence::RunEnd => {}
+            LeaderEvent::RunEnd => {}
         }
         start_us = start_us.max(self.proof_us);
         self.proof_us = self.proof_us.max(end_us);
         (start_us < end_us).then(|| Pause {
             start_us,
             end_us,
-            replaced_leader: matches!(evidence, Evidence::Acquired { .. })
+            replaced_leader: matches!(leader_event, LeaderEvent::Acquired { .. })
                 .then_some(previous_leader),
             is_fast: plan.schedule.find_due_frame(self.region, due_frame + 1) == due_frame + 1,
         })
