@@ -47,6 +47,8 @@ pub enum Command {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Write the whole world as an import file, for `init --import` or `up --import`
+    Export(ExportArguments),
     /// Start a new world from a backup, on running nodes that have no world
     Restore {
         /// The backup file to read
@@ -142,12 +144,12 @@ pub struct UpArguments {
 
 #[derive(Args)]
 pub struct PortArguments {
-    /// The port for peers. Each further node on a host uses a port that is 2 higher
-    #[arg(long, value_name = "PORT", default_value_t = 7400)]
-    pub peer_port: u16,
-    /// The port of the HTTP API. Each further node on a host uses a port that is 2 higher
-    #[arg(long, value_name = "PORT", default_value_t = 7401)]
-    pub http_port: u16,
+    /// The port for peers. Each further node on a host uses a port that is 2 higher [default: the first node's, or 7400]
+    #[arg(long, value_name = "PORT")]
+    pub peer_port: Option<u16>,
+    /// The port of the HTTP API. Each further node on a host uses a port that is 2 higher [default: the first node's, or 7401]
+    #[arg(long, value_name = "PORT")]
+    pub http_port: Option<u16>,
 }
 
 #[derive(Args)]
@@ -181,6 +183,17 @@ pub struct CreationArguments {
     /// The number of nodes to wait for [default: all nodes of the cluster file]
     #[arg(long, value_name = "N", value_parser = parse_node_count)]
     pub nodes: Option<u32>,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct ExportArguments {
+    /// The JSON Lines file to write
+    pub file: PathBuf,
+    /// Convert this backup, without contacting a node
+    #[arg(long, value_name = "FILE")]
+    pub backup: Option<PathBuf>,
     #[command(flatten)]
     pub connection: Connection,
 }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use bytes::Buf;
 use sha2::{Digest, Sha256};
-use zinc_flux::world::{BorderIndex, WorldDefinition, WorldTopology};
+use zinc_flux::world::{WorldDefinition, WorldTopology};
 use zinc_flux::{RegionId, RegionState};
 use zinc_flux_planet::{BUILT_IN_WORLDS, World};
 
@@ -17,7 +17,7 @@ use crate::output::start_progress_bar;
 
 enum Contents {
     Generated(World),
-    Imported(ImportedWorld, BorderIndex),
+    Imported(Box<ImportedWorld>),
     Restored(Backup),
 }
 
@@ -37,9 +37,8 @@ impl WorldSource {
             (None, Some(path)) => load_file("import file", path, |bytes| {
                 let progress = start_progress_bar("Reading", Some(bytes.len()));
                 let world = read_import(progress.wrap_read(&bytes[..]))?;
-                let border_index = world.definition.index_borders();
                 Ok(Self {
-                    contents: Contents::Imported(world, border_index),
+                    contents: Contents::Imported(world.into()),
                     checksum: compute_checksum(&bytes),
                 })
             }),
@@ -70,7 +69,7 @@ impl WorldSource {
     pub fn get_definition(&self) -> &WorldDefinition {
         match &self.contents {
             Contents::Generated(world) => world.get_definition(),
-            Contents::Imported(world, _) => &world.definition,
+            Contents::Imported(world) => &world.stored_definition,
             Contents::Restored(backup) => &backup.header.definition,
         }
     }
@@ -78,7 +77,8 @@ impl WorldSource {
     pub fn build_topology(&self) -> WorldTopology {
         match &self.contents {
             Contents::Restored(backup) => backup.topology.clone(),
-            _ => WorldTopology::from_definition(self.get_definition()),
+            Contents::Imported(world) => world.topology.clone(),
+            Contents::Generated(_) => WorldTopology::from_definition(self.get_definition()),
         }
     }
 
@@ -91,12 +91,7 @@ impl WorldSource {
                     .generate_region(region, unix_time)
                     .with_context(describe_absence)?
             }
-            Contents::Imported(world, border_index) => {
-                let definition = border_index
-                    .get_region_definition(&world.definition, region)
-                    .with_context(describe_absence)?;
-                (definition, world.regions[region.0 as usize].clone())
-            }
+            Contents::Imported(world) => return world.build_region(region),
             Contents::Restored(backup) => {
                 let snapshot = backup
                     .snapshots
@@ -112,11 +107,11 @@ impl WorldSource {
     }
 }
 
-fn load_file(
+pub fn load_file<T>(
     kind: &str,
     path: &Path,
-    parse_bytes: impl FnOnce(Vec<u8>) -> Result<WorldSource>,
-) -> Result<WorldSource> {
+    parse_bytes: impl FnOnce(Vec<u8>) -> Result<T>,
+) -> Result<T> {
     let bytes =
         std::fs::read(path).with_context(|| format!("cannot read {kind} {}", path.display()))?;
     parse_bytes(bytes).with_context(|| format!("invalid {kind} {}", path.display()))

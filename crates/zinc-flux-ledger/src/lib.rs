@@ -44,9 +44,9 @@ pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologySt
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
     BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, Estate,
-    HaltCause, HistoryContext, KnownAccount, LazySnapshot, LinkCounters, ParcelId, ReceiverState,
-    ReconcileError, Reconciliation, RecordError, RegionOutline, RegionPhase, RegionState,
-    StepPosition, StreamId,
+    HaltCause, HistoryContext, KnownAccount, LazySnapshot, LinkCounters, Message, MessageKind,
+    MigrationError, ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError,
+    RegionOutline, RegionPhase, RegionState, SettledCut, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

@@ -29,14 +29,26 @@ pub async fn run_audit(arguments: &AuditArguments) -> Result<()> {
 }
 
 pub async fn save_backup(path: &Path, connection: &Connection) -> Result<()> {
+    let Audit {
+        region_count,
+        epoch,
+        ..
+    } = take_backup(path, connection).await?;
+    print_line(format!(
+        "Saved {region_count} regions at epoch {epoch} to {}.",
+        path.display()
+    ))
+}
+
+pub async fn take_backup(path: &Path, connection: &Connection) -> Result<Audit> {
     retry_evicted_cut(connection, async |client| try_backup(client, path).await).await
 }
 
 /// Repeats `run_attempt` while a region move or a concurrent export evicts its cut.
-async fn retry_evicted_cut(
+async fn retry_evicted_cut<T>(
     connection: &Connection,
-    run_attempt: impl AsyncFn(&Client) -> Result<()>,
-) -> Result<()> {
+    run_attempt: impl AsyncFn(&Client) -> Result<T>,
+) -> Result<T> {
     let client = connection.create_client()?;
     let start_time = Instant::now();
     loop {
@@ -93,7 +105,7 @@ fn create_export_file(path: &Path, connection: &Connection) -> Result<AtomicFile
     Ok(file)
 }
 
-async fn try_backup(client: &Client, path: &Path) -> Result<()> {
+async fn try_backup(client: &Client, path: &Path) -> Result<Audit> {
     let audit = take_cut(client, true).await?;
     require_balance(&audit)?;
     // Read after the cut, the definition has every quantity that a snapshot can hold.
@@ -115,12 +127,7 @@ async fn try_backup(client: &Client, path: &Path) -> Result<()> {
     })
     .await?;
     writer.commit_backup()?;
-    print_line(format!(
-        "Saved {} regions at epoch {} to {}.",
-        audit.region_count,
-        audit.epoch,
-        path.display()
-    ))
+    Ok(audit)
 }
 
 pub async fn take_cut(client: &Client, retains_state: bool) -> Result<Audit, ClientError> {

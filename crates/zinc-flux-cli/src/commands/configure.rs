@@ -15,6 +15,8 @@ use crate::arguments::{AddNodeArguments, ConfigureArguments, PortArguments};
 use crate::cluster_file::build_cluster_file;
 use crate::output::{print_line, print_table};
 
+const DEFAULT_PEER_PORT: u16 = 7400;
+const DEFAULT_HTTP_PORT: u16 = 7401;
 /// The only path that `deploy/systemd/zinc-flux@.service` lets a node write.
 const SYSTEMD_STATE_DIRECTORY: &str = "/var/lib/zinc-flux";
 
@@ -69,9 +71,21 @@ pub fn add_node(arguments: &AddNodeArguments) -> Result<()> {
     let node = match &arguments.host {
         Some(host_and_rack) => {
             let configs = load_node_configs(&directory)?;
+            // The nodes of `up` have no machine, and random ports.
+            let template = configs.iter().find(|config| config.machine.is_some());
+            let ports = PortArguments {
+                peer_port: arguments
+                    .ports
+                    .peer_port
+                    .or_else(|| Some(template?.peer.as_ref()?.listen_address.port())),
+                http_port: arguments
+                    .ports
+                    .http_port
+                    .or_else(|| Some(template?.http.as_ref()?.listen_address.port())),
+            };
             build_node_layout(
                 host_and_rack,
-                &arguments.ports,
+                &ports,
                 configs.iter().map(|config| &config.machine),
             )?
         }
@@ -138,8 +152,8 @@ fn build_node_layout<'a>(
             .with_context(|| format!("{option} {base_port} gives {host} the invalid port {port}"))
     };
     Ok(NodeLayout {
-        peer_port: offset_port("--peer-port", ports.peer_port)?,
-        http_port: offset_port("--http-port", ports.http_port)?,
+        peer_port: offset_port("--peer-port", ports.peer_port.unwrap_or(DEFAULT_PEER_PORT))?,
+        http_port: offset_port("--http-port", ports.http_port.unwrap_or(DEFAULT_HTTP_PORT))?,
         machine: Some(host.clone()),
         rack: rack.map(str::to_owned),
         host,

@@ -3,6 +3,7 @@
 mod account;
 mod audit;
 mod configure;
+mod export;
 mod feed;
 mod init;
 mod membership;
@@ -38,6 +39,7 @@ pub async fn run_command(command: Command) -> Result<()> {
         Command::Status(arguments) => status::print_status(&arguments).await,
         Command::Audit(arguments) => audit::run_audit(&arguments).await,
         Command::Backup { file, connection } => audit::save_backup(&file, &connection).await,
+        Command::Export(arguments) => export::export_world(&arguments).await,
         Command::Sources(arguments) => sources::print_sources(&arguments).await,
         Command::Feed(arguments) => feed::print_feed(&arguments).await,
         Command::Node(command) => run_node_command(command).await,

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::io::BufRead;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use zinc_flux::{ApplicationState, QuantityDefinition};
 use zinc_flux_api::{NewAccount, NewBorder, NewRegion, StateValue};
 
-use super::record::QuantityRecord;
+use super::record::{QuantityRecord, Record};
 use super::{QuantityTotal, WorldBuilder, read_records};
 
 /// Reads the regions and borders to add to a world with `quantities`.
@@ -28,7 +28,7 @@ pub fn read_addition(
     builder.check_totals()?;
     let definition = &builder.world.definition;
     let get_name = |quantity: usize| definition.quantities[quantity].name.clone();
-    let regions = builder.region_indexes.iter().map(|(id, &index)| {
+    let regions = builder.world.region_indexes.iter().map(|(id, &index)| {
         let contents = &builder.world.regions[index];
         let columns = contents
             .columns
@@ -67,6 +67,19 @@ pub fn read_addition(
             cell_pairs: border.cell_pairs,
         });
     Ok((regions.collect(), borders.collect()))
+}
+
+/// Refuses what a running world cannot take, so that it is not dropped silently.
+pub(super) fn check_record(record: &Record) -> Result<()> {
+    let field = match record {
+        Record::Offer(_) => "offer",
+        Record::Transfer(_) => "transfer",
+        Record::Border(border) if border.is_closed == Some(true) => "border.is_closed",
+        Record::Border(border) if border.escrow_bounds.is_some() => "border.escrow_bounds",
+        Record::State(state) if state.version.is_some() => "state.version",
+        _ => return Ok(()),
+    };
+    bail!("{field}: only a new world can import it")
 }
 
 fn encode_state(state: &ApplicationState) -> BTreeMap<String, StateValue> {

@@ -3,45 +3,46 @@
 //! Invariant: the whole file is validated before any node is contacted.
 
 mod addition;
+mod export;
+mod messages;
 mod record;
 #[cfg(test)]
 mod tests;
+mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use zinc_flux::limits::{
-    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES,
-    MAX_STATE_VALUE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
+    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_INITIAL_STATE_VERSION, MAX_REGION_STATE_BYTES,
+    MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
 };
-use zinc_flux::world::{DEFAULT_ESCROW_BOUND, RegionParameters, WorldDefinition, WorldError};
+use zinc_flux::world::{
+    DEFAULT_ESCROW_BOUND, RegionParameters, WorldError, validate_cell_pairs, validate_quantity,
+};
 use zinc_flux::{
     Account, AccountId, QuantityDefinition, QuantityId, RegionContents, RegionId, StateEntry,
 };
 
 pub use self::addition::read_addition;
+pub use self::export::write_export;
 use self::record::{
-    AccountRecord, BorderRecord, QuantityRecord, Record, RegionRecord, StateRecord, WorldRecord,
+    AccountRecord, Amounts, BorderRecord, QuantityRecord, Record, RegionRecord, StateRecord,
+    WorldRecord,
 };
-
-/// The validated contents of an import file.
-#[derive(Debug, Default, PartialEq)]
-pub struct ImportedWorld {
-    pub definition: WorldDefinition,
-    /// Indexed by region ID.
-    pub regions: Vec<RegionContents>,
-}
+pub use self::world::ImportedWorld;
 
 /// Reads and validates an import file. Errors name the line and the field.
 pub fn read_import(reader: impl BufRead) -> Result<ImportedWorld> {
-    let builder = read_records(reader, WorldBuilder::default())?;
+    let mut builder = read_records(reader, WorldBuilder::default())?;
     ensure!(
         builder.has_world_record,
         "the file has no world record, such as {{\"world\": {{\"name\": \"planet\"}}}}"
     );
     builder.world.definition.validate()?;
     builder.check_totals()?;
+    builder.world.finish_graph()?;
     Ok(builder.world)
 }
 
@@ -86,8 +87,24 @@ fn parse_record(text: &str) -> Result<Record> {
         })?;
     deserializer
         .end()
-        .map_err(|error| anyhow!(describe_error(&error)))?;
+        .map_err(|error| anyhow!("{}; expected one record per line", describe_error(&error)))?;
     Ok(record)
+}
+
+/// Checks an entry of application state, and returns its bytes.
+fn decode_value(key: &str, text: Option<String>, bytes: Option<Vec<u8>>) -> Result<Vec<u8>> {
+    let value = text.map(String::into_bytes).xor(bytes);
+    let value = value.context("state: expected exactly one of value and value_base64")?;
+    let (key_length, value_length) = (key.len(), value.len());
+    ensure!(
+        (1..=MAX_STATE_KEY_BYTES).contains(&key_length),
+        "state.key: length {key_length} is outside the range 1 to {MAX_STATE_KEY_BYTES}"
+    );
+    ensure!(
+        value_length <= MAX_STATE_VALUE_BYTES,
+        "state.value: length {value_length} exceeds {MAX_STATE_VALUE_BYTES}"
+    );
+    Ok(value)
 }
 
 #[derive(Clone, Default)]
@@ -102,18 +119,21 @@ struct WorldBuilder {
     world: ImportedWorld,
     /// Present if the file is added to a running world, which validates these borders.
     added_borders: Option<Vec<BorderRecord>>,
-    /// The index of each region in `world`.
-    region_indexes: BTreeMap<RegionId, usize>,
     has_world_record: bool,
     totals: Vec<QuantityTotal>,
     borders: BTreeSet<[RegionId; 2]>,
     account_regions: BTreeMap<AccountId, RegionId>,
+    /// Each offer's account and ID.
+    offers: BTreeSet<(u64, u64)>,
     /// The size of each account's application state and, under `None`, of the whole region's.
     state_byte_counts: BTreeMap<(RegionId, Option<AccountId>), usize>,
 }
 
 impl WorldBuilder {
     fn add_record(&mut self, line_number: usize, record: Record) -> Result<()> {
+        if self.added_borders.is_some() {
+            addition::check_record(&record)?;
+        }
         if let (Some(borders), Record::Border(border)) = (&mut self.added_borders, &record) {
             borders.push(border.clone());
             return Ok(());
@@ -128,6 +148,8 @@ impl WorldBuilder {
             Record::Border(record) => self.add_border(record),
             Record::Account(record) => self.add_account(record),
             Record::State(record) => self.add_state(record),
+            Record::Offer(record) => self.add_offer(record).context("offer"),
+            Record::Transfer(record) => self.add_transfer(record).context("transfer"),
         }
     }
 
@@ -138,7 +160,16 @@ impl WorldBuilder {
         );
         self.has_world_record = true;
         self.world.definition.name = record.name;
-        self.world.definition.host_parameters = record.host_parameters.into();
+        let parameters = match (record.host_parameters, record.host_parameters_base64) {
+            (Some(_), Some(_)) => {
+                bail!("world: expected at most one of host_parameters and host_parameters_base64")
+            }
+            (text, bytes) => text.map(String::into_bytes).or(bytes),
+        };
+        self.world.definition.host_parameters = parameters.unwrap_or_default().into();
+        self.world.grid = record.grid;
+        self.world.removed_regions = record.removed_regions;
+        self.world.is_export = record.exported_from.is_some();
         Ok(self.world.definition.validate_metadata()?)
     }
 
@@ -172,13 +203,16 @@ impl WorldBuilder {
             cells,
         } = record;
         let next_id = RegionId(self.world.regions.len() as u32);
-        let previous_index = self.region_indexes.insert(id, self.world.regions.len());
+        let previous_index = self
+            .world
+            .region_indexes
+            .insert(id, self.world.regions.len());
         ensure!(
             previous_index.is_none(),
             "region.id: region {id} is defined twice"
         );
         ensure!(
-            id == next_id || self.added_borders.is_some(),
+            id == next_id || self.added_borders.is_some() || self.world.removed_regions.is_some(),
             "region.id: IDs count from 0, but region {next_id} is missing before region {id}"
         );
         self.world.definition.validate_region_size(id, cell_count)?;
@@ -204,16 +238,18 @@ impl WorldBuilder {
         Ok(())
     }
 
-    fn add_border(
-        &mut self,
-        BorderRecord {
+    fn add_border(&mut self, record: BorderRecord) -> Result<()> {
+        let BorderRecord {
             regions,
             cell_pairs,
-        }: BorderRecord,
-    ) -> Result<()> {
-        self.world
-            .definition
-            .validate_border(regions, &cell_pairs)?;
+            is_closed,
+            escrow_bounds,
+        } = record;
+        let [first_index, second_index] =
+            regions.map(|region| self.world.find_index(region).context("border.regions"));
+        let indexes = [first_index?, second_index?];
+        let cell_counts = indexes.map(|index| self.world.definition.regions[index].cell_count);
+        validate_cell_pairs(regions, cell_counts, &cell_pairs, self.totals.len())?;
         let is_new = self
             .borders
             .insert([regions[0].min(regions[1]), regions[0].max(regions[1])]);
@@ -223,7 +259,26 @@ impl WorldBuilder {
                 regions: regions.map(|region| region.0)
             }
         );
-        self.world.definition.add_border(regions, cell_pairs);
+        self.world
+            .definition
+            .add_border(indexes.map(|index| RegionId(index as u32)), cell_pairs);
+        if is_closed == Some(true) {
+            self.world.closed_borders.push(regions);
+        }
+        for (side, bounds) in escrow_bounds.into_iter().flatten().enumerate() {
+            let bounds = self
+                .resolve_amounts(bounds)
+                .context("border.escrow_bounds")?;
+            for (quantity, &bound) in &bounds {
+                validate_quantity(
+                    &self.world.definition.quantities[usize::from(quantity.0)],
+                    bound,
+                )?;
+            }
+            self.world
+                .link_bounds
+                .insert([regions[side], regions[1 - side]], bounds);
+        }
         Ok(())
     }
 
@@ -232,13 +287,12 @@ impl WorldBuilder {
         if let Some(other_region) = self.account_regions.insert(id, region) {
             bail!("account.id: account {id} is already defined, in region {other_region}");
         }
-        let mut account = Account::default();
-        for (name, balance) in record.balances {
-            let quantity = self
-                .add_to_total(&name, balance.0.into())
-                .context("account.balances")?;
-            account.balances.insert(quantity, balance.0);
-        }
+        let account = Account {
+            balances: self
+                .add_amounts(record.balances)
+                .context("account.balances")?,
+            ..Account::default()
+        };
         let accounts = &mut self.find_region(region).context("account.region")?.accounts;
         ensure!(
             accounts.len() < MAX_ACCOUNT_COUNT,
@@ -249,19 +303,12 @@ impl WorldBuilder {
     }
 
     fn add_state(&mut self, record: StateRecord) -> Result<()> {
-        let value = record
-            .value
-            .map(String::into_bytes)
-            .xor(record.value_base64);
-        let value = value.context("state: expected exactly one of value and value_base64")?;
+        let value = decode_value(&record.key, record.value, record.value_base64)?;
         let (key, key_length, value_length) = (record.key.clone(), record.key.len(), value.len());
+        let version = record.version.map_or(1, |version| version.0);
         ensure!(
-            (1..=MAX_STATE_KEY_BYTES).contains(&key_length),
-            "state.key: length {key_length} is outside the range 1 to {MAX_STATE_KEY_BYTES}"
-        );
-        ensure!(
-            value_length <= MAX_STATE_VALUE_BYTES,
-            "state.value: length {value_length} exceeds {MAX_STATE_VALUE_BYTES}"
+            (1..=MAX_INITIAL_STATE_VERSION).contains(&version),
+            "state.version: {version} is outside the range 1 to {MAX_INITIAL_STATE_VERSION}"
         );
         let account = record.account.map(|id| AccountId(id.0));
         let region = match (record.region, account) {
@@ -293,7 +340,7 @@ impl WorldBuilder {
         let previous_entry = state.insert(
             record.key,
             StateEntry {
-                version: 1,
+                version,
                 value: value.into(),
             },
         );
@@ -304,18 +351,35 @@ impl WorldBuilder {
         Ok(())
     }
 
-    fn add_to_total(&mut self, name: &str, amount: u128) -> Result<QuantityId> {
+    fn find_quantity(&self, name: &str) -> Result<QuantityId> {
         let quantity = self.world.definition.find_quantity(name);
-        let quantity = quantity.with_context(|| format!("quantity {name:?} is not defined"))?;
+        quantity.with_context(|| format!("quantity {name:?} is not defined"))
+    }
+
+    fn add_to_total(&mut self, name: &str, amount: u128) -> Result<QuantityId> {
+        let quantity = self.find_quantity(name)?;
         self.totals[usize::from(quantity.0)].total += amount;
         Ok(quantity)
     }
 
+    fn resolve_amounts(&self, amounts: Amounts) -> Result<BTreeMap<QuantityId, u64>> {
+        amounts
+            .into_iter()
+            .map(|(name, amount)| Ok((self.find_quantity(&name)?, amount.0)))
+            .collect()
+    }
+
+    /// Like [`Self::resolve_amounts`], and counts the amounts in the totals.
+    fn add_amounts(&mut self, amounts: Amounts) -> Result<BTreeMap<QuantityId, u64>> {
+        amounts
+            .into_iter()
+            .map(|(name, amount)| Ok((self.add_to_total(&name, amount.0.into())?, amount.0)))
+            .collect()
+    }
+
     fn find_region(&mut self, region: RegionId) -> Result<&mut RegionContents> {
-        self.region_indexes
-            .get(&region)
-            .map(|&index| &mut self.world.regions[index])
-            .with_context(|| format!("region {region} is not defined"))
+        let index = self.world.find_index(region)?;
+        Ok(&mut self.world.regions[index])
     }
 
     fn check_totals(&self) -> Result<()> {

@@ -5,11 +5,12 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use serde::de::Error;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_with::base64::Base64;
-use serde_with::{As, rust::maps_duplicate_key_is_error};
-use zinc_flux::{RegionId, TickRate};
+use serde_with::{As, rust::maps_duplicate_key_is_error, skip_serializing_none};
+use zinc_flux::world::{GridLayout, RegionSet};
+use zinc_flux::{NoticeKind, RegionId, TickRate};
 
 /// A non-negative integer, written as a JSON number or a decimal string. It is parsed from its
 /// text, so that no value passes through floating point.
@@ -28,8 +29,17 @@ impl<'de, T: FromStr<Err: Display>> Deserialize<'de> for Integer<T> {
     }
 }
 
+impl<T: Display> Serialize for Integer<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+/// Units by quantity name.
+pub type Amounts = BTreeMap<String, Integer>;
+
 /// One line: an object whose only key names the kind of record.
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Record {
     World(WorldRecord),
@@ -38,6 +48,8 @@ pub enum Record {
     Border(BorderRecord),
     Account(AccountRecord),
     State(StateRecord),
+    Offer(OfferRecord),
+    Transfer(TransferRecord),
 }
 
 impl Record {
@@ -51,19 +63,28 @@ impl Record {
             Self::Border(_) => (3, no_region),
             Self::Account(_) => (4, no_region),
             Self::State(_) => (5, no_region),
+            Self::Offer(_) | Self::Transfer(_) => (6, no_region),
         }
     }
 }
 
-#[derive(Deserialize)]
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct WorldRecord {
     pub name: String,
-    #[serde(default)]
-    pub host_parameters: String,
+    pub host_parameters: Option<String>,
+    #[serde(default, with = "As::<Option<Base64>>")]
+    pub host_parameters_base64: Option<Vec<u8>>,
+    pub grid: Option<GridLayout>,
+    /// If it is present, the region IDs may have gaps.
+    pub removed_regions: Option<RegionSet>,
+    /// The ID of the world that was exported, whose later state versions must match nothing.
+    pub exported_from: Option<String>,
 }
 
-#[derive(Deserialize)]
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct QuantityRecord {
     pub name: String,
@@ -76,7 +97,8 @@ pub struct QuantityRecord {
     pub expected_total: Option<Integer<u128>>,
 }
 
-#[derive(Deserialize)]
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct RegionRecord {
     pub id: RegionId,
@@ -86,14 +108,19 @@ pub struct RegionRecord {
     pub cells: BTreeMap<String, Vec<Integer>>,
 }
 
-#[derive(Clone, Deserialize)]
+#[skip_serializing_none]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct BorderRecord {
     pub regions: [RegionId; 2],
     pub cell_pairs: Vec<[u32; 2]>,
+    pub is_closed: Option<bool>,
+    /// The bounds that differ from the quantity's, on the link from each of `regions`.
+    pub escrow_bounds: Option<[Amounts; 2]>,
 }
 
-#[derive(Deserialize)]
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct AccountRecord {
     pub id: Integer,
@@ -102,13 +129,59 @@ pub struct AccountRecord {
     pub balances: BTreeMap<String, Integer>,
 }
 
-#[derive(Deserialize)]
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct StateRecord {
     pub region: Option<RegionId>,
     pub account: Option<Integer>,
     pub key: String,
+    pub version: Option<Integer>,
     pub value: Option<String>,
     #[serde(default, with = "As::<Option<Base64>>")]
     pub value_base64: Option<Vec<u8>>,
+}
+
+/// An entry of application state that is on its way to an account.
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct EntryRecord {
+    pub key: String,
+    pub value: Option<String>,
+    #[serde(default, with = "As::<Option<Base64>>")]
+    pub value_base64: Option<Vec<u8>>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct OfferRecord {
+    pub id: Integer,
+    pub account: Integer,
+    pub to_account: Integer,
+    pub expiry_unix_ms: Integer,
+    #[serde(default, with = "maps_duplicate_key_is_error")]
+    pub give: Amounts,
+    #[serde(default)]
+    pub give_entries: Vec<EntryRecord>,
+    #[serde(default, with = "maps_duplicate_key_is_error")]
+    pub take: Amounts,
+    /// The version that each entry must have, if any.
+    #[serde(default, with = "maps_duplicate_key_is_error")]
+    pub take_entries: BTreeMap<String, Option<Integer>>,
+}
+
+#[skip_serializing_none]
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransferRecord {
+    pub account: Integer,
+    pub to_account: Integer,
+    #[serde(default, with = "maps_duplicate_key_is_error")]
+    pub amounts: Amounts,
+    #[serde(default)]
+    pub entries: Vec<EntryRecord>,
+    /// The notice that the arrival causes.
+    pub event: Option<NoticeKind>,
+    pub offer: Option<Integer>,
 }

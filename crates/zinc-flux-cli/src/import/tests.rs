@@ -130,3 +130,58 @@ fn state_is_measured_as_commands_measure_it() {
         "{error:#}"
     );
 }
+
+#[test]
+fn each_direction_of_a_border_has_its_own_bounds() {
+    let text = EXAMPLE.replace(
+        "[[2, 0]]",
+        r#"[[2, 0]], "escrow_bounds": [{}, {"water": 5}]"#,
+    );
+    let world = read_import(text.as_bytes()).unwrap();
+    let get_bound = |region| {
+        world
+            .build_region(RegionId(region))
+            .unwrap()
+            .get_definition()
+            .links[0]
+            .bounds[1]
+    };
+    assert_eq!([0, 1].map(get_bound), [DEFAULT_ESCROW_BOUND, 5]);
+}
+
+#[test]
+fn invalid_offers_transfers_and_versions_are_refused() {
+    let offer = r#"{"offer": {"id": 1, "account": 42, "to_account": 2, "expiry_unix_ms": 0}}"#;
+    let transfer = r#"{"transfer": {"account": 42, "to_account": 2, "amounts": {"water": 1}}}"#;
+    for (lines, expected) in [
+        (
+            format!("{offer}\n{offer}"),
+            "line 11: offer: account 42 has two offers with id 1",
+        ),
+        (
+            offer.replace("42", "43"),
+            "line 10: offer: account 43 is not defined",
+        ),
+        (transfer.to_owned(), "expected_total is 600"),
+        (
+            transfer.replace("water", "gold"),
+            "line 10: transfer: quantity \"gold\" is not defined",
+        ),
+        (
+            transfer.replace("42,", "42, \"offer\": 1,"),
+            "a transfer's event without an offer",
+        ),
+        (
+            r#"{"state": {"region": 0, "key": "a", "value": "", "version": 0}}"#.to_owned(),
+            "state.version: 0 is outside",
+        ),
+    ] {
+        let error = read_import(format!("{EXAMPLE}{lines}").as_bytes()).unwrap_err();
+        assert!(format!("{error:#}").contains(expected), "{error:#}");
+    }
+    let error = read_addition(offer.as_bytes(), Vec::new()).unwrap_err();
+    assert_eq!(
+        format!("{error:#}"),
+        "line 1: offer: only a new world can import it"
+    );
+}

@@ -75,9 +75,9 @@ fn token_changes_hold_on_every_node_when_the_command_returns() {
 }
 
 #[test]
-fn node_add_follows_the_authority_of_the_cluster_file() {
+fn node_add_follows_the_authority_and_ports_of_the_cluster() {
     let workspace = Workspace::new();
-    workspace.run_command("configure a.invalid,b.invalid,c.invalid");
+    workspace.run_command("configure a.invalid,b.invalid,c.invalid --http-port 8443");
     let authority = CertificateAuthority::generate().unwrap();
     let cluster_path = workspace.get_path("zinc-flux-data/cluster.json");
     let mut cluster_file = ClusterFile::load(&cluster_path).unwrap();
@@ -95,7 +95,10 @@ fn node_add_follows_the_authority_of_the_cluster_file() {
     workspace.run_command("node add d.invalid --certificate chain.pem --private-key key.pem");
     let trusted_pem = fs::read_to_string(workspace.get_path("zinc-flux-data/config/node-3/ca.pem"));
     assert_eq!(trusted_pem.unwrap(), authority.certificate_pem);
-    assert_eq!(ClusterFile::load(&cluster_path).unwrap().nodes.len(), 4);
+    assert_eq!(
+        ClusterFile::load(&cluster_path).unwrap().nodes[3].http_url,
+        "https://d.invalid:8443"
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod commands;
 mod connection_limits;
 mod deployment;
+mod export;
 mod format_fixtures;
 mod harness;
 mod input_errors;

@@ -5,16 +5,23 @@ use serde::{Deserialize, Serialize};
 use super::sizes::{MESSAGE_HEADER_BYTES, measure_assets, measure_selection};
 use crate::{AccountId, AssetSelection, Assets, NoticeKind, OfferId, RegionId};
 
+/// A transfer, an offer or an outcome of one, on its way to an account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Message {
+pub struct Message {
+    /// The sender.
     pub from_account: AccountId,
+    /// The addressee.
     pub to_account: AccountId,
+    /// What the addressee's region does with it.
     pub kind: MessageKind,
+    /// The units and entries that it holds.
     pub assets: Assets,
 }
 
+/// The purpose of a [`Message`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum MessageKind {
+#[allow(missing_docs, reason = "`Offer` and `Notice` document the fields")]
+pub enum MessageKind {
     Transfer,
     /// A transfer on its way back. It waits until its addressee exists and can hold it.
     Return,
@@ -42,7 +49,7 @@ pub(crate) enum MessageKind {
 }
 
 impl Message {
-    pub fn measure_bytes(&self) -> usize {
+    pub(crate) fn measure_bytes(&self) -> usize {
         let price_bytes = match &self.kind {
             MessageKind::Offer { take, .. } => measure_selection(take),
             _ => 0,
@@ -51,7 +58,7 @@ impl Message {
     }
 
     /// Returns what the sender gets if the addressee cannot take this message, if anything.
-    pub fn build_return(&self) -> Option<Self> {
+    pub(crate) fn build_return(&self) -> Option<Self> {
         let kind = match self.kind {
             MessageKind::Transfer => MessageKind::Return,
             MessageKind::Offer { offer, .. } => MessageKind::Settlement {

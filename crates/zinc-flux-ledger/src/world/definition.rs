@@ -53,7 +53,7 @@ pub struct WorldDefinition {
 }
 
 /// The borders of each region of a [`WorldDefinition`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BorderIndex(Vec<Vec<BorderDefinition>>);
 
 impl BorderIndex {

@@ -16,4 +16,4 @@ pub use generator::{CellLayout, GridLayout, Topology};
 pub use topology::{
     BorderShape, MAX_REGION_ID, RegionSet, RegionShape, TopologyError, WorldTopology,
 };
-pub use validation::{WorldError, validate_quantity};
+pub use validation::{WorldError, validate_cell_pairs, validate_quantity};

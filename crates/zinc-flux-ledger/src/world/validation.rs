@@ -229,7 +229,8 @@ pub(super) fn validate_region_size(
     )
 }
 
-pub(super) fn validate_cell_pairs(
+/// Checks that `cell_pairs` joins existing cells of two different regions with `cell_counts` cells.
+pub fn validate_cell_pairs(
     region_ids: [RegionId; 2],
     cell_counts: [u32; 2],
     cell_pairs: &[[u32; 2]],

@@ -12,6 +12,7 @@ mod history;
 mod keys;
 mod lanes;
 mod links;
+mod migration;
 mod overdrafts;
 mod parcels;
 mod random_schedules;

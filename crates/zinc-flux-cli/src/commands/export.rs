@@ -1,0 +1,55 @@
+//! `export`: the whole world as an import file.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use super::audit::take_backup;
+use crate::arguments::ExportArguments;
+use crate::atomic_file::AtomicFile;
+use crate::backup_file::Backup;
+use crate::import::write_export;
+use crate::output::print_line;
+use crate::world_source::load_file;
+
+/// Longer than a world record, whose host parameters JSON may escape sixfold.
+const MAX_HEADER_BYTES: u64 = 4 << 20;
+
+pub async fn export_world(arguments: &ExportArguments) -> Result<()> {
+    let path = &arguments.file;
+    let mut file = AtomicFile::create(path)?;
+    ensure!(
+        !path.exists() || is_empty_or_export(path)?,
+        "{} exists and is not an export; choose another path",
+        path.display()
+    );
+    let load_backup = |path: &Path| load_file("backup", path, |bytes| Backup::decode(bytes.into()));
+    let backup = match &arguments.backup {
+        Some(backup_path) => load_backup(backup_path)?,
+        None => {
+            let backup_file =
+                tempfile::NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
+            take_backup(backup_file.path(), &arguments.connection).await?;
+            load_backup(backup_file.path())?
+        }
+    };
+    write_export(&backup, &mut |line| file.write_bytes(line))?;
+    file.commit_file()?;
+    print_line(format!(
+        "Exported {} regions at epoch {} to {}.",
+        backup.snapshots.len(),
+        backup.header.epoch,
+        path.display()
+    ))
+}
+
+fn is_empty_or_export(path: &Path) -> Result<bool> {
+    let reader = std::io::BufReader::new(File::open(path)?.take(MAX_HEADER_BYTES));
+    let mut records =
+        serde_json::Deserializer::from_reader(reader).into_iter::<serde_json::Value>();
+    Ok(records.next().is_none_or(|record| {
+        record.is_ok_and(|record| record["world"]["exported_from"].is_string())
+    }))
+}

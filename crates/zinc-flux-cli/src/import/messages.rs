@@ -1,0 +1,135 @@
+//! The open offers and undelivered transfers of an import file.
+
+use anyhow::{Context, Result, bail, ensure};
+use zinc_flux::limits::{MAX_ASSET_ENTRY_COUNT, MAX_OFFER_COUNT};
+use zinc_flux::{
+    AccountId, AssetSelection, Assets, Message, MessageKind, NoticeKind, OfferId, StateEntry,
+};
+
+use super::record::{Amounts, EntryRecord, OfferRecord, TransferRecord};
+use super::{WorldBuilder, decode_value};
+
+impl WorldBuilder {
+    pub(super) fn add_offer(&mut self, record: OfferRecord) -> Result<()> {
+        let (account, id) = (record.account.0, record.id.0);
+        let region = self.account_regions.get(&AccountId(account));
+        let region = *region.with_context(|| format!("account {account} is not defined"))?;
+        ensure!(
+            account != record.to_account.0,
+            "account and to_account are both {account}"
+        );
+        ensure!(
+            self.offers.insert((account, id)),
+            "account {account} has two offers with id {id}"
+        );
+        ensure!(
+            self.offers
+                .range((account, 0)..=(account, u64::MAX))
+                .count()
+                <= MAX_OFFER_COUNT,
+            "account {account} exceeds the limit of {MAX_OFFER_COUNT} offers"
+        );
+        check_entry_count(record.take_entries.len())?;
+        let take = AssetSelection {
+            amounts: self.resolve_amounts(record.take)?,
+            entries: record
+                .take_entries
+                .into_iter()
+                .map(|(key, version)| (key, version.map(|version| version.0)))
+                .collect(),
+        };
+        let message = Message {
+            from_account: AccountId(account),
+            to_account: AccountId(record.to_account.0),
+            // A later offer with this ID has a positive nonce.
+            kind: MessageKind::Offer {
+                offer: OfferId(id),
+                nonce: 0,
+                from_region: region,
+                take,
+                expiry_unix_ms: record.expiry_unix_ms.0,
+            },
+            assets: self.add_assets(record.give, record.give_entries)?,
+        };
+        self.world
+            .made_offers
+            .entry(region)
+            .or_default()
+            .push(message.clone());
+        self.add_message(message)
+    }
+
+    pub(super) fn add_transfer(&mut self, record: TransferRecord) -> Result<()> {
+        use NoticeKind::*;
+        let kind = match (record.event.unwrap_or(TransferArrived), record.offer) {
+            (TransferArrived, None) => MessageKind::Transfer,
+            (TransferReturned, None) => MessageKind::Return,
+            (
+                outcome @ (OfferAccepted | OfferCancelled | OfferExpired | OfferReturned),
+                Some(offer),
+            ) => {
+                let (account, id) = (record.to_account.0, offer.0);
+                ensure!(
+                    self.offers.insert((account, id)),
+                    "account {account} has two offers with id {id}"
+                );
+                MessageKind::Settlement {
+                    offer: OfferId(id),
+                    outcome,
+                }
+            }
+            _ => bail!(
+                "expected a transfer's event without an offer, or an offer's outcome with one"
+            ),
+        };
+        let message = Message {
+            from_account: AccountId(record.account.0),
+            to_account: AccountId(record.to_account.0),
+            kind,
+            assets: self.add_assets(record.amounts, record.entries)?,
+        };
+        self.add_message(message)
+    }
+
+    fn add_assets(&mut self, amounts: Amounts, entries: Vec<EntryRecord>) -> Result<Assets> {
+        check_entry_count(entries.len())?;
+        let mut assets = Assets {
+            amounts: self.add_amounts(amounts)?,
+            ..Assets::default()
+        };
+        for EntryRecord {
+            key,
+            value,
+            value_base64,
+        } in entries
+        {
+            let value = decode_value(&key, value, value_base64)?.into();
+            ensure!(
+                !assets.entries.contains_key(&key),
+                "key {key:?} is listed twice"
+            );
+            assets.entries.insert(key, StateEntry { version: 1, value });
+        }
+        Ok(assets)
+    }
+
+    /// Any region can hold a message whose addressee is closed.
+    fn add_message(&mut self, message: Message) -> Result<()> {
+        let first_region = self.world.region_indexes.keys().next();
+        let region = *self
+            .account_regions
+            .get(&message.to_account)
+            .or(first_region)
+            .context("no region is defined")?;
+        self.world.messages.entry(region).or_default().push(message);
+        Ok(())
+    }
+}
+
+fn check_entry_count(entry_count: usize) -> Result<()> {
+    ensure!(
+        entry_count <= MAX_ASSET_ENTRY_COUNT,
+        "{entry_count} entries exceed the limit of {MAX_ASSET_ENTRY_COUNT}"
+    );
+    Ok(())
+}

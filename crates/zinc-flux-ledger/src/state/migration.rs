@@ -1,0 +1,251 @@
+//! Moves a world's contents into a new world, without its link counters, receipts or history.
+//!
+//! Invariant: whatever is in transit at the cut appears exactly once: in its destination cell, as an
+//! account of its destination region, or as a message.
+
+use std::collections::BTreeMap;
+
+use super::message::{Message, MessageKind};
+use super::{Link, Payload, RegionState};
+use crate::world::WorldTopology;
+use crate::{Account, AccountId, MadeOffer, QuantityId, RegionContents, RegionId};
+
+/// Why a cut cannot become the contents of a new world.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant and fields")]
+pub enum MigrationError {
+    #[error("account {0} exists twice; `zinc-flux account merge {0}` joins the two")]
+    DuplicateAccount(AccountId),
+    #[error(
+        "cell {cell} of region {region} cannot hold the units of quantity {quantity} in transit to it; move some out"
+    )]
+    CellOverflow {
+        region: RegionId,
+        cell: u32,
+        quantity: QuantityId,
+    },
+}
+
+/// The regions of one balanced cut, with every account at its destination.
+pub struct SettledCut<'a> {
+    states: &'a BTreeMap<RegionId, RegionState>,
+    accounts: BTreeMap<(RegionId, AccountId), &'a Account>,
+    account_regions: BTreeMap<AccountId, RegionId>,
+    messages: Vec<&'a Message>,
+}
+
+impl<'a> SettledCut<'a> {
+    /// `topology` is the result of [`WorldTopology::from_cut`] for `states`.
+    pub fn new(
+        states: &'a BTreeMap<RegionId, RegionState>,
+        topology: &WorldTopology,
+    ) -> Result<Self, MigrationError> {
+        let mut cut = Self {
+            states,
+            accounts: BTreeMap::new(),
+            account_regions: BTreeMap::new(),
+            messages: Vec::new(),
+        };
+        for (&region, state) in states {
+            for (&id, account) in state.get_accounts() {
+                cut.add_account(region, id, account)?;
+            }
+            cut.messages
+                .extend(state.held_messages.get_messages().values());
+            for (link, peer_link) in list_link_pairs(states, state) {
+                let applied_sequence = link.inbound.counters.get_sequence();
+                for parcel in peer_link
+                    .parcels
+                    .iter()
+                    .filter(|parcel| parcel.sequence > applied_sequence)
+                {
+                    cut.add_account(region, parcel.account_id, &parcel.account)?;
+                }
+            }
+            for stream in state.deliveries.list_streams() {
+                let receiver = *topology
+                    .restored_heirs
+                    .get(&stream.to_region)
+                    .unwrap_or(&stream.to_region);
+                let receipts = &states[&receiver].deliveries;
+                let deliveries = state.deliveries.list_queue(stream);
+                for delivery in
+                    deliveries.filter(|delivery| !receipts.has_applied(stream, delivery.id))
+                {
+                    match &delivery.payload {
+                        Payload::Account(id, account) => cut.add_account(receiver, *id, account)?,
+                        Payload::Message(message) => cut.messages.push(message),
+                    }
+                }
+            }
+        }
+        Ok(cut)
+    }
+
+    fn add_account(
+        &mut self,
+        region: RegionId,
+        id: AccountId,
+        account: &'a Account,
+    ) -> Result<(), MigrationError> {
+        self.accounts.insert((region, id), account);
+        match self.account_regions.insert(id, region) {
+            Some(_) => Err(MigrationError::DuplicateAccount(id)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns what `region` holds once its inbound escrow is credited. The accounts have no offers,
+    /// and a column of zeros is empty.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the cut has no such region.
+    pub fn build_contents(
+        &self,
+        region: RegionId,
+        quantity_count: u16,
+    ) -> Result<RegionContents, MigrationError> {
+        let state = &self.states[&region];
+        let columns =
+            (0..quantity_count).map(|quantity| self.build_column(state, QuantityId(quantity)));
+        let accounts = self
+            .accounts
+            .range((region, AccountId(0))..=(region, AccountId(u64::MAX)));
+        let accounts = accounts.map(|(&(_, id), &account)| {
+            (
+                id,
+                Account {
+                    offers: Default::default(),
+                    ..account.clone()
+                },
+            )
+        });
+        Ok(RegionContents {
+            columns: columns.collect::<Result<_, _>>()?,
+            accounts: accounts.collect(),
+            state: state.get_application_state().clone(),
+        })
+    }
+
+    fn build_column(
+        &self,
+        state: &RegionState,
+        quantity: QuantityId,
+    ) -> Result<Vec<u64>, MigrationError> {
+        let mut cells = state
+            .get_cells(quantity)
+            .unwrap_or_else(|| vec![0; state.get_cell_count() as usize]);
+        for (link, peer_link) in list_link_pairs(self.states, state) {
+            let sent_totals = peer_link.outbound.counters.get_lanes(quantity.0.into());
+            let applied_totals = link.inbound.counters.get_lanes(quantity.0.into());
+            for (pair, (&cell, sent_total)) in link
+                .local_cells
+                .iter()
+                .zip(sent_totals.unwrap_or_default())
+                .enumerate()
+            {
+                let escrow =
+                    sent_total.wrapping_sub(applied_totals.map_or(0, |totals| totals[pair]));
+                let overflow = MigrationError::CellOverflow {
+                    region: state.get_id(),
+                    cell,
+                    quantity,
+                };
+                cells[cell as usize] = cells[cell as usize].checked_add(escrow).ok_or(overflow)?;
+            }
+        }
+        Ok(if cells.iter().any(|&value| value != 0) {
+            cells
+        } else {
+            Vec::new()
+        })
+    }
+
+    /// Returns every open offer and undelivered payment. An offer that is being cancelled has expired.
+    pub fn list_messages(&self) -> Vec<Message> {
+        let received_offers =
+            self.accounts
+                .iter()
+                .flat_map(|(&(_, to_account), account)| {
+                    account.offers.get_received().iter().map(
+                        move |(&(from_account, offer), terms)| Message {
+                            from_account,
+                            to_account,
+                            kind: MessageKind::Offer {
+                                offer,
+                                nonce: terms.nonce,
+                                from_region: terms.from_region,
+                                take: terms.take.clone(),
+                                expiry_unix_ms: terms.expiry_unix_ms,
+                            },
+                            assets: terms.give.clone(),
+                        },
+                    )
+                });
+        let mut messages =
+            Vec::from_iter(received_offers.chain(self.messages.iter().copied().cloned()));
+        for message in &mut messages {
+            if let MessageKind::Offer {
+                offer,
+                expiry_unix_ms,
+                ..
+            } = &mut message.kind
+                && let Some(&region) = self.account_regions.get(&message.from_account)
+                && let Some(made_offer) = self.accounts[&(region, message.from_account)]
+                    .offers
+                    .get_made()
+                    .get(offer)
+                && made_offer.is_cancelling
+            {
+                *expiry_unix_ms = 0;
+            }
+        }
+        messages
+    }
+}
+
+/// Iterates over the links of `state`, each with its other end. A border with one end has no escrow.
+fn list_link_pairs<'a>(
+    states: &'a BTreeMap<RegionId, RegionState>,
+    state: &'a RegionState,
+) -> impl Iterator<Item = (&'a Link, &'a Link)> {
+    state.links.iter().filter_map(|link| {
+        let peer = states.get(&link.peer)?;
+        Some((
+            link,
+            &peer.links[usize::from(peer.find_link(state.get_id())?.0)],
+        ))
+    })
+}
+
+impl RegionState {
+    /// Adds `message` to a new region and to its initial totals. The first leader delivers it.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the message holds a quantity that the region lacks.
+    pub fn import_message(&mut self, message: Message) {
+        for (quantity, amount) in message.assets.list_units() {
+            self.initial_totals[usize::from(quantity.0)] += u128::from(amount);
+        }
+        self.held_messages.push(message);
+    }
+
+    /// Records in a new region that one of its accounts has made the offer in `message`. It ignores
+    /// any other message.
+    pub fn import_made_offer(&mut self, message: &Message) {
+        if let MessageKind::Offer { offer, nonce, .. } = message.kind {
+            let made_offer = MadeOffer {
+                to_account: message.to_account,
+                is_cancelling: false,
+                miss_count: 0,
+                nonce,
+            };
+            // The write fails only if the account is in another region.
+            let _ = self
+                .accounts
+                .write_made_offer(message.from_account, offer, Some(made_offer));
+        }
+    }
+}
