@@ -102,6 +102,8 @@ pub(crate) struct Claim {
 pub(crate) enum ShardRequest {
     /// A linearizable read, with one answer per account.
     Find(Vec<AccountId>),
+    /// Like `Find`, but entries may be outdated, which spares the leader's confirmation.
+    Peek(Vec<AccountId>),
     /// One answer per claim.
     Claim(Vec<Claim>),
     /// Stores each pointer, unless the entry has a later one. One answer per closure.

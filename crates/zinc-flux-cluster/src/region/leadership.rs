@@ -19,7 +19,7 @@ use super::commit_queue::{
 };
 use super::cut_pacing::{MarkerGate, SnapshotPacer};
 use super::handover::Handover;
-use super::reads::{ReadQueue, evaluate_read};
+use super::reads::{ReadQueue, evaluate_read, needs_confirmation};
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
@@ -319,6 +319,10 @@ impl Leadership {
             Peer(RegionPeerRequest::ExecuteStep(ref step)) => {
                 self.writes.marker_gate.observe_marker(step.marker);
                 self.writes.queue.push(reply_to, request)
+            }
+            Peer(RegionPeerRequest::TraceAccount(trace)) if !needs_confirmation(state, trace) => {
+                let response = DeferredResponse::Read(request);
+                return self.send_response(context, state, reply_to, response);
             }
             // A committed cut or estate never changes, so even a deposed leader may report it.
             Public(RegionRequest::ReadCutSnapshot { epoch }) => {

@@ -121,6 +121,18 @@ fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestEr
     Ok(RegionResponse::Cut(Box::new(cut.report.clone())))
 }
 
+/// Returns whether a deposed leader must not answer `request`. A departure stays true, and a search
+/// without contents needs only a region that has held the account.
+pub(super) fn needs_confirmation(state: &RegionState, request: TraceRequest) -> bool {
+    if request.revoked_grant.is_some() {
+        return true;
+    }
+    if state.get_accounts().contains_key(&request.account) {
+        return request.includes_contents;
+    }
+    !matches!(trace_account(state, request), AccountTrace::Departed { .. })
+}
+
 fn trace_account(state: &RegionState, request: TraceRequest) -> AccountTrace {
     let mut trace = state.trace_account(request.account, request.version, request.parcel);
     if !request.includes_contents

@@ -114,8 +114,17 @@ impl ShardLeader {
             return context.respond(reply_to, Err(RequestError::Overloaded));
         }
         let command = match request {
-            ShardRequest::Find(_) | ShardRequest::Claim(_) if !self.is_complete(state) => {
+            ShardRequest::Find(_) | ShardRequest::Peek(_) | ShardRequest::Claim(_)
+                if !self.is_complete(state) =>
+            {
                 return self.defer_request(context, reply_to);
+            }
+            ShardRequest::Peek(accounts) => {
+                let answers: Vec<_> = accounts.iter().map(|&id| state.find_account(id)).collect();
+                if answers.contains(&ShardAnswer::Absent) {
+                    return self.begin_read(context, reply_to, accounts);
+                }
+                return self.send_answers(context, reply_to, Some(answers));
             }
             ShardRequest::Find(accounts) => return self.begin_read(context, reply_to, accounts),
             ShardRequest::Rescan => {

@@ -50,6 +50,7 @@ enum PendingRequest {
 /// The steps that await one shard's next requests.
 #[derive(Default)]
 struct ShardQueue {
+    peeks: Vec<(AccountId, Task)>,
     finds: Vec<(AccountId, Task)>,
     claims: Vec<(Claim, Task)>,
     closures: Vec<((AccountId, AccountPointer), Task)>,
@@ -172,6 +173,9 @@ impl AccountLocator {
                 self.region_queue.push_back((region, request.into(), task));
             }
             (step, None) => self.unrouted_steps.push_back((step, task)),
+            (Step::Peek, Some(shard)) => {
+                (self.shard_queues.entry(shard).or_default().peeks).push((account, task));
+            }
             (Step::Find, Some(shard)) => {
                 (self.shard_queues.entry(shard).or_default().finds).push((account, task));
             }
@@ -215,6 +219,7 @@ impl AccountLocator {
             has_progress = true;
             self.send_batches(context, shard, queue.closures, ShardRequest::Report);
             self.send_batches(context, shard, queue.claims, ShardRequest::Claim);
+            self.send_batches(context, shard, queue.peeks, ShardRequest::Peek);
             self.send_batches(context, shard, queue.finds, ShardRequest::Find);
         }
         has_progress

@@ -1,6 +1,6 @@
 //! The decisions of one search for an account, without its requests.
 //!
-//! Invariant: a search ends on a linearizable read. It follows pointers only toward greater
+//! Invariant: a lookup ends on a linearizable read. It follows pointers only toward greater
 //! versions, and asks the registry again when they end. An account is in transit only if the
 //! receiver has not applied its parcel, and absent only if the registry has no entry, or has the same
 //! grant before and after its holder denied the account.
@@ -16,6 +16,8 @@ const MAX_REGISTRY_READ_COUNT: u32 = 16;
 
 /// What a search needs next.
 pub(super) enum Step {
+    /// The first read of the registry. An outdated entry only lengthens the search.
+    Peek,
     Find,
     Claim(Claim),
     /// Tells the registry of a closure, which only it may turn into "absent".
@@ -64,7 +66,12 @@ impl Search {
     }
 
     pub fn ask_registry(&mut self) -> Step {
-        self.claimant.map_or(Step::Find, |region| {
+        let read = if self.registry_read_count == 0 {
+            Step::Peek
+        } else {
+            Step::Find
+        };
+        self.claimant.map_or(read, |region| {
             Step::Claim(Claim {
                 account: self.account,
                 region,
