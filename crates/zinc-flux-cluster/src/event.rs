@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, BorderState, RegionId, TickRate};
+use zinc_flux_ledger::{AccountId, BorderState, NoticeKind, RegionId, TickRate};
 
 /// One proposed record of one region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,7 +64,11 @@ pub enum HostEventKind {
     },
     /// A transfer, an offer or an outcome of one has changed `account`. The feed's entry at
     /// `sequence` has the [`Notice`](zinc_flux_ledger::Notice).
-    AccountNotified { account: AccountId, sequence: u64 },
+    AccountNotified {
+        account: AccountId,
+        kind: NoticeKind,
+        sequence: u64,
+    },
     /// The tick `commit_id` has its final `outcome`.
     CommitResolved {
         commit_id: CommitId,

@@ -121,7 +121,9 @@ impl From<HostEvent> for ZfEvent {
                 (event.account, event.from_region) = (account.0, from_region.0);
                 ZfEventKind::AccountArrived
             }
-            HostEventKind::AccountNotified { account, sequence } => {
+            HostEventKind::AccountNotified {
+                account, sequence, ..
+            } => {
                 (event.account, event.sequence) = (account.0, sequence);
                 ZfEventKind::AccountNotified
             }

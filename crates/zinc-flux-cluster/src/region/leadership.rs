@@ -226,10 +226,14 @@ impl Leadership {
                 tracker.record_arrival(index, account);
             }
         }
-        for &(account, sequence) in &applied.notices {
+        for &(account, kind, sequence) in &applied.notices {
             context.emit_event(
                 self.region,
-                HostEventKind::AccountNotified { account, sequence },
+                HostEventKind::AccountNotified {
+                    account,
+                    kind,
+                    sequence,
+                },
             );
             self.writes.account_gate.handle_arrival(account);
         }

@@ -192,6 +192,7 @@ fn a_transfer_arrives_with_its_entry_a_notice_and_a_host_event() {
     cluster.run_for(DELIVERY_DURATION);
     assert_eq!(cluster.list_notices(8), [NoticeKind::TransferArrived]);
     let expected_event = HostEventKind::AccountNotified {
+        kind: NoticeKind::TransferArrived,
         account: BUYER,
         sequence: 2,
     };

@@ -12,7 +12,8 @@ use crate::codec::{DecodeError, Reader, check_field, for_each_section_vector};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::{Entry, Event, ReasonWrite};
 use crate::{
-    AccountId, BorderState, CutMarker, LinkId, QuantityId, ReconcileError, Refusal, RegionId,
+    AccountId, BorderState, CutMarker, LinkId, NoticeKind, QuantityId, ReconcileError, Refusal,
+    RegionId,
 };
 
 /// A record with fewer bytes per link writes too few counters to gain from prefetching them all.
@@ -36,8 +37,8 @@ pub struct AppliedRecord {
     pub marker: Option<CutMarker>,
     /// The accounts that arrived, in order.
     pub arrivals: Vec<Arrival>,
-    /// The account and the feed's sequence number of each notice about a transfer or an offer.
-    pub notices: Vec<(AccountId, u64)>,
+    /// The account, the kind and the feed's sequence number of each notice about a transfer or an offer.
+    pub notices: Vec<(AccountId, NoticeKind, u64)>,
     /// The borders whose state was set, in order.
     pub border_changes: Vec<(RegionId, BorderState)>,
     /// The removed region whose contents the record adds, if any.

@@ -74,7 +74,11 @@ impl RegionState {
                     }
                 }
                 Effect::Notice(_, notice) if notice.kind != NoticeKind::AccountArrived => {
-                    (summary.notices).push((notice.account, self.command_count.wrapping_add(1)));
+                    (summary.notices).push((
+                        notice.account,
+                        notice.kind,
+                        self.command_count.wrapping_add(1),
+                    ));
                 }
                 _ => {}
             }

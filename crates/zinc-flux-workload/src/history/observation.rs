@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_cluster::{CommitOutcome, HostEventKind};
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{
-    AccountId, CommandError, CommandKey, CommandOutcome, CommandReply, OfferId, QuantityId,
-    RegionId,
+    AccountId, CommandError, CommandKey, CommandOutcome, CommandReply, NoticeKind, OfferId,
+    QuantityId, RegionId,
 };
 
 use super::{CutObservation, ProbeObservation};
@@ -257,7 +257,11 @@ impl RegionEvent {
                 sequence,
             },
             HostEventKind::AccountArrived { account, .. } => Self::AccountArrived { account },
-            HostEventKind::AccountNotified { account, .. } => Self::TransferArrived { account },
+            HostEventKind::AccountNotified {
+                account,
+                kind: NoticeKind::TransferArrived,
+                ..
+            } => Self::TransferArrived { account },
             _ => return None,
         })
     }
