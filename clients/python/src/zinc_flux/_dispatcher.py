@@ -33,6 +33,9 @@ from .models import CommandResult, Problem
 _SILENCE_MULTIPLE = 3
 # The permitted silence doubles after this many nodes have been tried in vain.
 _FAILURES_PER_DOUBLING = 3
+# Until a silent region answers, each further node gets only this many of its earlier commands, so
+# that a pause of a busy leader does not double its load.
+_MAX_PROBE_COUNT = 64
 _BUSY_CHECK_INTERVAL_S = 0.02
 _IDLE_CHECK_INTERVAL_S = 2
 _ROUTE_REFRESH_INTERVAL_S = 2
@@ -79,6 +82,8 @@ class _Region:
     failure_count: int = 0
     # Whether some commands may have no attempt at `target`.
     has_stragglers: bool = False
+    # The number of commands repeated since the last failure.
+    probe_count: int = 0
 
     def is_silent(self, now: float) -> bool:
         factor = 1 << min(self.failure_count // _FAILURES_PER_DOUBLING, 8)
@@ -219,7 +224,7 @@ class Dispatcher:
             region.failure_count += 1
             if not region.target.is_suspected:
                 break
-        region.silence_start, region.has_stragglers = now, True
+        region.silence_start, region.has_stragglers, region.probe_count = now, True, 0
         self._refresh_routes()
 
     def _schedule_check(self, *, is_busy: bool) -> None:
@@ -253,9 +258,11 @@ class Dispatcher:
             is_expired = now - command.start_time >= self._settings.retry_timeout_s
             if region.target.url in command.urls or is_expired:
                 continue
-            if now - command.send_time < MIN_SILENCE_S and not region.failure_count:
+            is_recent = now - command.send_time < MIN_SILENCE_S
+            if region.probe_count >= _MAX_PROBE_COUNT if region.failure_count else is_recent:
                 region.has_stragglers = True
             else:
+                region.probe_count += 1
                 command.record_error(command.urls[-1], TimeoutError("the node is silent"))
                 self._send_command(now, command)
 
