@@ -30,8 +30,8 @@ machine. "Before" is 256d7e3. `crates/zinc-flux-sim/tests/availability.rs` has t
 | Every sync takes 5 s | The same | Not run | 0; 29.4 s |
 | Rotating isolation | The same | 313; 22.2 s | 0; 1.8 s |
 
-The slowest command of the large partition got worse, and its cause is not confirmed. The later build also has the account
-registry, so a creation can wait for a shard across the partition.
+The slowest command of the large partition got worse because of the account registry. In a later run, 25 of 10,887 commands
+took over 500 ms. Each followed the creation or a carry of its account, and waited until the partition ended.
 
 Noisy machines and nodes that once held a large region were tested only in virtual time.
 

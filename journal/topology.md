@@ -33,3 +33,19 @@ addition of borders.
 
 In 1,200 seeds, 2,436 regions were removed, 1,380 cuts fell inside a change, and heirs refused 682 commands. The added regions
 of random schedules border only each other; `crates/zinc-flux-cluster/tests/cluster/topology.rs` changes the original ones.
+
+## Measurements
+
+A script sent `POST /v1/topology/changes` to a debug build of `zinc-flux up`, on a shared machine with a load average of 36 to
+116. Each cycle adds a 60 Hz region with one border to a 60 Hz region, and removes it into that region.
+
+| Run | Add: median, maximum | Remove: median, maximum |
+|---|---|---|
+| 3 nodes, 60 regions; 10,000 cycles of 256 cells, six at a time | 90 to 129 ms, 799 ms | 23 to 47 ms, 484 ms |
+| 5 nodes, 600 regions; 200 cycles of 256 cells | 113 to 134 ms, 533 ms | 28 to 39 ms, 185 ms |
+| The same; 20 cycles of 65,536 cells in three quantities | 265 ms, 363 ms | 64 ms, 115 ms |
+
+- From the 3,000th to the 10,000th cycle, the nodes' resident memory went from 90, 71 and 72 MiB to 89, 73 and 73 MiB.
+- The heirs missed 0 to 11 ticks per 1,000 cycles, which took 19 to 31 s, and a region without changes missed 2 to 14. The machine
+  was too loaded to attribute these. In virtual time, no tick is missed.
+- With 16 SIGKILLs in 60 s, all 1,814 cycles completed. The source total was exact, and every imported account was at its heir.
