@@ -19,7 +19,7 @@ a missed tick elsewhere, and without a moment at which an audit or a backup is i
 
 The cost is that an addition is one log entry of the directory, so it is limited to 32 MiB, and that a change cannot be cancelled.
 
-A split or a merge can be a new list of phases: a merge is a removal whose estate has another cell mapping, followed by an
+A split or a merge can be a new list of phases: a merge is a removal whose merge payload has another cell mapping, followed by an
 addition of borders.
 
 ## What failed

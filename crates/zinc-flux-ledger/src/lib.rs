@@ -43,8 +43,8 @@ pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
-    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, Estate,
-    HaltCause, HistoryContext, KnownAccount, LazySnapshot, LinkCounters, Message, MessageKind,
+    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, HaltCause,
+    HistoryContext, KnownAccount, LazySnapshot, LinkCounters, MergePayload, Message, MessageKind,
     MigrationError, ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError,
     RegionOutline, RegionPhase, RegionState, SettledCut, StepPosition, StreamId,
 };

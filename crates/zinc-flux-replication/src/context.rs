@@ -89,7 +89,7 @@ impl Context {
             .is_some_and(|start_time| self.peers.is_disk_fast_since(self.now, node, start_time))
     }
 
-    pub fn mint_replica_id(&mut self) -> ReplicaId {
+    pub fn allocate_replica_id(&mut self) -> ReplicaId {
         ReplicaId(self.random.u64(1..))
     }
 }

@@ -88,6 +88,41 @@ fn export_under_load_holds_every_unit_and_account_once() {
 }
 
 #[test]
+fn export_counts_each_distant_transfer_once() {
+    const PAYER_COUNT: u64 = 4;
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("world.toml"), STATIC_WORLD).unwrap();
+    let cluster = Cluster::start_in(workspace, "world.toml --nodes 3");
+    let api = cluster.connect_api();
+    api.apply_command(5, json!([build_source(9, "gold", 1, "quest")]));
+    std::thread::scope(|scope| {
+        // The command fails unless the file's totals are those of the audit.
+        let exporter = scope.spawn(|| {
+            wait_until("an export has a transfer in transit", || {
+                cluster.workspace.run_command("export world.jsonl");
+                read_records(&cluster, "world.jsonl").last().unwrap()["transfer"]["amounts"]
+                    == json!({ "ore": "1" })
+            })
+        });
+        while !exporter.is_finished() {
+            let operations = (0..PAYER_COUNT).flat_map(|payer| [
+                build_source(payer, "ore", 1, "wage"),
+                json!({ "type": "transfer", "account": payer.to_string(), "to_account": "9", "amounts": { "ore": "1" } }),
+            ]);
+            api.apply_command(0, operations.collect());
+        }
+    });
+    let mut imported = import_export(&cluster, 1);
+    let (total, api) = (
+        parse_amount(&imported.check_export()["initial"]["ore"]),
+        imported.connect_api(),
+    );
+    wait_until("every transfer arrives", || {
+        api.get_balance(5, 9, "ore") == Some(total)
+    });
+}
+
+#[test]
 fn imported_world_keeps_state_trades_and_topology() {
     let workspace = Workspace::new();
     fs::write(workspace.get_path("world.toml"), STATIC_WORLD).unwrap();

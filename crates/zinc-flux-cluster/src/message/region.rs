@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
-    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, Estate, FeedPage, KnownAccount,
+    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount, MergePayload,
     Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase, StateEntry, TickRate,
     TopologyStep,
 };
@@ -144,8 +144,8 @@ pub(crate) enum RegionPeerRequest {
     ReconcileBorder(RegionId, ReconcileStep, u32),
     /// Returns `LinkSequences`, or `SkippedAccounts` if there are any.
     ExecuteStep(Box<TopologyStep>),
-    /// Returns `Estate`, if the region is sealed.
-    ReadEstate,
+    /// Returns `MergePayload`, if the region is sealed.
+    ReadMergePayload,
     /// Returns `Commands`, from the keys of this removed region.
     ReplayCommands(RegionId, Arc<Vec<Command>>),
 }
@@ -210,7 +210,7 @@ impl AnyRegionRequest {
     pub(crate) fn is_served_in(&self, phase: RegionPhase) -> bool {
         match self {
             Self::Peer(RegionPeerRequest::ExecuteStep(_)) => true,
-            Self::Peer(RegionPeerRequest::ReadEstate) => phase == RegionPhase::Sealed,
+            Self::Peer(RegionPeerRequest::ReadMergePayload) => phase == RegionPhase::Sealed,
             _ if matches!(phase, RegionPhase::Staged { .. }) => false,
             Self::Peer(RegionPeerRequest::ListAccounts(_)) => true,
             Self::Peer(
@@ -295,7 +295,7 @@ pub enum RegionResponse {
     SkippedAccounts(Vec<AccountId>),
     /// What a sealed region gives to its heir.
     #[doc(hidden)]
-    Estate(Box<Estate>),
+    MergePayload(Box<MergePayload>),
 }
 
 /// The committed values of consecutive cells.

@@ -321,7 +321,7 @@ impl AccountGate {
             self.finish_search(now, leader, id, result);
         }
         if self.review_time.take_if(|time| *time <= now).is_some() {
-            self.review_requests(context, leader);
+            self.recheck_requests(context, leader);
         }
     }
 
@@ -374,7 +374,7 @@ impl AccountGate {
 
     /// Releases each request that lacks no result, unless an earlier one waits for one of its
     /// accounts and may create it.
-    fn review_requests(&mut self, context: &mut Context, leader: &mut RegionLeader) {
+    fn recheck_requests(&mut self, context: &mut Context, leader: &mut RegionLeader) {
         self.awaited_accounts.clear();
         for mut parked in std::mem::take(&mut self.parked_requests) {
             let is_stale = |(&account, missing): (_, &MissingAccount)| {

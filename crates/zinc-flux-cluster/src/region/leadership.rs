@@ -328,7 +328,7 @@ impl Leadership {
                 let response = DeferredResponse::Read(request);
                 return self.send_response(context, state, reply_to, response);
             }
-            // A committed cut or estate never changes, so even a deposed leader may report it.
+            // A committed cut or merge payload never changes, so even a deposed leader may report it.
             Public(RegionRequest::ReadCutSnapshot { epoch }) => {
                 let read = SnapshotUse::Read(reply_to, 0..usize::MAX);
                 return jobs.start_cut_job(context, state, epoch, read);
@@ -342,7 +342,7 @@ impl Leadership {
                     SnapshotUse::Read(reply_to, range),
                 );
             }
-            Peer(RegionPeerRequest::TakeCut(..) | RegionPeerRequest::ReadEstate)
+            Peer(RegionPeerRequest::TakeCut(..) | RegionPeerRequest::ReadMergePayload)
             | Public(RegionRequest::SampleCells { .. } | RegionRequest::GetStatus) => {
                 return self.send_response(
                     context,

@@ -82,8 +82,10 @@ pub(super) fn evaluate_read(
                 |account| request.includes_account(account),
             )));
         }
-        AnyRegionRequest::Peer(RegionPeerRequest::ReadEstate) => {
-            return Ok(RegionResponse::Estate(state.build_estate().into()));
+        AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
+            return Ok(RegionResponse::MergePayload(
+                state.build_merge_payload().into(),
+            ));
         }
         AnyRegionRequest::Peer(request) => {
             return Err(RequestError::Invalid(format!("{request:?} is not a read")));

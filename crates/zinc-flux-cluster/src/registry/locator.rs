@@ -88,7 +88,7 @@ impl AccountLocator {
                 let mut search = Search::new(account, None, true);
                 let step = match region_hint {
                     Some(region) => search.follow_hint(region),
-                    None => search.ask_registry(),
+                    None => search.query_registry(),
                 };
                 self.begin_task(context, Caller::Locate(reply_to), search, step);
             }
@@ -133,7 +133,7 @@ impl AccountLocator {
             let step = match missing.departure {
                 Some(pointer) if pointer.is_closure() => search.follow_hint(region),
                 Some(pointer) => search.follow_pointer(pointer),
-                None => search.ask_registry(),
+                None => search.query_registry(),
             };
             self.begin_task(context, Caller::Resolve(reply_to, index), search, step);
         }

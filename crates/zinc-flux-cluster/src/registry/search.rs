@@ -65,7 +65,7 @@ impl Search {
         }
     }
 
-    pub fn ask_registry(&mut self) -> Step {
+    pub fn query_registry(&mut self) -> Step {
         let read = if self.registry_read_count == 0 {
             Step::Peek
         } else {
@@ -108,13 +108,13 @@ impl Search {
                 self.last_region = Some(to_region);
                 self.follow_hint(to_region)
             }
-            _ => self.ask_registry(),
+            _ => self.query_registry(),
         }
     }
 
     pub fn handle_answer(&mut self, shard: ShardId, answer: ShardAnswer) -> Step {
         let entry = match answer {
-            ShardAnswer::Absent if self.claimant.is_some() => return self.ask_registry(),
+            ShardAnswer::Absent if self.claimant.is_some() => return self.query_registry(),
             ShardAnswer::Absent => return Step::Finish(SearchResult::Absent),
             ShardAnswer::Full => return Step::Finish(SearchResult::Failed),
             ShardAnswer::Granted(id, version) => {
@@ -169,7 +169,7 @@ impl Search {
                 (self.entry, self.last_region) = (None, None);
                 Step::Report(closure)
             }
-            (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.ask_registry(),
+            (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.query_registry(),
         }
     }
 }

@@ -82,7 +82,7 @@ impl LiveField {
 
     /// Returns the values as a slice, or `None` if the column is absent.
     #[inline]
-    pub(super) fn lend_slice(&self) -> Option<&[u64]> {
+    pub(super) fn borrow_slice(&self) -> Option<&[u64]> {
         // Threads that share the tick would contend for an unconditional store.
         if !self.is_dense_in_use.load(Ordering::Relaxed) {
             self.is_dense_in_use.store(true, Ordering::Relaxed);
@@ -103,7 +103,7 @@ impl LiveField {
 
     /// Frees the memory that the field has not needed since the previous call, which was an interval
     /// ago. It has no unlogged changes.
-    pub(super) fn review_form(&mut self, was_changed: bool) {
+    pub(super) fn update_form(&mut self, was_changed: bool) {
         self.adopt_expansion();
         let keeps_pending = match &mut self.pending {
             Pending::Baseline(baseline) => baseline.end_interval(),

@@ -119,7 +119,7 @@ impl FieldStore {
     #[inline]
     pub fn get_cells(&self, quantity: usize) -> &[u64] {
         self.fields.get(quantity).map_or(&[], |field| {
-            (field.lend_slice())
+            (field.borrow_slice())
                 .unwrap_or_else(|| self.zeros.get_or_init(|| vec![0; self.cell_count]))
         })
     }
@@ -324,7 +324,7 @@ impl FieldStore {
             if has_changes || field.logged_units > 0 {
                 field.write_checkpoint(links, record);
             }
-            field.review_form(has_changes);
+            field.update_form(has_changes);
             let is_listed = self.dense_quantities.binary_search(&quantity).is_ok();
             has_new_form |= is_listed != field.values.as_dense().is_some();
         }

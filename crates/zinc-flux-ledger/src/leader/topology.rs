@@ -14,9 +14,9 @@ use crate::record::{Event, Sign};
 use crate::state::TopologyEvent;
 use crate::world::DEFAULT_ESCROW_BOUND;
 use crate::{
-    Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, Estate,
-    LinkDefinition, LinkExchange, QuantityDefinition, QuantityId, RecordError, Refusal, RegionId,
-    RegionPhase, StepPosition, WriteError,
+    Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker,
+    LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId, RecordError,
+    Refusal, RegionId, RegionPhase, StepPosition, WriteError,
 };
 
 /// What one region does in one phase of a topology change.
@@ -59,7 +59,7 @@ pub enum StepAction {
     /// Makes the contents of the stopped region final. It must have no links.
     Seal,
     /// Takes over a sealed region.
-    Inherit(Box<Estate>),
+    Inherit(Box<MergePayload>),
 }
 
 /// Why a step cannot be executed now.
@@ -143,10 +143,10 @@ impl RegionLeader {
                 Some(stream) => return Err(StepError::DeliveryPending(stream.to_region)),
                 None => TopologyEvent::SetPhase(RegionPhase::Sealed),
             },
-            StepAction::Inherit(mut estate) => {
-                self.credit_estate_cells(&mut estate)?;
-                self.unrouted_accounts.extend(estate.list_addressees());
-                TopologyEvent::Inherit(estate)
+            StepAction::Inherit(mut payload) => {
+                self.credit_merge_payload_cells(&mut payload)?;
+                self.unrouted_accounts.extend(payload.list_addressees());
+                TopologyEvent::Inherit(payload)
             }
         };
         let changes_links = matches!(
@@ -220,15 +220,15 @@ impl RegionLeader {
         Ok(accounts)
     }
 
-    /// Assigns the cells of `estate` to this region's, and credits them if the whole estate fits.
-    fn credit_estate_cells(&mut self, estate: &mut Estate) -> Result<(), StepError> {
-        for (quantity, cells) in (0..).map(QuantityId).zip(&mut estate.cells) {
+    /// Assigns the cells of `merge payload` to this region's, and credits them if the whole merge payload fits.
+    fn credit_merge_payload_cells(&mut self, payload: &mut MergePayload) -> Result<(), StepError> {
+        for (quantity, cells) in (0..).map(QuantityId).zip(&mut payload.cells) {
             *cells = self
                 .assign_cells(quantity, cells)
                 .ok_or(StepError::CellsFull(quantity))?;
         }
-        self.logged.check_estate(estate)?;
-        for (quantity, cells) in estate.cells.iter().enumerate() {
+        self.logged.check_merge_payload(payload)?;
+        for (quantity, cells) in payload.cells.iter().enumerate() {
             for &(cell, amount) in cells {
                 self.fields.write_cell(quantity, cell, Sign::Credit, amount);
             }

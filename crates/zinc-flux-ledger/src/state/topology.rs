@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::estate::Estate;
 use super::frozen_keys::FrozenKeys;
+use super::merge_payload::MergePayload;
 use super::{AppliedRecord, Arrival, Link, RecordError, RegionState};
 use crate::audit::{RetiredTotals, TopologyCut, add_totals};
 use crate::codec::check_field;
@@ -88,7 +88,7 @@ pub(crate) enum TopologyEvent {
         min_version: u64,
     },
     SetPhase(RegionPhase),
-    Inherit(Box<Estate>),
+    Inherit(Box<MergePayload>),
 }
 
 impl RegionState {
@@ -175,13 +175,13 @@ impl RegionState {
         summary
             .border_changes
             .extend(peers.into_iter().map(|peer| (peer, state)));
-        if let TopologyEvent::Inherit(estate) = &event {
-            self.credit_estate_cells(estate)?;
-            let from_region = estate.get_region();
+        if let TopologyEvent::Inherit(payload) = &event {
+            self.credit_merge_payload_cells(payload)?;
+            let from_region = payload.get_region();
             summary.inherited_region = Some(from_region);
             summary
                 .arrivals
-                .extend(estate.list_accounts().map(|account| Arrival {
+                .extend(payload.list_accounts().map(|account| Arrival {
                     account,
                     from_region,
                 }));
@@ -243,7 +243,7 @@ impl RegionState {
                 }
             }
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
-            TopologyEvent::Inherit(estate) => self.apply_estate(*estate)?,
+            TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,
         }
         Ok(())
     }

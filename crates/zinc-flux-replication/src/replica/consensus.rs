@@ -122,7 +122,7 @@ impl Consensus {
         (self.membership.voters.iter()).any(|voter| context.has_faster_disk(voter.node))
     }
 
-    pub fn remember_sender(&mut self, sender: Member) {
+    pub fn record_sender(&mut self, sender: Member) {
         if self.find_member(sender.replica.0).is_none() {
             if self.unlisted_senders.len() == MAX_UNLISTED_SENDER_COUNT {
                 self.unlisted_senders

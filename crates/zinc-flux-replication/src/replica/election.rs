@@ -53,7 +53,7 @@ impl ElectionTimer {
     }
 
     /// Starts the timer if this replica follows `replica`, which it then no longer does.
-    pub fn forget_leader_if(&mut self, consensus: &mut Consensus, replica: ReplicaId) {
+    pub fn clear_leader_if(&mut self, consensus: &mut Consensus, replica: ReplicaId) {
         let raft = &mut consensus.raft;
         if raft.state == StateRole::Follower && raft.leader_id == replica.0 {
             raft.leader_id = raft::INVALID_ID;

@@ -38,7 +38,7 @@ impl Replica {
                 let message =
                     message.into_raft(sender.replica, self.get_id(), &mut self.received_entries)?;
                 self.consensus.check_log_bounds(&message)?;
-                self.consensus.remember_sender(sender);
+                self.consensus.record_sender(sender);
                 self.set_follower_readiness(sender.replica, readiness);
                 self.receive_raft_message(context, context.now, message)?;
             }
@@ -54,7 +54,7 @@ impl Replica {
                 }
             }
             ReplicaMessage::NotLeader => {
-                (self.election_timer).forget_leader_if(&mut self.consensus, sender.replica)
+                (self.election_timer).clear_leader_if(&mut self.consensus, sender.replica)
             }
             ReplicaMessage::UnreachableQuery { node } => {
                 if !context.peers.is_reachable(node) {
@@ -142,7 +142,7 @@ impl Replica {
         let (candidate, candidate_log_id) = (ReplicaId(request.from), get_log_id(&request));
         let is_newer_term = request.term > consensus.raft.term;
         if is_newer_term {
-            timer.forget_leader_if(consensus, candidate);
+            timer.clear_leader_if(consensus, candidate);
         }
         if (consensus.is_initialized() || self.rejoin.is_restoration())
             && self.rejoin.permits_candidate(candidate_log_id)
@@ -204,7 +204,7 @@ impl Replica {
 
     pub fn handle_unknown_replica(&mut self, context: &mut Context, member: Member) {
         let (replica, consensus) = (member.replica, &mut self.consensus);
-        self.election_timer.forget_leader_if(consensus, replica);
+        self.election_timer.clear_leader_if(consensus, replica);
         // A replica that has not rejoined may be a second faulty disk.
         if self.rejoin.is_finished()
             && consensus.membership.is_voter(consensus.get_id())
@@ -248,7 +248,7 @@ impl Replica {
             self.rejoin.reset_backoff();
             self.election_timer.reset_backoff();
         } else if let Some(leader) = consensus.find_leader().filter(|leader| leader.node == node) {
-            (self.election_timer).forget_leader_if(consensus, leader.replica);
+            (self.election_timer).clear_leader_if(consensus, leader.replica);
         }
         if change == PeerChange::Restarted {
             consensus.discard_messages(node);

@@ -43,8 +43,8 @@ fn build_empty_consensus(group: GroupId, replica: ReplicaId, base_id: LogId) -> 
 }
 
 /// Returns the vote of a new replica, and the configuration `id` in which it is the only voter.
-fn mint_single_voter(context: &mut Context, id: LogId, nodes: &[NodeId]) -> (Vote, Membership) {
-    let vote = build_initial_vote(context.mint_replica_id(), id.term);
+fn create_single_voter(context: &mut Context, id: LogId, nodes: &[NodeId]) -> (Vote, Membership) {
+    let vote = build_initial_vote(context.allocate_replica_id(), id.term);
     let voter = Member {
         replica: vote.replica,
         node: context.config.node_id,
@@ -76,7 +76,7 @@ impl InitialState {
             term: min_term.max(INITIAL_LOG_ID.term),
             ..INITIAL_LOG_ID
         };
-        let (vote, membership) = mint_single_voter(context, id, nodes);
+        let (vote, membership) = create_single_voter(context, id, nodes);
         let log = MemoryLog::new(id, data.len());
         let mut consensus = Consensus::new(group, vote, log, membership, id.index);
         install_snapshot(context, &mut consensus, id, data);
@@ -85,7 +85,7 @@ impl InitialState {
 
     /// Creates a replica without state, which a leader may add to the configuration `base_id`.
     pub fn create_empty(context: &mut Context, group: GroupId, base_id: LogId) -> Self {
-        let replica = context.mint_replica_id();
+        let replica = context.allocate_replica_id();
         Self::write_new(context, build_empty_consensus(group, replica, base_id))
     }
 
@@ -155,7 +155,7 @@ impl InitialState {
             term: raft.term + term_increment,
             index: log.get_last_id().index + 1,
         };
-        let (vote, membership) = mint_single_voter(context, id, nodes);
+        let (vote, membership) = create_single_voter(context, id, nodes);
         let entry = build_entry(id, true, encode_value(&membership));
         context.disk.write_entry(group, &entry);
         log.append(entry);

@@ -138,11 +138,14 @@ impl<'a> AccountProbe<'a> {
                 sleep(LAP_INTERVAL).await;
             }
         }
-        let twin_region = self
+        let duplicate_region = self
             .credit_account(self.other_region, account)
             .await?
             .then_some(self.other_region);
-        self.record_holders(account, twin_region.into_iter().chain([expected.region]));
+        self.record_holders(
+            account,
+            duplicate_region.into_iter().chain([expected.region]),
+        );
         Ok(())
     }
 

@@ -77,7 +77,7 @@ impl Round {
                 self.send_to_region(
                     context,
                     region,
-                    RegionPeerRequest::ReadEstate,
+                    RegionPeerRequest::ReadMergePayload,
                     TRANSFER_TIMEOUT,
                 );
             }
@@ -273,9 +273,9 @@ impl Round {
         response: RegionResponse,
     ) -> Result<(), String> {
         match (response, &*pending.change) {
-            (RegionResponse::Estate(estate), &TopologyChange::RemoveRegion { heir, .. }) => {
-                self.pointers = estate.list_pointers(heir).collect();
-                self.send_step(context, input, heir, StepAction::Inherit(estate));
+            (RegionResponse::MergePayload(payload), &TopologyChange::RemoveRegion { heir, .. }) => {
+                self.pointers = payload.list_pointers(heir).collect();
+                self.send_step(context, input, heir, StepAction::Inherit(payload));
             }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
             (RegionResponse::LinkSequences(sequences), _) => {

@@ -1,7 +1,7 @@
 //! What a removed region gives to its heir.
 //!
 //! Invariant: the heir takes both sides of the removed region's balance equation, so no total of
-//! the world changes. It takes all of an estate or none of it.
+//! the world changes. It takes all of a merge payload or none of it.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ use crate::{
 
 /// The contents and the cumulative totals of a sealed region.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Estate {
+pub struct MergePayload {
     region: RegionId,
     /// By quantity, the non-zero cells. In a record, they are cells of the heir.
     pub(crate) cells: Vec<Vec<(u32, u64)>>,
@@ -38,7 +38,7 @@ pub struct Estate {
     held_messages: Vec<Message>,
 }
 
-impl Estate {
+impl MergePayload {
     /// Returns the removed region.
     pub fn get_region(&self) -> RegionId {
         self.region
@@ -54,7 +54,7 @@ impl Estate {
         self.held_messages.iter().map(|message| message.to_account)
     }
 
-    /// Iterates over the pointers that the account registry needs once `heir` has the estate.
+    /// Iterates over the pointers that the account registry needs once `heir` has the merge payload.
     pub fn list_pointers(
         &self,
         heir: RegionId,
@@ -72,13 +72,13 @@ impl Estate {
 }
 
 impl RegionState {
-    /// Returns the estate of this region, which must be sealed.
-    pub fn build_estate(&self) -> Estate {
+    /// Returns the merge payload of this region, which must be sealed.
+    pub fn build_merge_payload(&self) -> MergePayload {
         let columns = (0..).map_while(|quantity| self.get_cells(QuantityId(quantity)));
         let list_nonzero_cells =
             |values: Vec<u64>| (0..).zip(values).filter(|&(_, value)| value != 0).collect();
         let report = self.build_cut_report();
-        Estate {
+        MergePayload {
             region: self.id,
             cells: columns.map(list_nonzero_cells).collect(),
             accounts: self.accounts.get_table().clone(),
@@ -100,16 +100,16 @@ impl RegionState {
         }
     }
 
-    /// Checks that the region can hold everything in `estate`, apart from the units in its cells.
-    pub(crate) fn check_estate(&self, estate: &Estate) -> Result<(), Refusal> {
-        let column_count = estate.cells.len().max(estate.initial_totals.len());
-        let mut quantities = (estate.reason_totals.iter().map(|total| total.quantity))
+    /// Checks that the region can hold everything in `merge payload`, apart from the units in its cells.
+    pub(crate) fn check_merge_payload(&self, payload: &MergePayload) -> Result<(), Refusal> {
+        let column_count = payload.cells.len().max(payload.initial_totals.len());
+        let mut quantities = (payload.reason_totals.iter().map(|total| total.quantity))
             .chain((0..column_count).map(|index| QuantityId(index as u16)));
         if let Some(quantity) = quantities.find(|id| usize::from(id.0) >= self.quantities.len()) {
             return Err(Refusal::UnknownQuantity { quantity });
         }
         let cell_count = self.cell_count;
-        if let Some(&(cell, _)) = estate
+        if let Some(&(cell, _)) = payload
             .cells
             .iter()
             .flatten()
@@ -117,25 +117,28 @@ impl RegionState {
         {
             return Err(Refusal::UnknownCell { cell, cell_count });
         }
-        for (&id, account) in &estate.accounts {
+        for (&id, account) in &payload.accounts {
             self.build_merged_account(id, account)?;
         }
         self.check_quantities(
-            estate
+            payload
                 .held_messages
                 .iter()
                 .flat_map(|message| message.assets.list_units()),
         )?;
         self.accounts.check_arrival_limits(
-            estate.accounts.values(),
-            measure_state(&estate.application_state),
+            payload.accounts.values(),
+            measure_state(&payload.application_state),
         )
     }
 
-    /// Credits the cells of `estate`. A leader holds its cells elsewhere.
-    pub(super) fn credit_estate_cells(&mut self, estate: &Estate) -> Result<(), Refusal> {
-        self.check_estate(estate)?;
-        for (quantity, cells) in estate.cells.iter().enumerate() {
+    /// Credits the cells of `merge payload`. A leader holds its cells elsewhere.
+    pub(super) fn credit_merge_payload_cells(
+        &mut self,
+        payload: &MergePayload,
+    ) -> Result<(), Refusal> {
+        self.check_merge_payload(payload)?;
+        for (quantity, cells) in payload.cells.iter().enumerate() {
             for &(cell, amount) in cells {
                 self.fields.write_cell(quantity, cell, Sign::Credit, amount);
             }
@@ -143,30 +146,30 @@ impl RegionState {
         Ok(())
     }
 
-    /// Takes everything in `estate` except its cells.
-    pub(super) fn apply_estate(&mut self, estate: Estate) -> Result<(), Refusal> {
-        for (&id, account) in &estate.accounts {
-            self.credit_account(id, account, estate.state_version)?;
+    /// Takes everything in `merge payload` except its cells.
+    pub(super) fn apply_merge_payload(&mut self, payload: MergePayload) -> Result<(), Refusal> {
+        for (&id, account) in &payload.accounts {
+            self.credit_account(id, account, payload.state_version)?;
         }
-        self.deliveries.inherit_receipts(estate.deliveries);
-        for message in estate.held_messages {
+        self.deliveries.inherit_receipts(payload.deliveries);
+        for message in payload.held_messages {
             self.held_messages.push(message);
         }
         self.accounts
-            .inherit_state(&estate.application_state, estate.state_version);
-        add_totals(&mut self.initial_totals, &estate.initial_totals);
-        self.reasons.inherit_totals(&estate.reason_totals);
+            .inherit_state(&payload.application_state, payload.state_version);
+        add_totals(&mut self.initial_totals, &payload.initial_totals);
+        self.reasons.inherit_totals(&payload.reason_totals);
         let topology = &mut self.topology;
         add_totals(
             &mut topology.retired_totals.sent,
-            &estate.retired_totals.sent,
+            &payload.retired_totals.sent,
         );
         add_totals(
             &mut topology.retired_totals.applied,
-            &estate.retired_totals.applied,
+            &payload.retired_totals.applied,
         );
-        topology.last_inherited_region = Some(estate.region);
-        self.inherit_keys(estate.keys);
+        topology.last_inherited_region = Some(payload.region);
+        self.inherit_keys(payload.keys);
         Ok(())
     }
 }
