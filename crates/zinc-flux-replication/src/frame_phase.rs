@@ -43,6 +43,8 @@ pub(crate) struct FramePhase {
     transit_time: Duration,
     /// The latest frame that has no counterpart, and until when one would count.
     unmatched_frame: Option<(FrameSource, Duration)>,
+    /// Whether that frame follows an expired one of the other source, and so is probably late.
+    is_late: bool,
     score: u32,
     last_flush_time: Duration,
     /// Zero unless the host runs frames.
@@ -92,6 +94,9 @@ impl FramePhase {
     }
 
     fn match_frame(&mut self, now: Duration, source: FrameSource) {
+        self.is_late = self
+            .unmatched_frame
+            .is_some_and(|(other, _)| other != source);
         match self.unmatched_frame.take() {
             Some((other, deadline)) if other != source && now < deadline => {
                 self.score = MAX_SCORE.min(self.score + 1);
@@ -126,7 +131,7 @@ impl FramePhase {
     /// Returns until when writes wait for the other half of the frame, if they do at `now`.
     pub fn get_merge_deadline(&self, now: Duration) -> Option<Duration> {
         let (_, deadline) = self.unmatched_frame?;
-        (self.score >= MIN_MERGING_SCORE && now < deadline).then_some(deadline)
+        (self.score >= MIN_MERGING_SCORE && !self.is_late && now < deadline).then_some(deadline)
     }
 
     /// Returns until when the host's next frame is expected, if it runs frames at `now`.
@@ -203,6 +208,22 @@ mod tests {
                 (600, 0)
             );
         }
+    }
+
+    #[test]
+    fn late_half_of_a_frame_does_not_wait() {
+        let (mut phase, mut now) = (FramePhase::new(MAX_DELAY), Duration::ZERO);
+        for frame in 0..20 {
+            now += Duration::from_secs_f64(PERIOD_S);
+            phase.record_host_frame(now);
+            if frame < 19 {
+                phase.record_leader_frame(now, Duration::ZERO, false);
+            }
+        }
+        assert_eq!(phase.get_merge_deadline(now), Some(now + MAX_DELAY));
+        now += 3 * MAX_DELAY;
+        phase.record_leader_frame(now, Duration::ZERO, false);
+        assert_eq!(phase.get_merge_deadline(now), None);
     }
 
     #[test]

@@ -11,8 +11,10 @@ use crate::{GroupId, NodeId, ReplicaId};
 
 /// An entry that is not durable on the leader and the eager follower by then starts hedging.
 const HEDGE_DELAY: Duration = Duration::from_millis(10);
-/// How long hedging lasts after the most recent slow entry.
-const HEDGE_DURATION: Duration = Duration::from_millis(250);
+/// How long hedging lasts after a late commit. It doubles while late commits recur, so that one
+/// pause does not double the appends of the next 15 frames.
+const MIN_HEDGE_DURATION: Duration = Duration::from_millis(20);
+const MAX_HEDGE_DURATION: Duration = Duration::from_millis(250);
 
 /// A smaller flush is cheaper in a packet that leaves anyway than in one of its own.
 const MIN_LARGE_FLUSH_GROUP_COUNT: usize = 16;
@@ -31,6 +33,8 @@ struct LazyPeer {
     deferred_groups: Vec<GroupId>,
     next_flush_at: Duration,
     hedge_until: Duration,
+    /// When a commit was last found late, and the hedging that this caused.
+    last_hedge: Option<(Duration, Duration)>,
 }
 
 /// Decides when each peer receives its deferred entries. It sets no timer: it is polled whenever
@@ -57,10 +61,25 @@ impl LazyScheduler {
         Some(check)
     }
 
-    /// Makes `node` eager for a while. Returns whether it was lazy.
-    pub fn start_hedging(&mut self, now: Duration, node: NodeId) -> bool {
+    /// Makes `node` eager for the longest duration.
+    pub fn start_hedging(&mut self, now: Duration, node: NodeId) {
+        self.peers.entry(node).or_default().hedge_until = now + MAX_HEDGE_DURATION;
+    }
+
+    /// Makes `node` eager for a while, because a commit is late. Returns whether it was lazy.
+    pub fn handle_late_commit(&mut self, now: Duration, node: NodeId) -> bool {
         let peer = self.peers.entry(node).or_default();
-        std::mem::replace(&mut peer.hedge_until, now + HEDGE_DURATION) <= now
+        let duration = match peer.last_hedge {
+            Some((time, duration)) if now == time => duration,
+            Some((time, duration)) if now < time + MAX_HEDGE_DURATION => {
+                MAX_HEDGE_DURATION.min(2 * duration)
+            }
+            _ => MIN_HEDGE_DURATION,
+        };
+        peer.last_hedge = Some((now, duration));
+        let was_lazy = peer.hedge_until <= now;
+        peer.hedge_until = peer.hedge_until.max(now + duration);
+        was_lazy
     }
 
     pub fn is_hedging(&self, now: Duration, node: NodeId) -> bool {
@@ -93,5 +112,21 @@ impl LazyScheduler {
         })?;
         peer.next_flush_at = now + lazy_follower_delay;
         Some((node, std::mem::take(&mut peer.deferred_groups)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedging_lengthens_only_while_late_commits_recur() {
+        let (mut scheduler, node) = (LazyScheduler::default(), NodeId(1));
+        let durations_ms = [0, 0, 17, 34, 51, 68, 85, 1000].map(|time_ms| {
+            let now = Duration::from_millis(time_ms);
+            scheduler.handle_late_commit(now, node);
+            (scheduler.peers[&node].hedge_until - now).as_millis()
+        });
+        assert_eq!(durations_ms, [20, 20, 40, 80, 160, 250, 250, 20]);
     }
 }

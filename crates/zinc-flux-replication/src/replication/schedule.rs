@@ -150,7 +150,8 @@ impl Replication {
         while let Some(check) = context.lazy_scheduler.poll_commit_check(context.now) {
             let replica = self.groups.replicas.get(&check.group);
             if replica.is_some_and(|replica| replica.is_commit_late(&check)) {
-                let was_lazy = (context.lazy_scheduler).start_hedging(context.now, check.lazy_node);
+                let was_lazy =
+                    (context.lazy_scheduler).handle_late_commit(context.now, check.lazy_node);
                 context.counters.hedge_count += u64::from(was_lazy);
             }
         }
