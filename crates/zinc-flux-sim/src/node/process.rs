@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use zinc_flux_cluster::{
-    CoreConfig, FatalError, HostEventKind, NodeCore, Now, RequestError, RequestId,
+    CoreConfig, FatalError, HostEventKind, NodeCore, Now, RequestError, RequestId, SnapshotJob,
 };
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::{NodeId, ReplicationCounters};
@@ -21,6 +21,9 @@ use super::context::ReplySender;
 use super::host::Host;
 use super::{Environment, Input, NodeContext};
 use crate::FaultPath;
+
+/// The longest time that a snapshot job takes. Most take far less.
+const MAX_ENCODING_DURATION: Duration = Duration::from_millis(200);
 
 const WORLD_ID: WorldId = WorldId(0x51_u128 << 120);
 const SEED_NODE_COUNT: u32 = 3;
@@ -36,6 +39,8 @@ pub(crate) struct Process {
     writer: WalWriter,
     /// The batch in flight and the time at which its sync completes.
     pending_write: Option<(Duration, WriteBatch)>,
+    /// The snapshots that are being encoded, each with the time at which that ends.
+    snapshot_jobs: Vec<(Duration, SnapshotJob)>,
     core_timeout: Duration,
     pending_replies: BTreeMap<RequestId, ReplySender>,
     /// Peers that connected to this process, which it can reach without their address.
@@ -68,6 +73,7 @@ fn build_core_config(environment: &Environment, context: &mut NodeContext) -> Co
             .map(|rack| format!("rack-{rack}")),
         tuning: tunings[index as usize % tunings.len()],
         link_events: true,
+        min_snapshot_job_bytes: if index % 2 == 1 { 0 } else { usize::MAX },
         ..CoreConfig::new(WORLD_ID, context.id, context.rng.u64(..))
     }
 }
@@ -116,6 +122,7 @@ impl Process {
             disk,
             writer,
             pending_write: None,
+            snapshot_jobs: Vec::new(),
             inbound_peers: FxHashSet::default(),
             core_timeout: context.time,
             pending_replies: BTreeMap::new(),
@@ -162,7 +169,8 @@ impl Process {
         let host_timeout = environment
             .load_start
             .map_or(Duration::MAX, |start| start + run_time);
-        self.core_timeout
+        (self.snapshot_jobs.iter().map(|&(end_time, _)| end_time))
+            .fold(self.core_timeout, Duration::min)
             .min(host_timeout)
             .min(self.get_sync_time(environment))
     }
@@ -215,6 +223,11 @@ impl Process {
     ) -> ControlFlow<()> {
         let now = context.read_clocks(environment);
         self.finish_write(environment, context, now)?;
+        for (_, job) in
+            (self.snapshot_jobs).extract_if(.., |(end_time, _)| *end_time <= context.time)
+        {
+            self.core.finish_snapshot_job(now, job);
+        }
         if environment.load_start.is_some() {
             self.host
                 .run_ticks(environment, context, &mut self.core, now);
@@ -233,6 +246,10 @@ impl Process {
                 context.record_error(error);
             }
             return ControlFlow::Break(());
+        }
+        while let Some(job) = self.core.poll_snapshot_job() {
+            let duration = MAX_ENCODING_DURATION.mul_f64(context.rng.f64().powi(4));
+            self.snapshot_jobs.push((context.time + duration, job));
         }
         self.begin_write(environment, context, now);
         self.collect_outputs(environment, context);
