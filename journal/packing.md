@@ -37,3 +37,6 @@ overdrawn cells and the quiet failure detector.
   70 s and 6.8 cores in the worst of four runs, against 7.1 for `256d7e3`. Moves are now staggered, no node becomes slow during them,
   and an evacuated region goes to a packed node with room. One run then had 5 evacuations and 3.6 cores, and the p99 pause of a
   move fell from 146-176 to 51 ms. The changes were not measured separately.
+- Packing regardless of the cluster's state, with 1,000 nodes on 125 saturated two-core machines. Each new leader of the directory
+  packed again, with up to 1,477 moves, and steal inflated tick costs until hundreds of regions overflowed. Sets are now emptied only in
+  a settled cluster, and relief shares the limit of balancing.

@@ -29,6 +29,10 @@ const DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
 /// The time for which balancing waits after a node returns, so that snapshots do not compete with
 /// the catch-up of its links and replicas.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
+/// Packing empties no replica set while more than one group in this many is moving or has failed over.
+const REGIONS_PER_UNSETTLED_GROUP: usize = 50;
+/// The time before a packing move starts, in which other nodes learn where the region will be.
+const PACKING_MOVE_DELAY: Duration = Duration::from_secs(3);
 /// The time between the starts of two packing moves to one node.
 const PACKING_MOVE_INTERVAL: Duration = Duration::from_millis(333);
 /// The time from the start of a move until the tick latency of its target no longer shows it.
@@ -140,8 +144,14 @@ impl Scheduler {
                 .saturating_sub(view.iter_groups().filter(is_moving).count());
             let move_count =
                 (self.slow_nodes).plan_moves(view, observations, &mut planner, max_move_count);
-            self.stagger_moves(now, planner.plan_packing());
-            planner.plan_moves(max_move_count - move_count);
+            let max_move_count = max_move_count - move_count;
+            let unsettled_count = (view.iter_groups())
+                .filter(|&(group, nodes)| !observations.is_settled_on(group, nodes))
+                .count();
+            let is_stable = now >= self.slow_nodes.resume_time
+                && unsettled_count <= 1 + view.regions.len() / REGIONS_PER_UNSETTLED_GROUP;
+            self.stagger_moves(now, planner.plan_packing(max_move_count, is_stable));
+            planner.plan_moves(max_move_count);
         }
         let mut changes = planner.into_changes();
         changes.extend(plan_shard_moves(view, observations, |group, nodes| {
@@ -155,11 +165,12 @@ impl Scheduler {
 
     /// Spreads `moves` over time, because a node that receives many snapshots at once misses ticks.
     fn stagger_moves(&mut self, now: Duration, moves: Vec<(GroupId, NodeId)>) {
+        let first_time = now + PACKING_MOVE_DELAY;
         let mut next_times = FxHashMap::default();
         for (group, target) in moves {
-            let time = next_times.entry(target).or_insert(now);
+            let time = next_times.entry(target).or_insert(first_time);
             self.move_start_times.insert(group, *time);
-            if *time > now + 2 * PACKING_MOVE_INTERVAL {
+            if *time > first_time + 2 * PACKING_MOVE_INTERVAL {
                 let resume_time = &mut self.slow_nodes.resume_time;
                 *resume_time = (*time + MOVE_SETTLING_TIME).max(*resume_time);
             }

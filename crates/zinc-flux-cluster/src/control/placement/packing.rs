@@ -27,16 +27,22 @@ type RegionsBySet = BTreeMap<ReplicaNodes, Vec<usize>>;
 
 impl Planner<'_> {
     /// Plans the moves that pack regions, fast ones first. Slow ones then join the sets of fast
-    /// ones, where their ticks need no wake-up of their own. Returns each moved region with its new
-    /// leader, in the order of their IDs.
-    pub fn plan_packing(&mut self) -> Vec<(GroupId, NodeId)> {
+    /// ones, where their ticks need no wake-up of their own. At most `max_relief_count` regions
+    /// leave nodes that overflow. Returns each moved region with its new leader.
+    pub fn plan_packing(
+        &mut self,
+        max_relief_count: usize,
+        empties_sets: bool,
+    ) -> Vec<(GroupId, NodeId)> {
         let Some(capacity) = self.capacity else {
             return Vec::new();
         };
         let earlier_changes = self.changes.clone();
-        self.relieve_nodes(capacity);
-        self.empty_sets(capacity, true);
-        self.empty_sets(capacity, false);
+        self.relieve_nodes(capacity, max_relief_count);
+        if empties_sets {
+            self.empty_sets(capacity, true);
+            self.empty_sets(capacity, false);
+        }
         (self.changes.iter())
             .filter(|(group, _)| !earlier_changes.contains_key(group))
             .map(|(&group, nodes)| (group, nodes[0]))
@@ -85,18 +91,23 @@ impl Planner<'_> {
         let mut candidates: Vec<_> = (sets.iter().filter(|(set, _)| is_healthy(set)))
             .map(|(set, regions)| {
                 let is_kept = keeps_fast_sets && regions.iter().any(|&region| self.is_fast(region));
-                (Reverse(is_kept), 0, Reverse(regions.len()), set)
+                let machines: [_; REPLICA_COUNT] =
+                    std::array::from_fn(|index| self.topology.get_domain(set[index]).machine_index);
+                (Reverse(is_kept), 0, Reverse(regions.len()), machines, set)
             })
             .collect();
         let mut chosen_sets = Vec::new();
-        while let Some(&(Reverse(is_kept), .., chosen_set)) = candidates.iter().min()
+        while let Some(&(Reverse(is_kept), .., chosen_machines, chosen_set)) =
+            candidates.iter().min()
             && (chosen_sets.len() < set_count || is_kept)
         {
-            candidates.retain_mut(|(_, shared_count, _, set)| {
-                let shares_machine =
-                    |node: &&NodeId| self.topology.shares_machine(**node, chosen_set);
-                *shared_count += set.iter().filter(shares_machine).count();
-                !set.iter().any(|node| chosen_set.contains(node))
+            candidates.retain_mut(|(_, shared_count, _, machines, set)| {
+                let count = machines
+                    .iter()
+                    .filter(|machine| chosen_machines.contains(machine))
+                    .count();
+                *shared_count += count;
+                count == 0 || !set.iter().any(|node| chosen_set.contains(node))
             });
             chosen_sets.push(chosen_set.clone());
         }
@@ -146,11 +157,13 @@ impl Planner<'_> {
         kept_sets.iter().for_each(|set| tiling.add_set(set));
         tiling.fill_tiles();
         // Regions seldom fill a node exactly, so further sets may have to stay.
-        for set in self.choose_sets(&sets, sets.len(), !moves_fast_regions) {
-            if retiles_all
-                && !tiling.unassigned.is_empty()
-                && !set.iter().any(|&node| tiling.has_node(node))
-            {
+        let further_count = if retiles_all && !tiling.unassigned.is_empty() {
+            sets.len()
+        } else {
+            0
+        };
+        for set in self.choose_sets(&sets, further_count, !moves_fast_regions) {
+            if !tiling.unassigned.is_empty() && !set.iter().any(|&node| tiling.has_node(node)) {
                 tiling.add_set(&set);
                 tiling.fill_tiles();
             }
@@ -172,11 +185,11 @@ impl Planner<'_> {
     }
 
     /// Moves the outermost regions of each node that overflows.
-    fn relieve_nodes(&mut self, capacity: Demand) {
+    fn relieve_nodes(&mut self, capacity: Demand, max_move_count: usize) {
         let mut unassigned = BTreeSet::new();
         for load in self.nodes.values() {
             let mut demand = load.demand;
-            while demand.overflows(capacity) {
+            while demand.overflows(capacity) && unassigned.len() < max_move_count {
                 let needs_fast_region =
                     demand.fast_region_count > capacity.fast_region_count + 0.01;
                 let is_kept = |region: &usize| {

@@ -111,7 +111,7 @@ impl Scenario {
             }
         });
         planner.plan_repairs(Some(self.view.directory_nodes[1]));
-        planner.plan_packing();
+        planner.plan_packing(10, true);
         planner.plan_moves(4);
         let changes = planner.into_changes();
         for (group, nodes) in changes.iter().cloned() {

@@ -20,6 +20,8 @@ struct Tile {
     set_index: usize,
     regions: Vec<usize>,
     demand: Demand,
+    /// Whether no unassigned region fits.
+    is_full: bool,
 }
 
 /// An assignment in progress. Regions are indexes into the view.
@@ -55,6 +57,7 @@ impl<'a> Tiling<'a> {
                 set_index,
                 regions: Vec::new(),
                 demand: Demand::default(),
+                is_full: false,
             });
             for &region in &self.planner.nodes[&node].led_regions {
                 if !self.unassigned.contains(&region) {
@@ -72,12 +75,15 @@ impl<'a> Tiling<'a> {
     pub fn fill_tiles(&mut self) {
         for allows_gaps in [false, true] {
             for tile_index in 0..self.tiles.len() {
-                while let Some(region) = self.choose_region(tile_index, allows_gaps) {
+                while !self.tiles[tile_index].is_full
+                    && let Some(region) = self.choose_region(tile_index, allows_gaps)
+                {
                     self.unassigned.remove(&region);
                     self.insert_region(tile_index, region);
                     self.assignments
                         .push((region, self.tiles[tile_index].nodes.clone()));
                 }
+                self.tiles[tile_index].is_full |= allows_gaps;
             }
         }
     }
@@ -93,10 +99,10 @@ impl<'a> Tiling<'a> {
     /// Among equals, the most enclosed one goes first, so that no fragments remain.
     fn choose_region(&self, tile_index: usize, allows_gaps: bool) -> Option<usize> {
         let tile = &self.tiles[tile_index];
-        let is_candidate = |region: &usize| {
-            self.unassigned.contains(region)
-                && (tile.demand).can_add(self.planner.region_loads[*region].demand, self.capacity)
+        let has_room = |region: &usize| {
+            (tile.demand).can_add(self.planner.region_loads[*region].demand, self.capacity)
         };
+        let is_candidate = |region: &usize| has_room(region) && self.unassigned.contains(region);
         let rank_region = |&region: &usize| {
             let (mut tile_count, mut set_count, mut unassigned_count) = (0, 0, 0);
             for neighbor in self.planner.list_neighbors(region) {
@@ -123,6 +129,6 @@ impl<'a> Tiling<'a> {
             return region;
         }
         find_adjacent_region(&self.tiles[tile.set_index..tile_index])
-            .or_else(|| self.unassigned.iter().copied().find(is_candidate))
+            .or_else(|| self.unassigned.iter().copied().find(has_room))
     }
 }
