@@ -24,6 +24,7 @@ mod ids;
 mod leader;
 pub mod limits;
 mod record;
+mod sign;
 mod state;
 mod state_entry;
 mod tick;

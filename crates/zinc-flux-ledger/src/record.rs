@@ -11,6 +11,7 @@ use crate::codec::{
     write_value,
 };
 use crate::fields::CellVector;
+use crate::sign::Sign;
 use crate::state::{
     Format1Parcel, KeyClock, NumberSkip, Parcel, StepPosition, StreamId, TopologyEvent,
 };
@@ -35,31 +36,6 @@ const TAG_COMMAND: u8 = 11;
 const TAG_EFFECTS: u8 = 12;
 const TAG_DEFERRED_SOURCES: u8 = 20;
 const TAG_DEFERRED_SINKS: u8 = 21;
-
-/// Whether a write adds to a balance or subtracts from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Sign {
-    Credit,
-    Debit,
-}
-
-impl Sign {
-    pub fn invert(self) -> Self {
-        match self {
-            Self::Credit => Self::Debit,
-            Self::Debit => Self::Credit,
-        }
-    }
-
-    /// Returns the wrapped new balance and whether it wrapped.
-    #[inline(always)]
-    pub fn apply(self, balance: u64, amount: u64) -> (u64, bool) {
-        match self {
-            Self::Credit => balance.overflowing_add(amount),
-            Self::Debit => balance.overflowing_sub(amount),
-        }
-    }
-}
 
 /// Sources (credits) or sinks (debits) on consecutive cells.
 #[derive(Clone, Copy)]

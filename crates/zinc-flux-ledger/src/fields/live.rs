@@ -15,7 +15,8 @@ use super::flux::{Flux, FluxList, move_until_failure};
 use super::kernels::{Change, add_changes, scan_amounts};
 use super::pending::{Baseline, Pending};
 use super::undo::{Logging, Target, UndoLog};
-use crate::record::{Sign, write_checkpoint_header};
+use crate::record::write_checkpoint_header;
+use crate::sign::Sign;
 use crate::state::Link;
 use crate::{Location, QuantityId, Refusal};
 

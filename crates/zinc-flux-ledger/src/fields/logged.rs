@@ -12,7 +12,7 @@ use super::column::Column;
 use super::encoding::{CellVector, get_max_sparse_count};
 use super::parallel::map_columns;
 use crate::codec::{DecodeError, PackedVector, Reader, write_value};
-use crate::record::Sign;
+use crate::sign::{Sign, adjust_total};
 use crate::state::Link;
 use crate::{QuantityId, RecordError};
 
@@ -62,10 +62,7 @@ impl LoggedField {
     }
 
     fn add_to_total(&mut self, sign: Sign, units: u128) {
-        self.unsettled_offset = match sign {
-            Sign::Credit => self.unsettled_offset.wrapping_add(units),
-            Sign::Debit => self.unsettled_offset.wrapping_sub(units),
-        };
+        adjust_total(&mut self.unsettled_offset, sign, units);
     }
 
     /// Returns the field's total minus the sum of `values`.

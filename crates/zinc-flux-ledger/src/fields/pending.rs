@@ -10,7 +10,7 @@ use super::border::for_each_net_flow;
 use super::column::Column;
 use super::encoding::{encode_dense_cells, encode_sparse_cells};
 use super::kernels::{compute_differences, has_few_values};
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::state::Link;
 
 /// Returns the most changed cells of a small difference.

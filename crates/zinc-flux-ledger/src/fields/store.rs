@@ -16,7 +16,8 @@ use super::pending::Pending;
 use super::repair::Repair;
 use super::undo::{Logging, Target, UndoLog};
 use super::{Flux, LiveField, LoggedFields};
-use crate::record::{Sign, write_checkpoint_header};
+use crate::record::write_checkpoint_header;
+use crate::sign::Sign;
 use crate::state::Link;
 use crate::{QuantityDefinition, QuantityId, Refusal, WriteError};
 

@@ -6,9 +6,10 @@
 use super::{LeaderLink, RegionLeader};
 use crate::limits::MAX_ESCROW_BOUND;
 use crate::record::Event;
+use crate::state::NumberSkip;
 use crate::{
-    CutMarker, Direction, HaltCause, LinkId, QuantityDefinition, QuantityId, ReceiverState,
-    Reconciliation, TickRate, WriteError,
+    CutMarker, Direction, HaltCause, HistoryContext, LinkId, QuantityDefinition, QuantityId,
+    ReceiverState, Reconciliation, TickRate, WriteError,
 };
 
 fn check_bound(bound: u64) -> Result<(), WriteError> {
@@ -20,6 +21,13 @@ fn check_bound(bound: u64) -> Result<(), WriteError> {
 }
 
 impl RegionLeader {
+    /// Skips the numbers that a discarded history may have used. Call it before any other write.
+    pub fn continue_history(&mut self, context: HistoryContext) {
+        if let Some(skip) = NumberSkip::for_new_leader(&self.logged, context) {
+            self.append_event(&Event::SkipNumbers(skip));
+        }
+    }
+
     /// Changes the tick rate. Deferred flow is logged too, because the next tick may be distant.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
         if tick_rate != self.logged.tick_rate {

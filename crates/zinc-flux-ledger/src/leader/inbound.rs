@@ -11,7 +11,8 @@ use crate::codec::{for_each_section_vector, write_section_vector};
 use crate::exchange::ReceivedTransfers;
 use crate::fields::FieldStore;
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::{Event, Sign, write_transfers_header};
+use crate::record::{Event, write_transfers_header};
+use crate::sign::Sign;
 use crate::state::Link;
 use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
 

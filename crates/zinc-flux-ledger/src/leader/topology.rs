@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{LeaderLink, RegionLeader};
 use crate::halo::HaloEncoder;
-use crate::record::{Event, Sign};
+use crate::record::Event;
+use crate::sign::Sign;
 use crate::state::TopologyEvent;
 use crate::world::DEFAULT_ESCROW_BOUND;
 use crate::{

@@ -15,7 +15,7 @@ use crate::limits::{
     ARRIVAL_LIMIT_MULTIPLE, MAX_ACCOUNT_COUNT, MAX_BALANCE_COUNT, MAX_REGION_STATE_BYTES,
     MAX_STATE_KEY_BYTES,
 };
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::trade::OfferMaps;
 use crate::{
     Account, AccountId, AccountPointer, ApplicationState, Assets, Location, MadeOffer, Offer,
@@ -48,33 +48,6 @@ pub(super) fn merge_state(resident: &mut ApplicationState, arriving: &Applicatio
             free_key = format!("{stem}{suffix}");
         }
         resident.insert(free_key, entry.clone());
-    }
-}
-
-impl Sign {
-    /// Returns the new balance of `location`, or why the write is impossible.
-    pub(crate) fn apply_checked(
-        self,
-        location: Location,
-        quantity: QuantityId,
-        balance: u64,
-        amount: u64,
-    ) -> Result<u64, Refusal> {
-        match (self.apply(balance, amount), self) {
-            ((new_balance, false), _) => Ok(new_balance),
-            (_, Self::Credit) => Err(Refusal::BalanceOverflow {
-                location,
-                quantity,
-                amount,
-                balance,
-            }),
-            (_, Self::Debit) => Err(Refusal::InsufficientBalance {
-                location,
-                quantity,
-                amount,
-                balance,
-            }),
-        }
     }
 }
 

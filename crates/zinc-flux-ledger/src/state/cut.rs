@@ -8,12 +8,11 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::lazy_snapshot::LazySnapshot;
-use super::link::add_to_totals;
 use super::{RecordError, RegionState};
 use crate::QuantityId;
 use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut};
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
-use crate::record::Sign;
+use crate::sign::{Sign, add_to_totals};
 
 /// The request for a cut. It travels with every frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

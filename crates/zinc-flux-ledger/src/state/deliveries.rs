@@ -9,12 +9,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::link::{add_to_totals, adjust_total, get_or_extend};
 use super::message::Message;
 use super::sizes::measure_parcel;
 use crate::audit::{DeliveryCut, add_totals};
 use crate::limits::{MAX_DELIVERY_COUNT, MAX_PARCEL_BYTES};
-use crate::record::Sign;
+use crate::sign::{Sign, add_to_totals, adjust_total, get_or_extend};
 use crate::{Account, AccountId, QuantityId, RegionId};
 
 /// A batch ends with the first command after this size.

@@ -8,7 +8,7 @@ use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
 use super::departures::to_pointer_version;
 use super::message::Message;
 use super::{RegionState, Undo};
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::{AccountId, AccountPointer, CutMarker, QuantityId, Refusal, RegionId};
 
 /// The reason under which discrepancies are logged.

@@ -13,7 +13,7 @@ use super::offers::OfferKey;
 use super::{RegionState, Undo};
 use crate::codec::{FORMAT_VERSION, mix_bits};
 use crate::fields::FieldStore;
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::{
     AccountId, Assets, Location, MadeOffer, Notice, Offer, OfferId, QuantityId, Refusal, RegionId,
     StateEntry,

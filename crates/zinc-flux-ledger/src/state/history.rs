@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::Event;
-use crate::{RegionLeader, RegionState, SkippedRange};
+use crate::{RegionState, SkippedRange};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
 const MAX_SKIPPED_RANGE_COUNT: usize = 16;
@@ -85,10 +84,9 @@ impl RegionState {
     }
 }
 
-impl RegionLeader {
-    /// Skips the numbers that a discarded history may have used. Call it before any other write.
-    pub fn continue_history(&mut self, context: HistoryContext) {
-        let state = &self.logged;
+impl NumberSkip {
+    /// Returns the skip with which a new leader of `state` must begin, if any.
+    pub(crate) fn for_new_leader(state: &RegionState, context: HistoryContext) -> Option<Self> {
         let last_sequence = if state.history.is_restored
             || state.history.recovery_count != context.recovery_count
         {
@@ -97,12 +95,12 @@ impl RegionLeader {
             // A skip of positions at every restart would report a loss to each reader of the feed.
             state.command_count
         } else {
-            return;
+            return None;
         };
-        self.append_event(&Event::SkipNumbers(NumberSkip {
+        Some(Self {
             recovery_count: context.recovery_count,
             last_sequence,
             state_version: context.choose_number(state.accounts.state_version),
-        }));
+        })
     }
 }

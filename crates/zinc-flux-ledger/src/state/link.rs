@@ -13,8 +13,8 @@ use super::lanes::LaneTable;
 use super::sizes::measure_parcel;
 use crate::codec::{PackedVector, Update, mix_bits};
 use crate::limits::{MAX_LANE_COUNT, MAX_PARCEL_BYTES, MAX_PARCEL_COUNT};
-use crate::record::Sign;
-use crate::{Account, AccountId, LinkDefinition, QuantityId, RegionId};
+use crate::sign::{Sign, add_to_totals, adjust_total, get_or_extend};
+use crate::{Account, AccountId, LinkDefinition, RegionId};
 
 /// One of the two links of a border, as a region sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,35 +122,6 @@ impl LinkCounters {
         self.parcel_digest = sign.apply(self.parcel_digest, parcel.compute_digest()).0;
         add_to_totals(&mut self.parcel_totals, sign, parcel.account.list_units());
     }
-}
-
-/// Adjusts `totals`, which are indexed by quantity, by `units`.
-pub(super) fn add_to_totals(
-    totals: &mut Vec<u128>,
-    sign: Sign,
-    units: impl IntoIterator<Item = (QuantityId, u64)>,
-) {
-    for (quantity, amount) in units {
-        adjust_total(
-            get_or_extend(totals, quantity.0.into()),
-            sign,
-            amount.into(),
-        );
-    }
-}
-
-pub(super) fn get_or_extend(totals: &mut Vec<u128>, quantity: usize) -> &mut u128 {
-    totals.resize(totals.len().max(quantity + 1), 0);
-    &mut totals[quantity]
-}
-
-/// Adjusts modulo 2^128, which keeps every balance equation exact.
-#[inline]
-pub(crate) fn adjust_total(total: &mut u128, sign: Sign, amount: u128) {
-    *total = match sign {
-        Sign::Credit => total.wrapping_add(amount),
-        Sign::Debit => total.wrapping_sub(amount),
-    };
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use super::frozen_keys::FrozenKeys;
 use super::message::Message;
 use super::sizes::measure_state;
 use crate::audit::{ReasonTotal, RetiredTotals, add_totals};
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::{
     AccountId, AccountPointer, AccountTable, ApplicationState, QuantityId, Refusal, RegionId,
 };

@@ -6,7 +6,7 @@ use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
 use super::{Parcel, RegionState, Undo};
 use crate::limits::MAX_OUTBOUND_BYTES;
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::{Account, AccountId, AccountPointer, Location, Refusal, RegionId};
 
 impl RegionState {

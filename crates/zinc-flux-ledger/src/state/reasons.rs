@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::check_limit;
-use super::link::adjust_total;
 use crate::audit::ReasonTotal;
 use crate::limits::MAX_REASON_COUNT;
-use crate::record::Sign;
+use crate::sign::{Sign, adjust_total};
 use crate::{QuantityId, Refusal};
 
 /// Replaces an inherited reason that is new to an heir with half of [`MAX_REASON_COUNT`] reasons.

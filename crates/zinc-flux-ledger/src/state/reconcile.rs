@@ -13,10 +13,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::dense_link::DenseCounters;
-use super::link::adjust_total;
 use super::{LinkCounters, Parcel, RegionState};
 use crate::limits::MAX_ESCROW_BOUND;
-use crate::record::Sign;
+use crate::sign::{Sign, adjust_total};
 use crate::{AccountId, LinkId, QuantityDefinition, QuantityId};
 
 /// The reason under which discrepancies are logged.

@@ -12,7 +12,7 @@ use super::merge_payload::MergePayload;
 use super::{AppliedRecord, Arrival, Link, RecordError, RegionState};
 use crate::audit::{RetiredTotals, TopologyCut, add_totals};
 use crate::codec::check_field;
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::world::{BorderShape, RegionSet, RegionShape, WorldTopology};
 use crate::{Account, AccountId, LinkDefinition, QuantityId, RegionId};
 

@@ -9,7 +9,8 @@ use super::keys::KeyUndo;
 
 use crate::codec::{Reader, for_each_section_vector};
 use crate::fields::FieldStore;
-use crate::record::{Entry, Sign};
+use crate::record::Entry;
+use crate::sign::Sign;
 use crate::{Account, AccountId, AccountPointer, QuantityId, StateEntry};
 
 /// One write to revert. Fields hold the write's amount, or the value that it replaced.

@@ -10,7 +10,8 @@ use super::OpenTick;
 use crate::codec::encode_vector;
 use crate::fields::{Change, Logging};
 use crate::limits::MAX_NAME_BYTES;
-use crate::record::{Sign, write_deferred_reason, write_reason_header};
+use crate::record::{write_deferred_reason, write_reason_header};
+use crate::sign::Sign;
 use crate::state::Undo;
 use crate::{Flux, QuantityId, Refusal, WriteError};
 

@@ -9,7 +9,8 @@ use super::output::LoggedSend;
 use crate::codec::{BLOCK_LENGTH, encode_block, write_section_quantity};
 use crate::exchange::{weigh_amount, weigh_block};
 use crate::fields::{LiveField, ProportionalShares};
-use crate::record::{Sign, write_transfers_header};
+use crate::record::write_transfers_header;
+use crate::sign::Sign;
 use crate::{Direction, LinkId, QuantityId, WriteError};
 
 /// What one [`OpenTick::send`] accepted.

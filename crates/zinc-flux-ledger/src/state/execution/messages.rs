@@ -7,7 +7,7 @@ use super::Execution;
 use crate::limits::{
     MAX_ACCOUNT_OFFER_BYTES, MAX_BALANCE_COUNT, MAX_HELD_MESSAGE_BYTES, MAX_OFFER_COUNT,
 };
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
 use crate::state::held_messages::MessageKey;

@@ -19,7 +19,7 @@ use crate::fields::FieldStore;
 use crate::limits::{
     MAX_ACCOUNT_STATE_BYTES, MAX_COMMAND_STATE_BYTES, MAX_PARCEL_BYTES, MAX_REGION_STATE_BYTES,
 };
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::{
     AccountId, Location, Notice, NoticeKind, Operation, OperationOutput, QuantityId, Refusal,
     RegionId,

@@ -5,7 +5,7 @@
 
 use super::Execution;
 use crate::limits::MAX_OFFER_COUNT;
-use crate::record::Sign;
+use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
 use crate::state::message::{Message, MessageKind};
