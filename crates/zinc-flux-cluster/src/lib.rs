@@ -4,6 +4,7 @@
 //! plane. Time, randomness, disk and network are inputs, so the same code runs in a real process
 //! and in the deterministic simulator.
 
+mod backoff;
 mod clocks;
 mod command_traffic;
 mod config;

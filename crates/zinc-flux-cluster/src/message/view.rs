@@ -15,7 +15,6 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 use super::error::ControlError;
 use super::registry::ShardId;
 use super::topology::Removals;
-use super::view_pages::PageKey;
 
 /// The nodes of one group, preferred leader first.
 pub type ReplicaNodes = SmallVec<[NodeId; 3]>;
@@ -151,6 +150,18 @@ pub struct TokenRecord {
     pub secret_hash: [u8; 32],
     /// The names of the granted scopes.
     pub scopes: Vec<String>,
+}
+
+/// The identity of a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum PageKey {
+    Header,
+    World,
+    Tokens,
+    Members(u32),
+    Regions(u32),
+    Shards,
+    Removals,
 }
 
 impl ClusterView {

@@ -11,6 +11,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_replication::{LogId, NodeId, encode_value};
 
+pub(crate) use super::view::PageKey;
 use super::view::{ClusterView, Member, RegionPlacement};
 
 const MEMBERS_PER_PAGE: u32 = 32;
@@ -23,18 +24,6 @@ const RETAINED_TERM_COUNT: usize = 16;
 pub(crate) const PAGE_VALUE_KEYS: Range<u32> = 1 << 28..4 << 28;
 /// The key of the node value that holds [`ClusterView::encode_manifest`].
 pub(crate) const MANIFEST_VALUE_KEY: u32 = PAGE_VALUE_KEYS.end;
-
-/// The identity of a page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum PageKey {
-    Header,
-    World,
-    Tokens,
-    Members(u32),
-    Regions(u32),
-    Shards,
-    Removals,
-}
 
 impl PageKey {
     pub(crate) fn for_member(node: NodeId) -> Self {

@@ -1,0 +1,183 @@
+//! Requests that this node originates.
+//!
+//! Invariant: a pending request has exactly one timer, no later than its deadline.
+
+mod protocol;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use crate::message::{AnyRequest, Destination, RequestError, RequestId, RequestResult, ShardId};
+
+/// Requests beyond this many pending ones fail with [`RequestError::Overloaded`].
+pub const MAX_PENDING_REQUEST_COUNT: usize = 32_768;
+
+/// Commands also fail with `Overloaded` while the pending ones occupy this much.
+const MAX_PENDING_COMMAND_BYTES: usize = 32 << 20;
+/// A group that has answered none of its pending commands for this long has a smaller limit of its own.
+/// Clients' retries would otherwise accumulate during a partition, and all arrive at its end.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_STALLED_COMMAND_BYTES: usize = 8 << 10;
+/// A write waits for a full pipeline and then for its own record, each for up to two syncs. This
+/// node's syncs stand for those of the replicas, and lengthen the timeouts of requests to a leader.
+const MAX_COMMIT_SYNC_COUNT: u32 = 4;
+const MAX_COMMIT_ALLOWANCE: Duration = Duration::from_secs(30);
+
+/// A leader that has not answered after this time may have failed, so its replicas are asked to
+/// check on it and to name its successor.
+const ROUTE_QUERY_DELAY: Duration = Duration::from_millis(60);
+const MIN_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(800);
+/// The retransmit timeout grows with the message size, as if the network carried 10 MB/s.
+const RETRANSMIT_NANOSECONDS_PER_BYTE: u64 = 100;
+/// The first delay after `NotLeader`, short because a new leader is usually about to act.
+const MIN_REDIRECT_DELAY: Duration = Duration::from_millis(4);
+const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(200);
+
+/// The part of this node that receives a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Driver,
+    Control,
+    AccountLocator,
+    RegionLeader(RegionId),
+    DepartureReporter,
+    Shard(ShardId),
+    Reconciler,
+}
+
+struct PendingRequest {
+    requester: Requester,
+    destination: Destination,
+    request: AnyRequest,
+    command_bytes: usize,
+    start_time: Duration,
+    deadline: Duration,
+    /// The part of `deadline` that allows for slow commits, if the request waits for any.
+    commit_allowance: Option<Duration>,
+    timer: Duration,
+    /// When the request is retransmitted, if `timer` is for the route query that precedes that.
+    retransmit_time: Option<Duration>,
+    attempt_count: u32,
+    /// Consecutive transmissions to `target` without a reply.
+    unanswered_count: u32,
+    target: Option<NodeId>,
+}
+
+impl PendingRequest {
+    fn get_group(&self) -> Option<GroupId> {
+        match self.destination {
+            Destination::Leader(group) => Some(group),
+            Destination::Local | Destination::Node(_) => None,
+        }
+    }
+}
+
+/// The requests that await a response, and the responses that await their requester.
+pub(crate) struct OutboundRequests {
+    next_id: u64,
+    command_bytes: usize,
+    pending: FxHashMap<RequestId, PendingRequest>,
+    timers: BTreeSet<(Duration, RequestId)>,
+    by_group: BTreeSet<(GroupId, RequestId)>,
+    /// When each group last answered commands.
+    reply_times: FxHashMap<GroupId, Duration>,
+    completed: VecDeque<(Requester, RequestId, RequestResult)>,
+}
+
+impl OutboundRequests {
+    /// IDs start at random, so that a response to an earlier process matches no request.
+    pub(crate) fn new(random: &mut fastrand::Rng) -> Self {
+        Self {
+            next_id: random.u64(..1 << 62),
+            command_bytes: 0,
+            pending: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            by_group: BTreeSet::new(),
+            reply_times: FxHashMap::default(),
+            completed: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
+        self.timers.first().map(|&(time, _)| time)
+    }
+
+    pub(crate) fn poll_completed(&mut self) -> Option<(Requester, RequestId, RequestResult)> {
+        self.completed.pop_front()
+    }
+
+    /// Returns the ID of a request that fails with `error` without being sent.
+    pub(crate) fn refuse_request(
+        &mut self,
+        requester: Requester,
+        error: RequestError,
+    ) -> RequestId {
+        let id = self.allocate_id();
+        self.completed.push_back((requester, id, Err(error)));
+        id
+    }
+
+    fn has_command_capacity(
+        &self,
+        now: Duration,
+        destination: Destination,
+        commit_allowance: Duration,
+    ) -> bool {
+        let Destination::Leader(group) = destination else {
+            return true;
+        };
+        let mut batches = (self.list_pending_ids(group).map(|id| &self.pending[&id]))
+            .filter(|pending| pending.command_bytes > 0)
+            .peekable();
+        let is_old = |&time: &Duration| now >= time + STALL_TIMEOUT + commit_allowance;
+        if self.reply_times.get(&group).is_none_or(is_old)
+            && batches
+                .peek()
+                .is_some_and(|oldest| is_old(&oldest.start_time))
+        {
+            let mut remaining_bytes = MAX_STALLED_COMMAND_BYTES;
+            return batches.all(|pending| {
+                remaining_bytes = remaining_bytes.saturating_sub(pending.command_bytes);
+                remaining_bytes > 0
+            });
+        }
+        self.command_bytes < MAX_PENDING_COMMAND_BYTES
+    }
+
+    /// Iterates over the requests for the leader of `group`, oldest first.
+    fn list_pending_ids(&self, group: GroupId) -> impl Iterator<Item = RequestId> {
+        self.by_group
+            .range((group, RequestId(0))..=(group, RequestId(u64::MAX)))
+            .map(|&(_, id)| id)
+    }
+
+    fn allocate_id(&mut self) -> RequestId {
+        self.next_id += 1;
+        RequestId(self.next_id)
+    }
+
+    fn set_timer(&mut self, id: RequestId, time: Duration) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            self.timers.remove(&(pending.timer, id));
+            pending.timer = time.min(pending.deadline);
+            self.timers.insert((pending.timer, id));
+        }
+    }
+
+    fn complete_request(&mut self, id: RequestId, result: RequestResult) {
+        let Some(pending) = self.pending.remove(&id) else {
+            return;
+        };
+        self.timers.remove(&(pending.timer, id));
+        if let Some(group) = pending.get_group() {
+            self.by_group.remove(&(group, id));
+        }
+        self.command_bytes -= pending.command_bytes;
+        self.completed.push_back((pending.requester, id, result));
+    }
+}
