@@ -207,9 +207,11 @@ fn plan_recovery(
             recipients: voter_nodes,
         });
     }
-    // A restarted survivor may have an old disk, unless another node of the group knows nothing newer.
+    // A restarted survivor may have an old disk, unless a node that would know of a later
+    // configuration has answered.
     let is_current = !active_nodes.is_empty()
         || voter_nodes.len() > 1
+        || (broadcast.silent_nodes.iter()).all(|node| lost_nodes.contains(node))
         || (newest.voter_nodes.iter())
             .any(|node| !voter_nodes.contains(node) && broadcast.responses.contains_key(node));
     let is_lossless = is_current && !is_quorum(newest, &lost_nodes);

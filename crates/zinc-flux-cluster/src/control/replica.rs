@@ -22,7 +22,11 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
                 status.replica,
             ),
         id: status.replica,
-        demotion: status.demoted_node.map(|node| Demotion {
+        // A node measures no silence of its own.
+        demotion: (status
+            .demoted_node
+            .filter(|&node| node != context.config.node_id))
+        .map(|node| Demotion {
             node,
             silence: (context.replication).get_peer_silence(context.now.monotonic, node),
         }),

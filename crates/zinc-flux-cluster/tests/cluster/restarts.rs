@@ -117,6 +117,21 @@ fn a_rolling_restart_of_the_last_two_nodes_announces_each_pause() {
 }
 
 #[test]
+fn a_restart_is_unsafe_in_every_step_of_a_partners_promotion() {
+    let mut cluster = start_world(3, 2);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(2));
+    (cluster.nodes.iter_mut()).for_each(|node| node.sync_latency = Duration::from_millis(30));
+    cluster.start_node(2);
+    let check = cluster.wait_for(|cluster| {
+        Some(check_restart(cluster, 1)).filter(|check| check.blockers.is_empty())
+    });
+    assert_eq!(check, RestartCheck::default());
+    cluster.kill_process(1);
+    cluster.wait_until(1, has_all_leaders);
+}
+
+#[test]
 fn the_survivor_of_two_voters_recovers_without_a_loss() {
     let mut cluster = start_world(3, 2);
     cluster.kill_process(2);
