@@ -149,6 +149,12 @@ impl Handover {
         matches!(self.role, Role::Leader { .. }) && self.is_role_current(consensus)
     }
 
+    /// Whether this replica leads and has asked `member` to campaign.
+    pub fn is_transfer_to(&self, consensus: &Consensus, member: Member) -> bool {
+        matches!(self.role, Role::Leader { successor } if successor == member)
+            && self.is_role_current(consensus)
+    }
+
     /// Whether this replica campaigns, or has won, without a leader's request.
     pub fn is_failover(&self) -> bool {
         matches!(

@@ -159,7 +159,12 @@ impl Replica {
                 (followers.find_probed_successor(context, consensus)).filter(|_| node.is_none())
             })
             .ok_or(GroupError::NoSuccessor { group })?;
-        self.handover = Some(Handover::begin_transfer(context, consensus, successor));
+        // A new handover would drop the deferred news of the successor's term, with every request.
+        if !(self.handover.as_ref())
+            .is_some_and(|handover| handover.is_transfer_to(consensus, successor))
+        {
+            self.handover = Some(Handover::begin_transfer(context, consensus, successor));
+        }
         Ok(successor.node)
     }
 
