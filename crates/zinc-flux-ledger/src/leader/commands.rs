@@ -105,7 +105,7 @@ impl RegionLeader {
         }
         self.logged.keys.check_capacity(command)?;
 
-        let size = self.count_write_bytes();
+        let size = self.record.count_write_bytes();
         if size > MAX_RECORD_WRITE_BYTES {
             return Err(CommandError::InvalidSize {
                 parameter: "the bytes logged by this tick or batch".to_owned(),
@@ -149,7 +149,7 @@ impl RegionLeader {
             effects: &buffers.effects,
         };
         logged_command.write(&mut self.record);
-        self.is_record_deferrable = false;
+        self.record.forbid_deferral();
         Ok(CommandReply {
             outcome,
             tick,

@@ -43,7 +43,9 @@ impl RegionLeader {
         let is_due = has_released_parcel || is_slow || !input.has_sent;
         if unlogged_count >= if is_due { 1 } else { MAX_UNLOGGED_SEND_COUNT } {
             input.logged_acknowledgement = sequence;
-            self.is_record_deferrable &= !has_released_parcel;
+            if has_released_parcel {
+                self.record.forbid_deferral();
+            }
             let (escrow, lag) = (
                 link.list_escrow(),
                 link.outbound.counters.sequence - sequence,

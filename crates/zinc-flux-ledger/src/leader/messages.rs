@@ -39,7 +39,7 @@ impl RegionLeader {
         }
         if !self.command_buffers.effects.is_empty() {
             write_effects(&self.command_buffers.effects, &mut self.record);
-            self.is_record_deferrable = false;
+            self.record.forbid_deferral();
         }
         true
     }

@@ -12,6 +12,7 @@ mod escrow;
 mod inbound;
 mod key_clock;
 mod messages;
+mod open_record;
 mod topology;
 #[cfg(test)]
 mod trade_tests;
@@ -20,14 +21,12 @@ use std::collections::BTreeMap;
 
 pub use accounts::MissingAccount;
 use bytes::Bytes;
+use open_record::OpenRecord;
 pub use topology::{StepAction, StepError, TopologyStep};
-use zinc_flux_prefetch::RecordArena;
 
-use crate::codec::FORMAT_VERSION;
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::fields::FieldStore;
 use crate::halo::{HaloEncoder, HaloView};
-use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, write_event};
 use crate::state::{Link, RegistryFacts, Undo};
 use crate::{
@@ -37,8 +36,6 @@ use crate::{
 
 /// The capacity that the open record retains between ticks.
 pub(crate) const IDLE_RECORD_BYTES: usize = 1 << 10;
-/// A larger record takes the buffer of the open record with it.
-const MAX_COPIED_RECORD_BYTES: usize = 64 << 10;
 
 /// What the leader knows about one border beyond the logged state.
 pub(crate) struct LeaderLink {
@@ -91,15 +88,9 @@ pub struct RegionLeader {
     pub(crate) fields: FieldStore,
     pub(crate) links: Vec<LeaderLink>,
     pub(crate) halo_encoders: Vec<HaloEncoder>,
-    /// The open record. It always starts with the format version.
-    pub(crate) record: Vec<u8>,
-    /// The leading bytes of the open record that do not count against its limit.
-    pub(crate) exempt_record_bytes: usize,
-    /// Whether the open record qualifies as a [`DeferrableRecord`].
-    pub(crate) is_record_deferrable: bool,
+    pub(crate) record: OpenRecord,
     /// Memory for the next tick's output.
     pub(crate) spare_output: Vec<u8>,
-    sealed_records: RecordArena,
     pub(crate) undo_log: Vec<Undo>,
     registry_facts: RegistryFacts,
     /// The accounts for which the host's ticks await the registry.
@@ -119,7 +110,7 @@ impl RegionLeader {
         logged.cuts = Default::default();
         logged.keys.convert_format_1();
         logged.fields = Default::default();
-        let (mut record, cell_count) = (vec![FORMAT_VERSION], state.cell_count as usize);
+        let (mut record, cell_count) = (OpenRecord::new(), state.cell_count as usize);
         let fields = FieldStore::new(
             &state.fields,
             &state.quantities,
@@ -127,17 +118,15 @@ impl RegionLeader {
             &state.links,
             &mut record,
         );
+        record.exempt_entries();
         Self {
             config,
             logged,
             fields,
             links: state.links.iter().map(LeaderLink::new).collect(),
             halo_encoders: HaloEncoder::for_links(&state.links).collect(),
-            exempt_record_bytes: record.len(),
             record,
-            is_record_deferrable: true,
             spare_output: Vec::new(),
-            sealed_records: RecordArena::default(),
             undo_log: Vec::new(),
             registry_facts: RegistryFacts::default(),
             tick_misses: BTreeMap::new(),
@@ -174,13 +163,13 @@ impl RegionLeader {
 
     /// Returns the size of the open record's entries, which is 0 if there is nothing to propose.
     pub fn get_open_record_bytes(&self) -> usize {
-        self.record.len() - size_of_val(&FORMAT_VERSION)
+        self.record.count_entry_bytes()
     }
 
     /// Returns the proof that the open record is deferrable, if it is.
     pub fn get_deferrable_record(&self) -> Option<DeferrableRecord> {
         // Full frames are built from the committed state.
-        (self.is_record_deferrable && self.config.delta_frames).then_some(DeferrableRecord {
+        (self.record.is_deferrable() && self.config.delta_frames).then_some(DeferrableRecord {
             tick: self.logged.tick,
             marker: self.logged.marker,
         })
@@ -196,15 +185,7 @@ impl RegionLeader {
     pub(crate) fn seal_record(&mut self) -> Bytes {
         (self.fields).checkpoint_written_fields(&self.logged.links, &mut self.record);
         self.undo_log.clear();
-        self.exempt_record_bytes = 0;
-        self.is_record_deferrable = true;
-        if self.record.len() > MAX_COPIED_RECORD_BYTES {
-            self.record.shrink_to_fit();
-            return std::mem::replace(&mut self.record, vec![FORMAT_VERSION]).into();
-        }
-        let record = self.sealed_records.copy_record(&self.record);
-        self.record.truncate(size_of_val(&FORMAT_VERSION));
-        record
+        self.record.seal()
     }
 
     /// Appends the entries that `write` encodes, and applies them to the logged state.
@@ -223,7 +204,9 @@ impl RegionLeader {
 
     /// Appends `event` without applying it.
     fn write_event(&mut self, event: &Event) {
-        self.is_record_deferrable &= matches!(event, Event::Marker(_));
+        if !matches!(event, Event::Marker(_)) {
+            self.record.forbid_deferral();
+        }
         write_event(event, &mut self.record);
     }
 
@@ -242,21 +225,6 @@ impl RegionLeader {
         self.logged
             .revert_entries(&self.record[savepoint.record_length..], &mut self.fields);
         self.record.truncate(savepoint.record_length);
-    }
-
-    /// Returns the bytes of the open record that count against [`MAX_RECORD_WRITE_BYTES`].
-    #[inline]
-    fn count_write_bytes(&self) -> usize {
-        self.record.len() - self.exempt_record_bytes
-    }
-
-    /// Refuses a further write once the open record is full.
-    #[inline]
-    pub(crate) fn check_record_size(&self) -> Result<(), WriteError> {
-        match self.count_write_bytes() {
-            ..=MAX_RECORD_WRITE_BYTES => Ok(()),
-            byte_count => Err(WriteError::RecordFull { byte_count }),
-        }
     }
 
     #[inline]

@@ -271,7 +271,9 @@ impl RegionLeader {
             }
         }
         // No tick reports these credits, so frames take them from the committed state.
-        self.is_record_deferrable &= self.get_open_record_bytes() == 0;
+        if self.get_open_record_bytes() > 0 {
+            self.record.forbid_deferral();
+        }
         exchange.copy_link_conditions(self);
     }
 

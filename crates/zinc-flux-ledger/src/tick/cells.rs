@@ -116,7 +116,7 @@ impl OpenTick {
             });
         }
         let leader = &mut *self.leader;
-        leader.check_record_size()?;
+        leader.record.check_size()?;
         leader.logged.reasons.check_capacity(reason)?;
         let (fields, links, range) = (
             &mut leader.fields,

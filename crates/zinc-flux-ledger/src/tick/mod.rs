@@ -74,7 +74,7 @@ impl OpenTick {
             link.halo
                 .refresh(&leader.logged.links[index], &link.encoded_halo);
         }
-        leader.exempt_record_bytes = leader.record.len();
+        leader.record.exempt_entries();
         Box::new(OpenTick {
             tick_rate: leader.get_tick_rate(),
             leader,
@@ -116,7 +116,7 @@ impl OpenTick {
         quantity: QuantityId,
         bound: u64,
     ) -> Result<(), WriteError> {
-        self.leader.check_record_size()?;
+        self.leader.record.check_size()?;
         self.leader.set_link_bound(link, quantity, bound)
     }
 
@@ -146,7 +146,7 @@ impl OpenTick {
         let mut leader = self.leader;
         leader.fields.roll_back_tick(&leader.logged.links);
         leader.roll_back_to(self.savepoint);
-        leader.exempt_record_bytes = 0;
+        leader.record.clear_exemption();
         self.buffers.release(&mut leader);
         leader
     }

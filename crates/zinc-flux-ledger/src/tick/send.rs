@@ -38,7 +38,7 @@ impl OpenTick {
     ) -> Result<SendSummary, WriteError> {
         let leader = &mut *self.leader;
         let (link_index, quantity) = (leader.check_link(link)?, leader.check_quantity(quantity)?);
-        leader.check_record_size()?;
+        leader.record.check_size()?;
         let state = &leader.logged.links[link_index];
         let pair_count = state.get_pair_count();
         for (parameter, length) in [
@@ -112,7 +112,7 @@ impl OpenTick {
                 throttled_quantities.insert(index, quantity);
             }
             // While a tick is open, the link's status takes its escrow from the committed state.
-            leader.is_record_deferrable = false;
+            leader.record.forbid_deferral();
         }
         refused_total
     }
