@@ -36,3 +36,9 @@ The costs are estimates for Zirconia's 2,000 carries per second.
 | Two hosts retry one creation in every tick, and revoke each other forever | A host's claim cannot be revoked before its next tick |
 | An account that moves during a scan is listed by two regions | An ID is a duplicate only if two scans find it in the same regions |
 | One unreachable shard delays every batch that has one new ID | Such a batch waits 0.5 s, and not at all once the shard is known to be silent |
+
+## Cost
+
+`zinc-flux-bench simulate workloads/zirconia.toml` makes 1,464 syncs and sends 9,045 messages per second. With
+`--tuning location_report_interval_ms=600000`, which leaves out the reports, those are 1,420 and 8,958. The registry thus adds 3% of
+the syncs and 1% of the messages. A command on a held account costs one more hash lookup per account.
