@@ -51,6 +51,10 @@ add 251. What remains is a disk loss that overlaps another fault, so that no dem
 - Seed 63,749 needed two recoveries. The leader was lost with an uncommitted demotion of a node that then returned. The
   survivors were a quorum, so the recovery only released their rejoin; they committed the demotion and needed the lost leader
   again. A recovery now checks the latest configuration too.
+- `check-restart` once passed 95 ms after a demoted partner had returned, and the next stop blocked six regions in a joint
+  configuration. The partner had reported its own demotion, with an infinite silence of itself.
+- In one of 30,000 whole-node seeds, a leader of two voters never learned its successor's term. Each repeated request for the
+  handover dropped the deferred message, and with two voters nothing could commit meanwhile. A running handover now continues.
 - We planted six bugs, and the tests catch five. The sixth let a replica that has not finished its rejoin restore the other
   voter. No test noticed, because such a replica never learns that the other is missing while it still probes. It is not among
   the patches.

@@ -235,7 +235,7 @@ impl Control {
                 requires_quorum,
                 stopped_nodes,
             }) => {
-                let options = recovery::RecoveryOptions {
+                let options = operation::RecoveryOptions {
                     group,
                     is_dry_run,
                     requires_quorum,

@@ -9,16 +9,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::protocol::ControlResult;
-use super::recovery::RecoveryOptions;
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
     AnyControlRequest, ControlResponse, Destination, RecoveryReport, RequestId, WorldInput,
 };
 use crate::request::ReplyTo;
+
+/// The fields of [`RecoverGroup`](super::ControlRequest::RecoverGroup).
+pub(super) struct RecoveryOptions {
+    pub group: GroupId,
+    pub is_dry_run: bool,
+    pub requires_quorum: bool,
+    pub stopped_nodes: Vec<NodeId>,
+}
 
 /// What to do with the result of one request.
 pub(super) enum Continuation {

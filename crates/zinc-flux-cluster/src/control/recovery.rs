@@ -12,7 +12,7 @@ use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
 use super::Control;
 use super::creation::build_unreachable_error;
-use super::operation::{BroadcastPurpose, BroadcastResult};
+use super::operation::{BroadcastPurpose, BroadcastResult, RecoveryOptions};
 use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
 use super::replica::{holds_voter, summarize_replica};
@@ -25,14 +25,6 @@ use crate::request::ReplyTo;
 
 /// Generous, because a recovery discards the entries of every node that misses it.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The fields of [`RecoverGroup`](super::ControlRequest::RecoverGroup).
-pub(super) struct RecoveryOptions {
-    pub group: GroupId,
-    pub is_dry_run: bool,
-    pub requires_quorum: bool,
-    pub stopped_nodes: Vec<NodeId>,
-}
 
 struct RecoveryPlan {
     report: RecoveryReport,
