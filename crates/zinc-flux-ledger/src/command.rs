@@ -161,7 +161,7 @@ impl Command {
                 } => {
                     check_recipient(*account, *to_account)?;
                     check_size(
-                        "the count of amounts and entries",
+                        "the transfer's count of amounts and entries",
                         check_assets(assets)?,
                         1,
                         MAX_QUANTITY_COUNT + MAX_ASSET_ENTRY_COUNT,
@@ -305,7 +305,7 @@ pub enum Refusal {
         account: AccountId,
         to_region: RegionId,
     },
-    #[error("to_region {to_region} is not a neighbor of this region")]
+    #[error("to_region {to_region} is the region that already holds the account")]
     NotNeighbor { to_region: RegionId },
     #[error("the link to region {to_region} is at its bound of unacknowledged parcels")]
     ParcelEscrowFull { to_region: RegionId },
@@ -323,7 +323,7 @@ pub enum Refusal {
         size: usize,
         maximum: usize,
     },
-    #[error("to_region {to_region} is not a region of this world")]
+    #[error("to_region {to_region} does not exist or was removed")]
     UnknownRegion { to_region: RegionId },
     #[error("to_account {account} does not exist")]
     RecipientNotFound { account: AccountId },

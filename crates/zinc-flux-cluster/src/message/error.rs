@@ -81,7 +81,9 @@ impl From<TopologyError> for ControlError {
         use TopologyError::*;
         match error {
             Invalid(_) | OwnHeir(_) => Self::Invalid(error.to_string()),
-            UnknownRegion(_) | UnknownBorder(..) => Self::NotFound(error.to_string()),
+            UnknownRegion(_) | RemovedRegion(_) | UnknownBorder(..) => {
+                Self::NotFound(error.to_string())
+            }
             RegionExists(_) | ReusedId { .. } | BorderExists(..) => {
                 Self::Conflict(error.to_string())
             }

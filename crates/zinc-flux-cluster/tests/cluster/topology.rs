@@ -21,6 +21,7 @@ use zinc_flux_ledger::{
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan};
 use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
+use crate::trades::{ACCEPT, BUYER, CANCEL, SELLER, build_offer, start_market};
 
 const DUNGEON: RegionId = RegionId(1000);
 const REGION_TOTAL: u128 = CELL_COUNT as u128 * INITIAL_CELL_VALUE as u128;
@@ -159,21 +160,28 @@ impl TestCluster {
     }
 }
 
-/// Starts a new cluster from `states`, which come from a world of `initial_region_count` regions.
-fn restore_world(
-    mut states: Vec<RegionState>,
-    topology: &WorldTopology,
-    initial_region_count: u32,
-) -> TestCluster {
+fn build_cut_topology(states: &[RegionState], topology: &WorldTopology) -> WorldTopology {
     let outlines = Vec::from_iter(states.iter().map(RegionState::get_outline));
-    let topology = Arc::new(WorldTopology::from_cut(
+    WorldTopology::from_cut(
         topology.version,
         topology.removed_regions.clone(),
         &outlines,
-    ));
-    let mut cluster = TestCluster::new(3, |_| {});
-    let request =
-        ControlRequest::BeginRestore(build_plan(3, initial_region_count, 60.0), topology.clone());
+    )
+}
+
+/// Starts a new cluster from `states`, which come from a world of `initial_region_count` regions.
+fn restore_world(
+    mut states: Vec<RegionState>,
+    topology: WorldTopology,
+    node_count: u32,
+    initial_region_count: u32,
+) -> TestCluster {
+    let topology = Arc::new(topology);
+    let mut cluster = TestCluster::new(node_count, |_| {});
+    let request = ControlRequest::BeginRestore(
+        build_plan(node_count, initial_region_count, 60.0),
+        topology.clone(),
+    );
     cluster.wait_until(20, |cluster| {
         cluster.execute_control(0, request.clone()).is_ok()
     });
@@ -405,7 +413,8 @@ fn backup_at_any_point_of_a_change_restores_a_balanced_world() {
         );
         if !restored_cases.contains(&case) {
             restored_cases.push(case);
-            let mut restored_cluster = restore_world(states, &topology, 2);
+            let topology = build_cut_topology(&states, &topology);
+            let mut restored_cluster = restore_world(states, topology, 3, 2);
             restored_cluster.apply_change(add_dungeon(RegionId(region.0 + 1)));
             restored_cluster.assert_balanced(0);
         }
@@ -417,6 +426,57 @@ fn backup_at_any_point_of_a_change_restores_a_balanced_world() {
             "{restored_cases:?}"
         );
     }
+}
+
+#[test]
+fn offer_from_a_removed_region_settles_after_its_heir_is_forgotten() {
+    for (region, operation, balances, sword_owner) in [
+        (RegionId(8), ACCEPT, [129, 71], BUYER),
+        (REGION_1, CANCEL, [100, 100], SELLER),
+    ] {
+        let mut cluster = start_market();
+        cluster.execute_operation(REGION_0, build_offer(600));
+        cluster.apply_change(build_removal(REGION_0, REGION_1));
+        let (states, topology) = (cluster.take_backup(), cluster.get_topology());
+        let mut topology = build_cut_topology(&states, &topology);
+        topology.restored_heirs.clear();
+        let mut cluster = restore_world(states, topology, 9, 9);
+        cluster.execute_operation(region, operation);
+        cluster.wait_for_holdings(balances, sword_owner);
+    }
+}
+
+#[test]
+fn restored_heir_answers_retries() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let command = cluster.build_command(1, mine_ore(5));
+    cluster.execute_command(REGION_0, &command);
+    cluster.apply_change(build_removal(REGION_0, REGION_1));
+    let (states, topology) = (cluster.take_backup(), cluster.get_topology());
+    let topology = build_cut_topology(&states, &topology);
+    let mut cluster = restore_world(states, topology, 3, 2);
+    assert!(cluster.execute_command(REGION_0, &command).is_duplicate);
+    assert_eq!(cluster.locate_player(), (REGION_1, 5));
+}
+
+#[test]
+fn key_repeats_its_change_and_refuses_a_different_one() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let [closing, removal] = [TopologyChange::CloseBorder, TopologyChange::RemoveBorder]
+        .map(|build_change| cluster.build_change_request(build_change(BORDER)));
+    for _ in 0..2 {
+        let response = cluster.execute_control(0, closing.clone()).unwrap();
+        assert_eq!(
+            expect_variant!(response, ControlResponse::TopologyChange).version,
+            1
+        );
+    }
+    let error = cluster.expect_refusal(0, removal).to_string();
+    assert!(
+        error.contains("a different change, with version 1"),
+        "{error}"
+    );
+    assert_eq!(cluster.get_topology().version, 1);
 }
 
 #[test]
@@ -502,10 +562,7 @@ fn invalid_change_names_its_cause_and_changes_nothing() {
         ),
         (build_addition(Vec::new(), &[]), "no region and no border"),
         (build_removal(REGION_0, REGION_0), "its own heir"),
-        (
-            build_removal(REGION_0, RegionId(2)),
-            "region 2 does not exist",
-        ),
+        (build_removal(REGION_0, RegionId(2)), "region 2 was removed"),
         (
             TopologyChange::CloseBorder([REGION_0, REGION_0]),
             "share no border",

@@ -19,15 +19,15 @@ use crate::harness::{ORE, TestCluster};
 use crate::player::expect_variant;
 
 /// The seller starts in region 0, and the buyer in region 8.
-const SELLER: AccountId = AccountId(1);
-const BUYER: AccountId = AccountId(2);
+pub const SELLER: AccountId = AccountId(1);
+pub const BUYER: AccountId = AccountId(2);
 const OFFER: OfferId = OfferId(9);
-const ACCEPT: Operation = Operation::AcceptOffer {
+pub const ACCEPT: Operation = Operation::AcceptOffer {
     account: BUYER,
     from_account: SELLER,
     offer: OFFER,
 };
-const CANCEL: Operation = Operation::CancelOffer {
+pub const CANCEL: Operation = Operation::CancelOffer {
     account: SELLER,
     offer: OFFER,
 };
@@ -71,7 +71,7 @@ fn build_transfer(amount: u64, keys: &[&str]) -> Operation {
 }
 
 /// Offers the sword and 1 ore for 30 ore.
-fn build_offer(timeout_s: u32) -> Operation {
+pub fn build_offer(timeout_s: u32) -> Operation {
     let (give, take) = (select_assets(1, &["sword"]), select_assets(30, &[]));
     Operation::Offer {
         account: SELLER,
@@ -91,7 +91,7 @@ fn build_carry(account: AccountId, to_region: u32) -> Operation {
 }
 
 /// Starts a world in which both accounts have 100 ore, and the seller has a sword.
-fn start_market() -> TestCluster {
+pub fn start_market() -> TestCluster {
     let mut cluster = start_cluster();
     cluster.apply_command(
         0,
@@ -141,7 +141,7 @@ impl TestCluster {
 
     /// Waits for both accounts to have `balances`, no offers, and the sword at `sword_owner`.
     #[track_caller]
-    fn wait_for_holdings(&mut self, balances: [u64; 2], sword_owner: AccountId) {
+    pub fn wait_for_holdings(&mut self, balances: [u64; 2], sword_owner: AccountId) {
         self.wait_until(10, |cluster| {
             [SELLER, BUYER]
                 .into_iter()

@@ -12,7 +12,7 @@ use crate::{CommandError, CommandKey, CommandReply, RegionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FrozenKeys {
-    region: RegionId,
+    pub(super) region: RegionId,
     /// The reading of the heir's key clock when it inherited the table.
     inheritance_time_ms: Option<u64>,
     #[serde(deserialize_with = "deserialize_table")]

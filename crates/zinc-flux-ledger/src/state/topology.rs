@@ -73,6 +73,8 @@ pub struct RegionOutline {
     pending_receivers: Vec<RegionId>,
     /// The regions in whose name it holds receipts.
     acknowledged_receivers: BTreeSet<RegionId>,
+    /// The removed regions whose idempotency keys it retains.
+    inherited_regions: Vec<RegionId>,
 }
 
 /// The logged form of a step.
@@ -124,6 +126,9 @@ impl RegionState {
                 .deliveries
                 .list_receipt_streams()
                 .map(|stream| stream.to_region)
+                .collect(),
+            inherited_regions: (self.topology.frozen_keys.iter())
+                .map(|keys| keys.region)
                 .collect(),
         }
     }
@@ -329,6 +334,10 @@ impl WorldTopology {
                 });
                 topology.set_border([region, peer], border);
             }
+        }
+        for outline in outlines {
+            let heirs = (outline.inherited_regions.iter()).map(|&region| (region, outline.region));
+            topology.restored_heirs.extend(heirs);
         }
         topology
     }

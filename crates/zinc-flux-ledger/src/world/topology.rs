@@ -79,7 +79,7 @@ pub struct WorldTopology {
     pub regions: BTreeMap<RegionId, RegionShape>,
     /// The IDs that no new region may have.
     pub removed_regions: RegionSet,
-    /// In a restored world, the removed regions to which deliveries were pending, each with its heir.
+    /// In a restored world, the removed regions with pending deliveries or retained keys, each with its heir.
     pub restored_heirs: BTreeMap<RegionId, RegionId>,
 }
 
@@ -109,6 +109,8 @@ pub enum TopologyError {
     Invalid(#[from] WorldError),
     #[error("region {0} does not exist")]
     UnknownRegion(RegionId),
+    #[error("region {0} was removed")]
+    RemovedRegion(RegionId),
     #[error("region {0} already exists")]
     RegionExists(RegionId),
     #[error(
@@ -139,9 +141,13 @@ impl WorldTopology {
 
     /// Returns `region`, if it exists.
     pub fn get_region(&self, region: RegionId) -> Result<&RegionShape, TopologyError> {
-        self.regions
-            .get(&region)
-            .ok_or(TopologyError::UnknownRegion(region))
+        match self.regions.get(&region) {
+            Some(shape) => Ok(shape),
+            None if self.removed_regions.contains(region) => {
+                Err(TopologyError::RemovedRegion(region))
+            }
+            None => Err(TopologyError::UnknownRegion(region)),
+        }
     }
 
     /// Returns the lowest ID above that of every present and removed region.

@@ -36,7 +36,7 @@ fn refused_command_has_no_effect() {
             create_ore(Location::Account(PLAYER), u64::MAX),
             "overflows balance 15",
         ),
-        (carry_player(0), "to_region 0 is not a neighbor"),
+        (carry_player(0), "already holds the account"),
         (
             Operation::RequireAccount { account: other },
             "account 7 is not in this region",

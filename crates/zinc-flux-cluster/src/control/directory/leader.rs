@@ -362,8 +362,9 @@ impl DirectoryLeader {
                 self.push_queue.remove(&reply_to.node);
                 self.push_view(context, view, reply_to.node);
             }
-            if let AnyControlRequest::Public(ControlRequest::ChangeTopology { key, .. }) = request
-                && let Some(version) = state.changes.find_version(key)
+            if let AnyControlRequest::Public(ControlRequest::ChangeTopology { key, change }) =
+                &request
+                && let Ok(Some(version)) = state.changes.find_version(*key, change)
             {
                 return self.topology.add_waiter(context, reply_to, version);
             }

@@ -42,7 +42,7 @@ impl DirectoryLeader {
                 self.plan_world(context, view, input)?
             }
             Public(ControlRequest::ChangeTopology { key, ref change }) => {
-                if let Some(version) = state.changes.find_version(key) {
+                if let Some(version) = state.changes.find_version(key, change)? {
                     self.topology.add_waiter(context, reply_to, version);
                     return Ok(None);
                 }

@@ -34,9 +34,17 @@ impl Execution<'_> {
         )?;
         match self.find_account_region(account) {
             None => Err(Refusal::RecipientNotFound { account }),
-            Some(region) if region == self.state.id => self.post_message(message),
-            Some(region) => self.send_message(region, message),
+            Some(region) if self.is_remote_region(region) => self.send_message(region, message),
+            Some(_) => self.post_message(message),
         }
+    }
+
+    /// Returns whether `region` is another region of the world. A stored region ID can outlive both
+    /// the region and the directory's record of its heir, and a delivery to it would never arrive.
+    pub(super) fn is_remote_region(&self, region: RegionId) -> bool {
+        region != self.state.id
+            && (self.leader.as_ref())
+                .is_some_and(|leader| leader.registry_facts.regions.contains(region))
     }
 
     fn find_account_region(&self, account: AccountId) -> Option<RegionId> {

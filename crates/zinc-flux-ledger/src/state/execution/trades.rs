@@ -224,7 +224,7 @@ impl Execution<'_> {
             assets,
         };
         let state = &self.state;
-        if to_region == state.id
+        if !self.is_remote_region(to_region)
             || state.get_accounts().contains_key(&message.to_account)
             || state
                 .check_delivery_capacity(to_region, message.measure_bytes())

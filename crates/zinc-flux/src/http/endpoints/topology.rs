@@ -168,6 +168,12 @@ fn decode_region(registry: Registry<'_>, region: NewRegion) -> ApiResult<control
         contents.columns[usize::from(registry.get_id(&name)?.0)] =
             values.into_iter().map(|value| value.0).collect();
     }
+    // A retry must decode to the same change after a quantity has been added.
+    while contents
+        .columns
+        .pop_if(|column| column.is_empty())
+        .is_some()
+    {}
     for account in region.accounts {
         let balances = account
             .balances

@@ -45,10 +45,27 @@ impl Attempt {
     }
 }
 
+/// The idempotency key of a change, with a checksum that detects its use for a different change.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChangeKey {
+    pub value: u128,
+    checksum: u32,
+}
+
+impl ChangeKey {
+    pub fn new(value: u128, change: &TopologyChange) -> Self {
+        let encoded_change = postcard::to_stdvec(change).expect("a change is serializable");
+        Self {
+            value,
+            checksum: crc32fast::hash(&encoded_change),
+        }
+    }
+}
+
 /// A change that has been accepted and is not complete.
 #[derive(Serialize, Deserialize)]
 pub(super) struct PendingChange {
-    pub key: u128,
+    pub key: ChangeKey,
     pub change: Arc<TopologyChange>,
     /// The borders that it changes.
     pub borders: Vec<[RegionId; 2]>,

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
-use zinc_flux_ledger::{AccountId, RegionId};
+use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_replication::LogId;
 
-use super::phases::{Attempt, PendingChange, Phase};
+use super::phases::{Attempt, ChangeKey, PendingChange, Phase};
 use crate::message::view_pages::PageKey;
 use crate::message::{ChangeProgress, ClusterView, ControlError, TopologyChange};
 
@@ -50,21 +50,31 @@ pub(in super::super) struct TopologyState {
     /// By version.
     pub(super) pending_changes: BTreeMap<u64, PendingChange>,
     /// Each with its key, in order of completion.
-    complete_changes: VecDeque<(u128, ChangeProgress)>,
+    complete_changes: VecDeque<(ChangeKey, ChangeProgress)>,
     recovery_count: u64,
 }
 
 impl TopologyState {
-    /// Returns the version of the recent change with `key`.
-    pub fn find_version(&self, key: u128) -> Option<u64> {
+    /// Returns the version of the recent change with `key`, which must equal `change`.
+    pub fn find_version(
+        &self,
+        key: u128,
+        change: &TopologyChange,
+    ) -> Result<Option<u64>, ControlError> {
         let pending_keys =
             (self.pending_changes.iter()).map(|(&version, change)| (change.key, version));
         let complete_keys =
             (self.complete_changes.iter()).map(|(key, progress)| (*key, progress.version));
-        pending_keys
-            .chain(complete_keys.rev())
-            .find(|entry| entry.0 == key)
-            .map(|entry| entry.1)
+        let mut keys = pending_keys.chain(complete_keys.rev());
+        match keys.find(|(stored_key, _)| stored_key.value == key) {
+            Some((stored_key, version)) if stored_key != ChangeKey::new(key, change) => {
+                Err(ControlError::Conflict(format!(
+                    "key {} was already used for a different change, with version {version}",
+                    CommandKey(key)
+                )))
+            }
+            entry => Ok(entry.map(|(_, version)| version)),
+        }
     }
 
     /// Returns the result of the change with `version`, which must be complete.
@@ -89,9 +99,10 @@ impl TopologyState {
         command: TopologyCommand,
     ) -> Result<(), ControlError> {
         match command {
-            TopologyCommand::Accept { key, .. } if self.find_version(key).is_some() => {}
             TopologyCommand::Accept { key, change } => {
-                self.accept_change(view, log_id, key, change)?
+                if self.find_version(key, &change)?.is_none() {
+                    self.accept_change(view, log_id, key, change)?;
+                }
             }
             TopologyCommand::SetAttempts { version, attempts } => {
                 if let Some(pending) = self.pending_changes.get_mut(&version)
@@ -155,7 +166,7 @@ impl TopologyState {
             1
         };
         let pending = PendingChange {
-            key,
+            key: ChangeKey::new(key, &change),
             change,
             borders,
             phase_index: 0,
