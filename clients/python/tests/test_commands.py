@@ -16,7 +16,8 @@ OPERATIONS = [zf.RequireAccount(42)]
 def create_result(status: int) -> dict[str, object]:
     if status == 200:
         return {"applied": {"tick": 1, "outputs": []}}
-    return {"problem": {"status": status, "code": "test", "detail": "test"}}
+    code = "region_removed" if status in {404, 410} else "test"
+    return {"problem": {"status": status, "code": code, "detail": "test"}}
 
 
 @contextlib.contextmanager
@@ -62,6 +63,7 @@ def start_mock_node(
         ([429, 401], zf.ApiError),
         ([503, 401], zf.OutcomeUnknownError),
         ([503, 429, 409], zf.RefusedError),
+        ([503, 404], zf.ApiError),
         ([410], zf.OutcomeUnknownError),
         ([503, 200], zf.CommandResult),
     ],

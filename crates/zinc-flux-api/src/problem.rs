@@ -21,7 +21,7 @@ pub struct Problem {
     /// The index of the refused operation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operation_index: Option<u16>,
-    /// The region to which the account was carried.
+    /// The region to which the account was carried, or the heir of a removed region.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to_region: Option<u32>,
 }
@@ -30,5 +30,14 @@ impl Problem {
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_retryable(&self) -> bool {
         matches!(self.status, 408 | 429 | 502..=504)
+    }
+
+    /// Returns whether a command's problem comes from its region's key table, and thus covers every
+    /// attempt with that key.
+    pub fn is_final_outcome(&self) -> bool {
+        matches!(
+            (self.status, &self.code[..]),
+            (409 | 422, _) | (404, "region_removed")
+        )
     }
 }

@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
-use zinc_flux_api::{Command, CommandKey, CommandResult, Operation};
+use zinc_flux_api::{Command, CommandKey, CommandResult, Operation, Problem};
 
 use crate::connection::{EncodedCommand, MAX_COMMAND_BYTES};
 use crate::dispatcher::{Dispatcher, Outcome, Submission};
@@ -85,8 +85,7 @@ impl Client {
             let deadline = backoff.get_deadline();
             let (result, was_repeated) = self.submit_command(encoded.clone(), Some(deadline)).await;
             let error = match result {
-                // Statuses 409 and 422 come from the region's key table, so they cover every attempt.
-                Err(error) if !matches!(error.get_status(), Some(409 | 422)) => error,
+                Err(error) if !error.as_problem().is_some_and(Problem::is_final_outcome) => error,
                 result => return result,
             };
             may_have_executed |= was_repeated;

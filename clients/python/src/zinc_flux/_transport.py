@@ -20,8 +20,6 @@ from .errors import ApiError, OutcomeUnknownError, RefusedError, UnavailableErro
 from .models import Problem
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
-# These come from the region's key table, so they cover every attempt of a command.
-FINAL_STATUSES = frozenset({409, 422})
 ATTEMPT_ERRORS = (ApiError, httpx.RequestError, ValidationError)
 # Longer than the server's timeout for an ordinary request.
 ATTEMPT_TIMEOUT_S = 7
@@ -59,7 +57,7 @@ class FailedAttempts:
         status = cause.problem.status if isinstance(cause, ApiError) else 503
         self.is_retryable = status in RETRYABLE_STATUSES
         self._may_have_executed |= status == 410 or status >= 500
-        if self._key and self._may_have_executed and status not in FINAL_STATUSES:
+        if self._key and self._may_have_executed and not _is_final_outcome(cause):
             self.error = OutcomeUnknownError(self._key)
         elif isinstance(cause, ApiError) and status not in RETRYABLE_STATUSES:
             self.error = cause
@@ -72,6 +70,14 @@ class FailedAttempts:
         """Returns the delay before the next attempt."""
         backoff_s, self._backoff_s = self._backoff_s, min(2 * self._backoff_s, MAX_BACKOFF_S)
         return backoff_s * random.uniform(0.5, 1.5)
+
+
+def _is_final_outcome(cause: Exception) -> bool:
+    """Returns whether `cause` comes from the region's key table, and thus covers every attempt."""
+    if not isinstance(cause, ApiError):
+        return False
+    problem = cause.problem
+    return problem.status in {409, 422} or (problem.status, problem.code) == (404, "region_removed")
 
 
 def build_error(problem: Problem) -> ApiError:

@@ -109,7 +109,7 @@ pub enum TopologyError {
     Invalid(#[from] WorldError),
     #[error("region {0} does not exist")]
     UnknownRegion(RegionId),
-    #[error("region {0} was removed")]
+    #[error("region {0} was removed, or is being removed")]
     RemovedRegion(RegionId),
     #[error("region {0} already exists")]
     RegionExists(RegionId),

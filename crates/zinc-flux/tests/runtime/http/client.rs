@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use zinc_flux::audit::AuditVerdict;
 use zinc_flux_client::ClientError;
-use zinc_flux_client::api::Command;
+use zinc_flux_client::api::{Command, TopologyChange};
 
 use super::*;
 use crate::support::{INITIAL_CELL_UNITS, check_conservation};
@@ -151,6 +151,26 @@ async fn a_lost_reply_is_retried_or_reported_as_unknown() {
         client.get_account(0, 42).await.unwrap().get_balance("ore"),
         10
     );
+}
+
+#[tokio::test]
+async fn a_removed_region_resolves_a_command_whose_reply_was_lost() {
+    let mut cluster = HttpCluster::start(1);
+    let removal = TopologyChange::RemoveRegion { region: 0, heir: 1 };
+    assert!(
+        cluster
+            .client
+            .change_topology(&removal)
+            .await
+            .unwrap()
+            .is_complete
+    );
+    cluster.client_config.routes_to_leaders = false;
+    let urls = vec![start_lossy_proxy(cluster.get_http_config().listen_address).await];
+    let client = cluster.create_client(|config| config.urls = urls);
+    let operations = parse_operations([build_mine(42, 5)]);
+    let error = client.execute_operations(0, operations).await.unwrap_err();
+    assert_eq!(error.get_status(), Some(404), "{error}");
 }
 
 #[tokio::test]
