@@ -63,12 +63,14 @@ add 251. What remains is a disk loss that overlaps another fault, so that no dem
 
 ## Results on real processes
 
-Time from the start of the restarted process until its last region resumes, one run each on a heavily loaded machine:
+Time from the start of the restarted process until its last region resumes, on a machine with 2-3 runnable threads per core:
 
 | Workload | Restart 2 s after a silent loss | Old disk | Later kill |
 |---|---|---|---|
 | `loss_and_restart.toml`, 3 nodes | 0.91 s | 0.77 s | 0.82 s |
-| `loss_and_restart_zirconia.toml`, 200 nodes | 0.58 s | 0.18 s | |
+| `loss_and_restart_zirconia.toml`, 200 nodes, three runs | 0.58, 0.86, 1.01 s | 0.18, 0.35, 0.77 s | |
+| Either, in virtual time | 0.2 s | 0.2 s | |
 
-In virtual time, where reading the log is free, it is 0.2 s. The 200-node run did not pass as a whole, because the starved
-load generator could not send its commands.
+Only the last real 200-node run passed as a whole, and it had 35 s to drain. In the first, the starved load generator could
+not send its commands. In the second, escrow remained after the usual 15 s. We suspect a 0.1 Hz region that packing moved during
+the drain, but did not confirm it.
