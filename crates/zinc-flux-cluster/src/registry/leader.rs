@@ -139,14 +139,6 @@ impl ShardLeader {
             Some(id) => _ = self.writers.insert(id, reply_to),
             None => self.defer_request(context, reply_to),
         }
-        // The closure of one copy removes the entry of all, so the others must be found again.
-        if let ShardCommand::Report(pointers) = command
-            && (pointers.iter()).any(|&(account, pointer)| {
-                pointer.is_closure() && self.detector.is_duplicate(account)
-            })
-        {
-            self.propose_command(context, &ShardCommand::Reset(None));
-        }
     }
 
     fn begin_read(&mut self, context: &mut Context, reply_to: ReplyTo, accounts: Vec<AccountId>) {
@@ -206,6 +198,13 @@ impl ShardLeader {
                 &ShardCommand::FinishScan {
                     reset_id,
                     has_suspects,
+                    suspect_ids: self.detector.list_suspects(),
+                    duplicate_ids: (self
+                        .detector
+                        .duplicates
+                        .iter()
+                        .map(|duplicate| duplicate.account))
+                    .collect(),
                 },
             );
             self.scan_count += 1;

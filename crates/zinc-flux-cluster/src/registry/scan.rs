@@ -190,13 +190,17 @@ pub(super) struct DuplicateDetector {
     /// The suspects of the previous scan, if there was one.
     suspects: Option<Holders>,
     pub duplicates: Vec<DuplicateAccount>,
-    /// Includes earlier scans, because a copy disappears before its closure is reported.
-    duplicate_ids: BTreeSet<AccountId>,
 }
 
 impl DuplicateDetector {
-    pub fn is_duplicate(&self, account: AccountId) -> bool {
-        self.duplicate_ids.contains(&account)
+    /// Returns the IDs that several regions held in the latest scan, if another one will follow.
+    pub fn list_suspects(&self) -> BTreeSet<AccountId> {
+        let suspects = self.suspects.iter().flatten();
+        let is_held_twice = |regions: &[(RegionId, bool)]| {
+            regions.iter().filter(|(_, is_held)| *is_held).count() > 1
+        };
+        (suspects.filter_map(|(&account, regions)| is_held_twice(regions).then_some(account)))
+            .collect()
     }
 
     /// Returns whether another scan is needed, to confirm or to update the duplicates.
@@ -216,7 +220,6 @@ impl DuplicateDetector {
             (regions.len() > 1).then_some(DuplicateAccount { account, regions })
         });
         self.duplicates = duplicates.collect();
-        (self.duplicate_ids).extend(self.duplicates.iter().map(|duplicate| duplicate.account));
         let needs_scan = (suspects.keys())
             .any(|account| previous_suspects.is_none() || find_previous(account).is_some());
         self.suspects = needs_scan.then_some(suspects);

@@ -4,7 +4,7 @@
 //! exists. A grant is replaced only by a claim that names it as revoked, and a pointer only by one
 //! with a greater version. A closure removes its entry, and later grants start above its version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{AccountId, AccountPointer};
@@ -27,6 +27,11 @@ pub(super) struct ShardState {
     entries: BTreeMap<AccountId, RegistryEntry>,
     /// The greatest version of any closure. A reset keeps it.
     closure_version: u64,
+    /// The IDs that several regions held in the latest scan.
+    suspect_ids: BTreeSet<AccountId>,
+    /// The IDs that have had several copies, each with the versions of its closures. Such a closure
+    /// causes one rebuild, which finds the other copies, and removes no entry. A reset keeps these.
+    duplicate_closures: BTreeMap<AccountId, BTreeSet<u64>>,
 }
 
 /// One entry of a shard's log.
@@ -45,6 +50,8 @@ pub(super) enum ShardCommand {
     FinishScan {
         reset_id: LogId,
         has_suspects: bool,
+        suspect_ids: BTreeSet<AccountId>,
+        duplicate_ids: Vec<AccountId>,
     },
 }
 
@@ -76,31 +83,35 @@ impl ShardState {
                 if !self.is_complete || self.entries.get(&account) != Some(&entry) => {}
             // A rebuild has read a forwarding record that outlived its account.
             ShardCommand::Reset(Some((account, entry)))
-                if entry.pointer.version < self.closure_version =>
+                if entry.pointer.version < self.closure_version
+                    && !self.may_have_copies(account) =>
             {
                 self.entries.remove(&account);
             }
-            ShardCommand::Reset(_) => {
-                self.entries.clear();
-                (self.reset_id, self.is_complete, self.has_suspects) = (Some(id), false, false);
-            }
+            ShardCommand::Reset(_) => self.discard_entries(id),
             ShardCommand::Claim(claims) => {
                 let answers = claims.into_iter();
                 return (self.is_complete)
                     .then(|| answers.map(|claim| self.apply_claim(id, claim)).collect());
             }
-            ShardCommand::Report(pointers) => return self.apply_report(&pointers),
+            ShardCommand::Report(pointers) => return self.apply_report(id, &pointers),
             ShardCommand::Merge { reset_id, pointers } => {
                 if self.reset_id == Some(reset_id) {
-                    self.merge_pointers(&pointers);
+                    self.merge_pointers(id, &pointers);
                 }
             }
             ShardCommand::FinishScan {
                 reset_id,
                 has_suspects,
+                suspect_ids,
+                duplicate_ids,
             } => {
                 if self.reset_id == Some(reset_id) {
                     (self.is_complete, self.has_suspects) = (true, has_suspects);
+                    self.suspect_ids = suspect_ids;
+                    for account in duplicate_ids {
+                        self.duplicate_closures.entry(account).or_default();
+                    }
                 }
             }
         }
@@ -127,15 +138,25 @@ impl ShardState {
     /// A closure waits for the end of a rebuild, which could otherwise insert the account again.
     fn apply_report(
         &mut self,
+        id: LogId,
         pointers: &[(AccountId, AccountPointer)],
     ) -> Option<Vec<ShardAnswer>> {
-        self.merge_pointers(pointers);
+        self.merge_pointers(id, pointers);
         let closures = pointers.iter().filter(|(_, pointer)| pointer.is_closure());
         (closures.map(|&(account, _)| self.is_complete.then(|| self.find_account(account))))
             .collect()
     }
 
-    fn merge_pointers(&mut self, pointers: &[(AccountId, AccountPointer)]) {
+    fn discard_entries(&mut self, id: LogId) {
+        self.entries.clear();
+        (self.reset_id, self.is_complete, self.has_suspects) = (Some(id), false, false);
+    }
+
+    fn may_have_copies(&self, account: AccountId) -> bool {
+        self.suspect_ids.contains(&account) || self.duplicate_closures.contains_key(&account)
+    }
+
+    fn merge_pointers(&mut self, id: LogId, pointers: &[(AccountId, AccountPointer)]) {
         for &(account, pointer) in pointers {
             // A complete shard lacks only the entries of closed accounts.
             let is_later = (self.entries.get(&account)).map_or(!self.is_complete, |entry| {
@@ -143,7 +164,12 @@ impl ShardState {
             });
             if pointer.is_closure() {
                 self.closure_version = self.closure_version.max(pointer.version);
-                if is_later && self.is_complete {
+                if self.is_complete && self.may_have_copies(account) {
+                    if (self.duplicate_closures.entry(account).or_default()).insert(pointer.version)
+                    {
+                        self.discard_entries(id);
+                    }
+                } else if is_later && self.is_complete {
                     self.entries.remove(&account);
                 }
             } else if is_later {

@@ -622,18 +622,24 @@ fn shards_heal_and_leave_a_drained_node() {
 
 #[test]
 fn closing_one_copy_of_a_duplicate_id_keeps_the_other_registered() {
-    let mut cluster = start_cluster_from(|snapshots| {
-        import_accounts(&mut snapshots[0], [PLAYER]);
-        import_accounts(&mut snapshots[1], [PLAYER]);
-    });
-    cluster.wait_until(10, |cluster| !cluster.list_duplicates().is_empty());
-    let close = Operation::CloseAccount { account: PLAYER };
-    assert_eq!(cluster.execute_batch(REGION_0, vec![close]), [Ok(None)]);
-    cluster.wait_until(10, |cluster| cluster.count_departures(0) == 0);
-    assert_eq!(
-        cluster.pay_account(LAST_REGION, PLAYER),
-        expect_moved(PLAYER, REGION_1)
-    );
+    for is_confirmed in [false, true] {
+        let mut cluster = start_cluster_from(|snapshots| {
+            import_accounts(&mut snapshots[0], [PLAYER]);
+            import_accounts(&mut snapshots[1], [PLAYER]);
+        });
+        cluster.wait_until(10, |cluster| {
+            !is_confirmed || !cluster.list_duplicates().is_empty()
+        });
+        let close = Operation::CloseAccount { account: PLAYER };
+        assert_eq!(cluster.execute_batch(REGION_0, vec![close]), [Ok(None)]);
+        // Both this search and the region report the closure.
+        assert_eq!(cluster.locate_account(PLAYER, Some(REGION_0)), Some((1, 0)));
+        cluster.wait_until(10, |cluster| cluster.count_departures(0) == 0);
+        assert_eq!(
+            cluster.pay_account(LAST_REGION, PLAYER),
+            expect_moved(PLAYER, REGION_1)
+        );
+    }
 }
 
 #[test]
