@@ -1,4 +1,5 @@
 using System.Numerics;
+using System.Runtime.InteropServices;
 using ZincFlux;
 
 namespace GameServer;
@@ -83,25 +84,33 @@ internal sealed class LakePhysics : IDisposable
         {
             _fluxes[East + cell] = 0;
         }
-        long[] amounts = _amounts, deltas = _deltas;
-        _interiorQuantizer.QuantizeSigned(_fluxes, amounts);
-        for (int cell = 0; cell < CellCount; cell += Vector<long>.Count)
+        _interiorQuantizer.QuantizeSigned(_fluxes, _amounts);
+        Span<Vector<long>> deltas = AsVectors(_deltas.AsSpan());
+        Span<Vector<long>> north = AsVectors(_amounts.AsSpan(South - RegionWidth)), south = AsVectors(_amounts.AsSpan(South));
+        Span<Vector<long>> west = AsVectors(_amounts.AsSpan(East - 1)), east = AsVectors(_amounts.AsSpan(East));
+        for (int index = 0; index < deltas.Length; index++)
         {
-            var inflow = new Vector<long>(amounts, South + cell - RegionWidth) + new Vector<long>(amounts, East + cell - 1);
-            (inflow - new Vector<long>(amounts, South + cell) - new Vector<long>(amounts, East + cell)).CopyTo(deltas, cell);
+            deltas[index] = north[index] + west[index] - south[index] - east[index];
         }
-        tick.ApplyDeltas(Water, firstCell: 0, deltas);
+        tick.ApplyDeltas(Water, firstCell: 0, _deltas);
     }
 
-    /// <summary>Computes the flux from each cell to the one <paramref name="offset"/> later. The JIT does not vectorize loops.</summary>
+    /// <summary>The JIT does not vectorize loops by itself.</summary>
+    private static Span<Vector<T>> AsVectors<T>(Span<T> values) where T : struct => MemoryMarshal.Cast<T, Vector<T>>(values);
+
+    /// <summary>Computes the flux from each cell to the one <paramref name="offset"/> later.</summary>
     private static void ComputeFluxes(ReadOnlySpan<ulong> cells, int offset, Span<double> fluxes)
     {
-        int edgeCount = cells.Length - offset;
-        for (int start = 0; start < edgeCount; start += Vector<ulong>.Count)
+        var units = MemoryMarshal.Cast<ulong, Vector<long>>(cells);
+        var neighborUnits = MemoryMarshal.Cast<ulong, Vector<long>>(cells[offset..]);
+        Span<Vector<double>> fluxVectors = AsVectors(fluxes);
+        for (int index = 0; index < neighborUnits.Length; index++)
         {
-            int cell = Math.Min(start, edgeCount - Vector<ulong>.Count);
-            var difference = Vector.AsVectorInt64(new Vector<ulong>(cells[cell..]) - new Vector<ulong>(cells[(cell + offset)..]));
-            (Vector.ConvertToDouble(difference) * (FlowFraction / UnitsPerMeter)).CopyTo(fluxes[cell..]);
+            fluxVectors[index] = Vector.ConvertToDouble(units[index] - neighborUnits[index]) * (FlowFraction / UnitsPerMeter);
+        }
+        for (int cell = neighborUnits.Length * Vector<long>.Count; cell + offset < cells.Length; cell++)
+        {
+            fluxes[cell] = ComputeFlux(cells[cell], cells[cell + offset]);
         }
     }
 
@@ -119,7 +128,7 @@ internal sealed class LakePhysics : IDisposable
         Span<double> fluxes = stackalloc double[RegionWidth];
         for (int pair = 0; pair < borderCells.Length; pair++)
         {
-            fluxes[pair] = Math.Max(0, ComputeFlux(cells[(int)borderCells[pair]], halo[pair]));
+            fluxes[pair] = double.MaxNative(0, ComputeFlux(cells[(int)borderCells[pair]], halo[pair]));
         }
         Span<ulong> amounts = stackalloc ulong[RegionWidth];
         _borderQuantizers[link].QuantizeUnsigned(fluxes, amounts);
