@@ -20,6 +20,9 @@ checkpoint that restores the exact total leaves no cell out of range, unless an 
 | Overdrafts, sparse columns and the encoding of differences between neighbors, not timed apart | 2.8, 1.9, 1.4 |
 | Undo in 16-bit digits | 2.5, 2.0, 1.5 |
 
+On an otherwise idle 32-vCPU EPYC, three alternating runs of `dbcc65a` and `ddccf8c` gave CPU ratios of 5.8-6.0 and 2.2-2.4, and
+with sunlight 8.7-9.5 and 2.0-2.2. Those commits also differ in the commit path.
+
 Three points differ from the first proposal:
 
 | Proposal | Built | Reason |
@@ -69,7 +72,7 @@ A host that passes one row of fluxes per call still pays for the copy, 1,700-1,9
 
 ## Why `sparse_thin` costs more than twice `six_quantities`
 
-Its 256 columns are full, and only their changes are sparse. It has as many transfers and fluxes, but per 60 Hz region:
+It takes 1.47 cores against 0.29 on that EPYC. Its 256 columns are full, and only their changes are sparse. It has as many transfers and fluxes, but per 60 Hz region:
 
 | | `six_quantities` | `sparse_thin` |
 |---|---|---|
