@@ -4,7 +4,7 @@
 //! are no quorum, and an observer in a minority, whose view may be outdated, reports no fault.
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{RegionId, RegionPhase};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::observations::Observations;
@@ -108,7 +108,8 @@ impl StatusBuilder<'_> {
             .and(self.observations.get_group_report(group_id))
             .and_then(|report| report.achieved_tick_hz);
         let is_behind = achieved_tick_hz.zip(status).is_some_and(|(hz, status)| {
-            hz < MIN_ACHIEVED_RATE_FRACTION * status.tick_rate.get_hz()
+            status.phase == RegionPhase::Active
+                && hz < MIN_ACHIEVED_RATE_FRACTION * status.tick_rate.get_hz()
         });
         RegionOverview {
             id,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, QuantityId, Refusal, RegionId, TickRate};
+use zinc_flux_ledger::{AccountId, QuantityId, Refusal, RegionId, RegionPhase, TickRate};
 
 /// A region is fast if its tick period is at most this.
 pub(crate) const MAX_FAST_TICK_PERIOD: Duration = Duration::from_millis(100);
@@ -31,6 +31,8 @@ pub struct RegionStatus {
     pub escrow_fraction: f32,
     /// Whether repeated physics failures have paused the region's ticks.
     pub is_paused: bool,
+    /// Only an active region is expected to tick.
+    pub phase: RegionPhase,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
     /// Some accounts for which the region has held a transfer, a price or a refund for seconds.

@@ -24,6 +24,7 @@ impl RegionStatus {
             account_count: state.get_accounts().len() as u32,
             escrow_fraction: 0.0,
             is_paused: false,
+            phase: state.get_phase(),
             degraded_links: Vec::new(),
             undeliverable_accounts: Vec::new(),
             blocked_receivers: Vec::new(),

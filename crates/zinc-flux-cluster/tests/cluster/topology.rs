@@ -480,6 +480,20 @@ fn key_repeats_its_change_and_refuses_a_different_one() {
 }
 
 #[test]
+fn region_whose_removal_waits_is_not_overloaded() {
+    let mut cluster = start_market();
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    (7..9).for_each(|node| cluster.kill_process(node));
+    cluster.execute_operation(REGION_0, carry_player(RegionId(8)));
+    cluster.begin_change(build_removal(REGION_0, REGION_1));
+    // At 1 Hz, this includes a whole measurement window.
+    cluster.run_for(Duration::from_secs(15));
+    let region = &cluster.get_status(0).regions[0];
+    assert_eq!(region.achieved_tick_hz, Some(0.0));
+    assert!(!region.is_overloaded);
+}
+
+#[test]
 fn changes_resume_after_a_restart_of_every_node() {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);
     for (index, delay_ms) in (1..).zip((10..260).step_by(7)) {
