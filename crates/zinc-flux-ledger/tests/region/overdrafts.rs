@@ -72,17 +72,17 @@ fn repair_ore(world: &mut World) -> Vec<u64> {
     ore
 }
 
+fn build_outlet_fluxes() -> Vec<Flux> {
+    let (to, amount) = (OUTLET as u32, 2);
+    (0..1000).map(|from| Flux { from, to, amount }).collect()
+}
+
 /// Returns a world whose outlet has sent 2,000 units that reached it, unlogged, from 2,000 cells.
 fn overdraw_outlet() -> World {
     let mut ore = vec![10; AREA];
     ROWS.for_each(|y| ore[y * SIDE + SIDE - 1] = 0);
     let mut world = create_square_world(ore);
-    let to = OUTLET as u32;
-    let fluxes = Vec::from_iter((0..1000).map(|from| Flux {
-        from,
-        to,
-        amount: 2,
-    }));
+    let fluxes = build_outlet_fluxes();
     world.regions[0].commit_tick(|tick| {
         tick.apply_fluxes(ORE, &fluxes).unwrap();
         assert_eq!(send_from_ends(tick, 0, u64::MAX), 2000);
@@ -150,12 +150,7 @@ fn repair_is_logged_and_spares_placed_units() {
 #[test]
 fn repair_takes_placed_units_when_nothing_else_is_left() {
     let mut world = create_square_world(vec![0; AREA]);
-    let to = OUTLET as u32;
-    let fluxes = Vec::from_iter((0..1000).map(|from| Flux {
-        from,
-        to,
-        amount: 2,
-    }));
+    let fluxes = build_outlet_fluxes();
     world.regions[0].commit_tick(|tick| {
         tick.apply_sources(ORE, "meteor", 0, &[3; 1000]).unwrap();
         tick.apply_fluxes(ORE, &fluxes).unwrap();

@@ -8,12 +8,8 @@ use zinc_flux_workload::Workload;
 use zinc_flux_workload::file::{FramePhase, InitialPlacement, Waypoint};
 
 use super::Scenario;
-use super::random_faults::add_random_faults;
+use super::random_faults::{add_random_faults, choose_value};
 use crate::{Action, SimulationOptions};
-
-pub(super) fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
-    values[rng.usize(..values.len())]
-}
 
 impl Scenario {
     /// Returns a random scenario within the fault model.

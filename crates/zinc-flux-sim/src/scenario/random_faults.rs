@@ -14,10 +14,13 @@ use zinc_flux_workload::StopMode;
 use zinc_flux_workload::file::{Fault, FaultKind, FaultTarget, NetworkDegradation};
 
 use super::Scenario;
-use super::random::choose_value;
 use crate::Action;
 use ActionType::*;
 use FaultType::*;
+
+pub(super) fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
+    values[rng.usize(..values.len())]
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum FaultType {

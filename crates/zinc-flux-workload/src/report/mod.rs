@@ -14,6 +14,7 @@ mod pauses;
 mod payments;
 mod performance;
 mod resources;
+mod samples;
 mod series;
 
 use std::sync::Arc;
@@ -26,7 +27,7 @@ pub use fields::{Report, SecondReport};
 pub use latency::{Latency, LatencyHistogram};
 use meters::Meters;
 pub use performance::Performance;
-pub use resources::NodeDistribution;
+pub use samples::NodeDistribution;
 
 /// Checks and measures a run as its observations arrive.
 pub struct ReportBuilder {

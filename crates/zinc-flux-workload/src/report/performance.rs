@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::RegionId;
 
 use super::latency::{Latency, LatencyHistogram};
-use super::resources::{NodeDistribution, SampleInterval};
+use super::samples::{NodeDistribution, SampleInterval};
 use crate::history::{ReplyOutcome, ResourceSample, TickObservation, to_microseconds};
 use crate::plan::Plan;
 

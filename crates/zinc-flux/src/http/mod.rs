@@ -12,6 +12,7 @@ mod limits;
 mod operations;
 mod problem;
 mod registry;
+mod request_metrics;
 mod router;
 mod server;
 mod session;

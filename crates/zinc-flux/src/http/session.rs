@@ -11,10 +11,10 @@ use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, Cont
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::RegionId;
 
-use super::endpoints::metrics::HttpMetrics;
 use super::limits::{HttpLimits, Quota, RateLimiter};
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
+use super::request_metrics::HttpMetrics;
 use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 

@@ -3,6 +3,8 @@
 //! Invariant: only the account that holds an offer removes it, and each removal sends exactly one
 //! settlement. Acceptance, cancellation and expiry therefore exclude each other.
 
+use std::collections::BTreeMap;
+
 use super::Execution;
 use crate::limits::MAX_OFFER_COUNT;
 use crate::sign::Sign;
@@ -69,6 +71,14 @@ impl Execution<'_> {
         })
     }
 
+    fn get_made_offers(
+        &self,
+        account: AccountId,
+    ) -> Result<&BTreeMap<OfferId, MadeOffer>, Refusal> {
+        let account = self.state.accounts.require_account(account)?;
+        Ok(account.offers.get_made())
+    }
+
     pub(super) fn make_offer(
         &mut self,
         from_account: AccountId,
@@ -76,12 +86,7 @@ impl Execution<'_> {
         to_account: AccountId,
         terms: &OfferTerms,
     ) -> Result<(), Refusal> {
-        let made_offers = self
-            .state
-            .accounts
-            .require_account(from_account)?
-            .offers
-            .get_made();
+        let made_offers = self.get_made_offers(from_account)?;
         if made_offers.contains_key(&offer) {
             return Err(Refusal::OfferExists {
                 from_account,
@@ -147,12 +152,7 @@ impl Execution<'_> {
         from_account: AccountId,
         offer: OfferId,
     ) -> Result<(), Refusal> {
-        let made_offers = self
-            .state
-            .accounts
-            .require_account(from_account)?
-            .offers
-            .get_made();
+        let made_offers = self.get_made_offers(from_account)?;
         let mut made_offer = *(made_offers.get(&offer)).ok_or(Refusal::OfferNotFound {
             from_account,
             offer,

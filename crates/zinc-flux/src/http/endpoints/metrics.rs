@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 use zinc_flux_api::{Audit, ClusterStatus, DegradedLink, GroupState, RegionStatus};
@@ -31,46 +29,6 @@ const OPEN_METRICS_CONTENT_TYPE: &str =
     "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type QuantityGauges = Family<[(&'static str, String); 1], Gauge<f64, std::sync::atomic::AtomicU64>>;
-
-/// What the HTTP server itself counts.
-pub struct HttpMetrics {
-    pub refused_connections: Counter,
-    responses: Family<[(&'static str, u16); 1], Counter>,
-    durations: Histogram,
-}
-
-impl Default for HttpMetrics {
-    fn default() -> Self {
-        Self {
-            refused_connections: Counter::default(),
-            responses: Family::default(),
-            durations: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
-        }
-    }
-}
-
-impl HttpMetrics {
-    pub fn record_response(&self, status: StatusCode, duration: Duration) {
-        self.responses
-            .get_or_create(&[("status", status.as_u16())])
-            .inc();
-        self.durations.observe(duration.as_secs_f64());
-    }
-
-    fn register_metrics(&self, registry: &mut Registry) {
-        registry.register("http_responses", "HTTP responses", self.responses.clone());
-        registry.register(
-            "http_request_duration_seconds",
-            "Time until the response headers",
-            self.durations.clone(),
-        );
-        registry.register(
-            "http_refused_connections",
-            "Connections beyond max_connection_count",
-            self.refused_connections.clone(),
-        );
-    }
-}
 
 /// Returns the node's metrics in the OpenMetrics text format.
 #[utoipa::path(get, path = "/metrics",

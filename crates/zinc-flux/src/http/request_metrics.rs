@@ -1,0 +1,48 @@
+//! What the HTTP server itself counts.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+pub struct HttpMetrics {
+    pub refused_connections: Counter,
+    responses: Family<[(&'static str, u16); 1], Counter>,
+    durations: Histogram,
+}
+
+impl Default for HttpMetrics {
+    fn default() -> Self {
+        Self {
+            refused_connections: Counter::default(),
+            responses: Family::default(),
+            durations: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
+        }
+    }
+}
+
+impl HttpMetrics {
+    pub fn record_response(&self, status: StatusCode, duration: Duration) {
+        self.responses
+            .get_or_create(&[("status", status.as_u16())])
+            .inc();
+        self.durations.observe(duration.as_secs_f64());
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register("http_responses", "HTTP responses", self.responses.clone());
+        registry.register(
+            "http_request_duration_seconds",
+            "Time until the response headers",
+            self.durations.clone(),
+        );
+        registry.register(
+            "http_refused_connections",
+            "Connections beyond max_connection_count",
+            self.refused_connections.clone(),
+        );
+    }
+}
