@@ -41,6 +41,7 @@ With 40 clients, a stream carries about one command per frame. Each command then
 | When Tokio's task budget ran out, a `FuturesUnordered` polled every ready command again | The wait for a result is `unconstrained` | 26,000-58,000 to 119,000 of 120,000 offered |
 | `serde` buffers internally tagged enums, and a pending request cloned its commands | A flat parser for moves, an `Arc`, and no token check per read on busy streams | 170,000 to 213,000/s together |
 | Applying a command misses the cache twice | Prefetch the balances of 64 commands | About 1%, because decoding the effects twice costs as much. Dropped |
+| The client's dispatcher is one task | Wake callers from further tasks, and read a flooded stream without pausing | Faster in 3 of 12 alternating pairs. Dropped |
 | A frame's commands form a record of up to 1 MiB, which delays the replies | Commit at 192 KiB | Peak rate 217,000 to 190,000/s (quiet). The gain in latency was not measured alone |
 
 The target of 400,000 commands/s at 5 µs is missed by a factor of two, and the profile is flat. A leader has 2.5 µs per command
