@@ -14,7 +14,8 @@ from .checker import check_history
 from .history import History, HistoryWriter
 from .mutations import check_mutations
 from .recorder.local_cluster import LocalCluster
-from .recorder.run import record_run
+from .recorder.machines import MachineCluster, enter_namespaces
+from .recorder.run import RunOptions, record_run
 from .recorder.session import Session
 
 
@@ -34,8 +35,8 @@ def create_parser() -> argparse.ArgumentParser:
     source.add_argument(
         "--upgrade-from",
         metavar="BINARY",
-        help="create the cluster with this earlier binary, and restart one more node with --binary "
-        "before each round of faults",
+        help="create the cluster with this earlier binary, and restart all nodes with --binary "
+        "under load, after one round of faults",
     )
     source.add_argument(
         "--cluster",
@@ -43,8 +44,22 @@ def create_parser() -> argparse.ArgumentParser:
         help="use the running cluster of this cluster.json and inject no faults; "
         "the run adds a quantity, accounts and application state to its world",
     )
-    run.add_argument("--nodes", default="5", help="passed to up; default: %(default)s")
-    run.add_argument("--clock-rate", default="1", help="passed to up; default: %(default)s")
+    run.add_argument(
+        "--upgrade-signal",
+        choices=("SIGTERM", "SIGKILL"),
+        default="SIGTERM",
+        help="how the nodes of --upgrade-from stop; default: %(default)s",
+    )
+    run.add_argument(
+        "--machines",
+        action="store_true",
+        help="give each node its own network namespace and wall clock, and add partitions and "
+        "clock errors to the faults",
+    )
+    run.add_argument("--nodes", type=int, default=5, help="passed to up; default: %(default)s")
+    run.add_argument(
+        "--clock-rate", type=float, default=1, help="passed to up; default: %(default)s"
+    )
     run.add_argument(
         "--world", default=str(Path(__file__).with_name("world.toml")), help="passed to up"
     )
@@ -62,19 +77,29 @@ def record_history(arguments: argparse.Namespace) -> None:
     """Records one run in `arguments.directory`. A timeout becomes a `failure` event."""
     binary = find_executable("--binary", arguments.binary)
     initial_binary = find_executable("--upgrade-from", arguments.upgrade_from or binary)
+    if arguments.machines:
+        if arguments.cluster or arguments.clock_rate != 1 or arguments.nodes < 3:
+            raise ValueError("--machines excludes --cluster, --clock-rate and --nodes below 3")
+        enter_namespaces()
     directory: Path = arguments.directory.absolute()
     directory.mkdir(parents=True)
     history, cluster = HistoryWriter(directory), None
     try:
         if (cluster_path := arguments.cluster) is None:
-            options = [f"--nodes={arguments.nodes}", f"--clock-rate={arguments.clock_rate}"]
-            command = [initial_binary, "up", arguments.world, *options]
-            cluster = LocalCluster(command, directory / "cluster", history)
+            cluster_type = MachineCluster if arguments.machines else LocalCluster
+            cluster = cluster_type(
+                initial_binary, arguments.world, arguments.nodes, directory / "cluster", history
+            )
+            cluster.clock_rate = arguments.clock_rate
             cluster.start_nodes()
             cluster_path = cluster.cluster_path
         print(f"Seed: {arguments.seed}", flush=True)
-        session = Session(Path(binary), cluster_path, history)
-        record_run(session, cluster, directory, arguments.seed, arguments.duration_s)
+        session = Session(initial_binary, cluster_path, history)
+        upgrade_signal = signal.Signals[arguments.upgrade_signal]
+        options = RunOptions(
+            directory, arguments.seed, arguments.duration_s, binary, upgrade_signal
+        )
+        record_run(session, cluster, options)
     except TimeoutError as error:
         history.append_event("failure", message=str(error))
     finally:

@@ -14,6 +14,11 @@ NO_RESPONSE = 0
 RETRYABLE_STATUSES = (NO_RESPONSE, 408, 429, 503)
 
 
+def index_export(event: JsonObject) -> dict[int, JsonObject]:
+    """Returns the lines of an export event by region ID."""
+    return {line["region"]: line for line in event["regions"]}
+
+
 class HistoryWriter:
     """Appends events from any thread."""
 
@@ -39,3 +44,8 @@ class History:
     def select_events(self, *kinds: str) -> list[JsonObject]:
         """Returns the events that have one of `kinds`."""
         return [event for event in self.events if event["kind"] in kinds]
+
+    def select_answers(self, kind: str) -> list[JsonObject]:
+        """Returns the events of `kind` whose status is not retryable."""
+        events = self.select_events(kind)
+        return [event for event in events if event["status"] not in RETRYABLE_STATUSES]

@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable
 
 from .checker import CHECK_NAMES, check_history
-from .history import History, JsonObject
+from .history import History, JsonObject, index_export
 
 
 def find_event(history: History, kind: str, **fields: object) -> JsonObject:
@@ -122,6 +122,71 @@ def miss_account(history: History) -> None:
     find_event(history, "lookup")["status"] = 404
 
 
+def return_stale_lookup(history: History) -> None:
+    last_lookup = find_event(history, "lookup", status=200)
+    lookups = [event for event in history.select_events("lookup") if event["status"] == 200]
+    earlier = next(event for event in lookups if event["account"] == last_lookup["account"])
+    last_lookup["body"] = earlier["body"]
+
+
+def create_account_twice(history: History) -> None:
+    find_event(history, "identity")["holders"].append(0)
+
+
+def find_closed_account(history: History) -> None:
+    find_event(history, "closed_identity")["status"] = 200
+
+
+def export_account_twice(history: History) -> None:
+    find_event(history, "export")["regions"][1]["accounts"] |= find_export_line(history)["accounts"]
+
+
+def find_acceptance(history: History) -> JsonObject:
+    """Returns the first attempt that accepted an offer."""
+    events = (event for event in history.select_events("command") if event["status"] == 200)
+    return next(event for event in events if event["operations"][-1]["type"] == "accept_offer")
+
+
+def accept_offer_twice(history: History) -> None:
+    history.events.append(find_acceptance(history) | {"key": "second"})
+
+
+def lose_price(history: History) -> None:
+    seller = find_acceptance(history)["operations"][-1]["from_account"]
+    balances = find_event(history, "settled_account", account=seller)["body"]["balances"]
+    del balances[find_event(history, "setup")["ore"]]
+
+
+def lose_traded_entry(history: History) -> None:
+    buyer = find_acceptance(history)["operations"][-1]["account"]
+    find_event(history, "settled_account", account=buyer)["body"]["state"].popitem()
+
+
+def show_half_of_trade(history: History) -> None:
+    accept, ore = find_acceptance(history)["operations"][-1], find_event(history, "setup")["ore"]
+    balances = find_event(history, "buyer_lookup", account=accept["account"])["body"]["balances"]
+    balances[ore] = str(int(balances[ore]) + 4 ** int(accept["offer"]))
+
+
+def restore_stale_backup(history: History) -> None:
+    find_event(history, "restored_export")["regions"] = history.select_events("export")[0][
+        "regions"
+    ]
+
+
+def cross_closed_border(history: History) -> None:
+    find_event(history, "crossing", is_open=False).update(status=200, body={})
+
+
+def lose_inherited_unit(history: History) -> None:
+    find_event(history, "inheritance", status=200)["initial_balance"] += 1
+
+
+def inherit_cells_twice(history: History) -> None:
+    heir, gold = find_event(history, "inheritance")["heir"], find_event(history, "setup")["gold"]
+    index_export(find_event(history, "export"))[heir]["cells"][gold] *= 2
+
+
 def truncate_history(history: History) -> None:
     history.events.remove(find_event(history, "finished"))
 
@@ -136,7 +201,14 @@ MUTATIONS: dict[str, list[Callable[[History], None]]] = {
     "parcel_order": [reorder_parcels],
     "carried_contents": [drop_carried_balance],
     "carried_location": [duplicate_account],
-    "account_lookup": [miss_account],
+    "account_lookup": [miss_account, return_stale_lookup],
+    "account_creation": [create_account_twice, find_closed_account],
+    "unique_accounts": [export_account_twice],
+    "trade_outcomes": [accept_offer_twice, lose_price, lose_traded_entry],
+    "trade_atomicity": [show_half_of_trade],
+    "closed_borders": [cross_closed_border],
+    "inheritance": [lose_inherited_unit, inherit_cells_twice],
+    "backup_contents": [restore_stale_backup],
     "exactly_once": [lose_command, execute_command_twice],
     "command_order": [reorder_commands],
     "command_results": [refuse_valid_command],
@@ -160,7 +232,9 @@ def check_mutations(history: History) -> bool:
         for mutate in MUTATIONS[check_name]:
             history.events = json.loads(original_events)
             mutate(history)
-            is_detected = check_name in check_history(history).violations
+            # The export checker takes most of the time, so it runs only where it is under test.
+            report = check_history(history, checks_conservation=check_name == "conservation")
+            is_detected = check_name in report.violations
             missed_count += not is_detected
             print(f"{check_name} {'detected' if is_detected else 'MISSED'} {mutate.__name__}")
     return missed_count == 0

@@ -1,17 +1,21 @@
 """Checks a history against the promises. It reads nothing but the history."""
 
 from ..history import History
+from .accounts import TradeChecker, check_identities
 from .carries import CarryChecker
-from .commands import order_commands
+from .commands import collect_commands, normalize_refusals, order_commands
 from .cuts import check_audits, check_conservation, check_links
 from .reads import RegionTimeline
 from .report import Report
+from .topology import check_topology
 
 CHECK_NAMES = (
     *("conservation", "audits", "cut_contents", "link_prefixes", "parcel_prefixes"),
     *("parcel_order", "carried_contents", "carried_location", "account_lookup"),
     *("exactly_once", "command_order", "command_results", "retry_results", "key_reuse"),
     *("linearizable_reads", "feed", "change_stream", "status_codes", "liveness"),
+    *("account_creation", "unique_accounts", "trade_outcomes", "trade_atomicity"),
+    *("backup_contents", "closed_borders", "inheritance"),
 )
 PROBE_STATUSES = {
     "public path": 200,
@@ -26,23 +30,30 @@ PROBE_STATUSES = {
 }
 
 
-def check_history(history: History) -> Report:
+def check_history(history: History, checks_conservation: bool = True) -> Report:
     """Runs every check. A check without any comparison fails as `coverage`."""
     report = Report()
+    normalize_refusals(history)
     check_liveness(history, report)
     check_probes(history, report)
     check_audits(history, report)
-    check_conservation(history, report)
+    if checks_conservation:
+        check_conservation(history, report)
     for setup in history.select_events("setup"):
-        all_commands = []
-        for region, commands in order_commands(history, report).items():
+        commands_by_key = collect_commands(history, report)
+        all_commands = list(commands_by_key.values())
+        for region, commands in order_commands(history, commands_by_key, report).items():
             timeline = RegionTimeline(region, commands, setup, report)
             timeline.check_reads(history)
             timeline.check_changes(history)
-            all_commands += commands
         carry_checker = CarryChecker(setup, report)
         carry_checker.check_accounts(history, all_commands)
         check_links(history, setup["quantity"], carry_checker.parcels, report)
+        check_identities(history, setup["gold"], report)
+        check_topology(history, all_commands, setup["gold"], report)
+        trade_checker = TradeChecker(setup, all_commands, report)
+        trade_checker.check_settled_accounts(history)
+        trade_checker.check_atomicity(history)
     for name in CHECK_NAMES:
         report.check_condition("coverage", report.comparison_counts[name], name, "has no input")
     return report

@@ -22,6 +22,8 @@ class Account:
     # The sender of the latest parcel, and the feed sequence number of its carry.
     origin: int = -1
     carry_sequence: int = 0
+    # Whether the account has been observed in `region`.
+    has_arrived: bool = True
 
 
 class CarryChecker:
@@ -38,7 +40,11 @@ class CarryChecker:
     def check_accounts(self, history: History, commands: list[Command]) -> None:
         """Checks every observation of a carried account, and fills `parcels`."""
         events = history.select_events("carried_read", "lookup")
-        events += [vars(command) | {"kind": "command"} for command in commands if command.result]
+        events += [
+            vars(command) | {"kind": "command"}
+            for command in commands
+            if command.result and command.is_modeled
+        ]
         for event in sorted(events, key=lambda event: event["end"]):
             if event["kind"] == "command":
                 self._apply_command(event)
@@ -68,7 +74,7 @@ class CarryChecker:
                 }
             else:
                 account.origin, account.region = account.region, operation["to_region"]
-                account.carry_sequence = command["sequence"]
+                account.carry_sequence, account.has_arrived = command["sequence"], False
                 parcel = (account.carry_sequence, account.balance)
                 self.parcels[account.origin, account.region].append(parcel)
                 self._report.statistics["carries"] += 1
@@ -76,14 +82,15 @@ class CarryChecker:
     def _check_read(self, account: Account, event: JsonObject) -> None:
         body, check_condition = event["body"], self._report.check_condition
         is_found = event["status"] == 200
-        if is_found:
-            expected = ({self._setup["quantity"]: str(account.balance)}, account.state)
-            is_equal = (body["balances"], body["state"]) == expected
+        expected = ({self._setup["quantity"]: str(account.balance)}, account.state)
+        is_equal = is_found and (body["balances"], body["state"]) == expected
+        if is_found and event["kind"] != "lookup":
             check_condition("carried_contents", is_equal, event, account)
         if event["kind"] == "lookup":
-            locations = ((account.region, None), (account.origin, account.region))
+            locations: list[tuple[int, int | None]] = [(account.region, None)]
+            locations += [] if account.has_arrived else [(account.origin, account.region)]
             is_valid = is_found and (body["region"], body.get("in_transit_to")) in locations
-            check_condition("account_lookup", is_valid, event, account)
+            check_condition("account_lookup", is_valid and is_equal, event, account)
         elif check_condition("status_codes", event["status"] in (200, 404), event):
             self._check_location(account, event, None if is_found else body)
 
@@ -104,4 +111,5 @@ class CarryChecker:
         ):
             check_condition("parcel_order", problem is None, event, account)
         if problem is None:
+            account.has_arrived = True
             arrivals.append((event["end"], account.carry_sequence))

@@ -5,6 +5,7 @@ command once, agree with real time, and explain every result when `model` replay
 """
 
 import math
+import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
@@ -26,6 +27,19 @@ class Command:
     result: JsonObject | None = None
     # The position in the region's feed.
     sequence: int = 0
+    # Whether `model` replays the command.
+    is_modeled: bool = True
+
+
+def normalize_refusals(history: History) -> None:
+    """Reduces each refusal's text to its numbers if the run has an upgrade, which may reword it."""
+    if not any(event["name"] == "upgrade" for event in history.select_events("fault")):
+        return
+    for event in history.select_events("command", "feed", "changes"):
+        if isinstance(body := event.get("body"), dict):
+            for item in [body, *body.get("commands", body).get("entries", [])]:
+                for name in item.keys() & {"detail", "refusal"}:
+                    item[name] = " ".join(re.findall(r"\d+", item[name]))
 
 
 def collect_commands(history: History, report: Report) -> dict[str, Command]:
@@ -34,11 +48,15 @@ def collect_commands(history: History, report: Report) -> dict[str, Command]:
     for event in history.select_events("command"):
         key, status = event["key"], event["status"]
         command = commands.setdefault(key, Command(event["region"], key, event["operations"]))
+        command.is_modeled = event.get("is_modeled", True)
+        report.statistics["streamed results"] += event.get("is_streamed", False)
         command.start = min(command.start, event["start"])
         report.statistics[f"command attempts with status {status}"] += 1
         if status in RETRYABLE_STATUSES:
             continue
-        if not report.check_condition("status_codes", status in (200, 409), event):
+        is_removed = status == 404 and event["body"]["code"] == "region_removed"
+        is_expected = status in (200, 409) or (is_removed and not command.is_modeled)
+        if not report.check_condition("status_codes", is_expected, event):
             continue
         if command.result is None:
             command.end, command.result = event["end"], event["body"]
@@ -66,16 +84,18 @@ def collect_feeds(history: History, report: Report) -> dict[int, list[JsonObject
     return {region: [feed[key] for key in sorted(feed)] for region, feed in feeds.items()}
 
 
-def order_commands(history: History, report: Report) -> dict[int, list[Command]]:
+def order_commands(
+    history: History, commands: dict[str, Command], report: Report
+) -> dict[int, list[Command]]:
     """Returns each region's commands in the order of its feed."""
-    commands = collect_commands(history, report)
     ordered_commands: dict[int, list[Command]] = {}
     entry_counts: Counter[str] = Counter()
     for region, entries in collect_feeds(history, report).items():
         ordered_commands[region], latest_start = [], -math.inf
         for entry in entries:
+            command = commands.get(entry["key"])
             # An existing cluster may have other clients.
-            if (command := commands.get(entry["key"])) is None:
+            if command is None or any(item["type"] == "notice" for item in entry["operations"]):
                 continue
             entry_counts[command.key] += 1
             command.sequence = entry["sequence"]
@@ -86,7 +106,9 @@ def order_commands(history: History, report: Report) -> dict[int, list[Command]]
             if command.result is not None:
                 is_equal &= entry.get("refusal") == command.result.get("detail")
             report.check_condition("feed", is_equal, entry, "differs from", command)
-    for command in commands.values():
+    # The feed of an added region ends with it. Its accounts' balances show each effect.
+    regions = history.select_events("setup")[0]["neighbors"]
+    for command in (command for command in commands.values() if str(command.region) in regions):
         count = entry_counts[command.key]
         is_valid = count == 1 or (count == 0 and command.result is None)
         report.check_condition("exactly_once", is_valid, count, "feed entries for", command)

@@ -8,7 +8,8 @@ from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 from pathlib import Path
 
-from ..history import History, JsonObject
+from ..history import History, JsonObject, index_export
+from .accounts import parse_amounts
 from .carries import Link
 from .report import Report
 
@@ -17,15 +18,23 @@ EXPORT_CHECKER = Path(__file__).parents[3] / "crates/zinc-flux-cli/tests/check_e
 
 def check_conservation(history: History, report: Report) -> None:
     """Runs the export checker, which recomputes every sum and escrow bound, on all cuts."""
+    exports = history.select_events("export")
+    report.statistics["exports"] = len(exports)
+    run_export_checker(exports, report)
+    for event in history.select_events("restored_export"):
+        run_export_checker([event], report)
+
+
+def run_export_checker(exports: list[JsonObject], report: Report) -> None:
+    """Checks `exports`, which are successive cuts of one world."""
     with tempfile.TemporaryDirectory() as directory:
         paths = []
-        for index, event in enumerate(history.select_events("export")):
+        for index, event in enumerate(exports):
             paths.append(Path(directory, f"{index}.jsonl"))
             paths[-1].write_text("\n".join(map(json.dumps, event["regions"])), encoding="utf-8")
         process = subprocess.run(
             [sys.executable, EXPORT_CHECKER, *paths], capture_output=True, text=True, check=False
         )
-    report.statistics["exports"] = len(paths)
     report.check_condition("conservation", process.returncode == 0, process.stderr)
 
 
@@ -37,8 +46,10 @@ def check_links(
     for event in history.select_events("export"):
         for line in event["regions"]:
             for outbound in line["outbound"]:
-                inbound_links = event["regions"][outbound["to"]]["inbound"]
-                inbound = next(link for link in inbound_links if link["from"] == line["region"])
+                # The export checker decides whether a link may lack its other end.
+                inbound_links = index_export(event).get(outbound["to"], {}).get("inbound", [])
+                ends = [link for link in inbound_links if link["from"] == line["region"]]
+                inbound = ends[0] if ends else outbound
                 observations[line["region"], outbound["to"]] += [outbound, inbound]
                 escrow = parse_totals(outbound) - parse_totals(inbound)
                 report.statistics["links at their escrow bound"] += any(
@@ -59,7 +70,7 @@ def check_links(
 
 def parse_totals(link: JsonObject) -> Counter[str]:
     """Returns the cumulative totals at one end of a link."""
-    return Counter({quantity: int(text) for quantity, text in link["totals"].items()})
+    return parse_amounts(link["totals"])
 
 
 def check_audits(history: History, report: Report) -> None:

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable
 from itertools import accumulate
 
-from ..history import RETRYABLE_STATUSES, History, JsonObject
+from ..history import RETRYABLE_STATUSES, History, JsonObject, index_export
 from .commands import Command
 from .model import RegionState, replay_commands
 from .report import Report
@@ -18,11 +18,11 @@ class RegionTimeline:
         self, region: int, commands: list[Command], setup: JsonObject, report: Report
     ) -> None:
         self._region = region
-        self._commands = commands
+        self._commands = [command for command in commands if command.is_modeled]
         self._quantity: str = setup["quantity"]
         self._shared_accounts: list[str] = setup["shared_accounts"]
         self._report = report
-        self._states = replay_commands(commands, report)
+        self._states = replay_commands(self._commands, report)
 
     def check_reads(self, history: History) -> None:
         """Checks that reads and cuts are linearizable.
@@ -36,10 +36,10 @@ class RegionTimeline:
         earliest_ends.reverse()
         matches: Callable[[RegionState, JsonObject], bool]
         read_ends, read_indexes = [-math.inf], [0]
-        for event in history.select_events("read", "export"):
-            if event["kind"] == "export":
-                check_name, matches = "cut_contents", self._matches_export
-                observation = event["regions"][self._region]
+        for event in history.select_events("read", "export", "restored_export"):
+            if event["kind"] != "read":
+                check_name = "cut_contents" if event["kind"] == "export" else "backup_contents"
+                matches, observation = self._matches_export, index_export(event)[self._region]
             elif event["region"] == self._region and event["status"] not in RETRYABLE_STATUSES:
                 check_name, matches, observation = "linearizable_reads", self._matches_read, event
             else:

@@ -5,25 +5,41 @@ client changes those, so that the checker can predict every value.
 """
 
 import base64
+import itertools
 import random
 import threading
-from dataclasses import dataclass
 from functools import partial
 
 from ..history import JsonObject
 from .session import Response, Session, generate_key, retry_request, wait_until
 
 
-@dataclass
 class Workload:
     """The names that one run uses."""
 
-    # Also the key of the application state.
-    quantity: str
-    # The regions in use, each with its neighbors among them.
-    neighbors: dict[int, list[int]]
-    # Every region has its own copy of these accounts, which are never carried.
-    shared_accounts: list[str]
+    def __init__(self, run_id: int, neighbors: dict[int, list[int]], shared_count: int) -> None:
+        # Also the key of the application state.
+        self.quantity = f"check-{run_id:010x}"
+        self.gold, self.ore = f"{self.quantity}-gold", f"{self.quantity}-ore"
+        # The regions in use, each with its neighbors among them.
+        self.neighbors = neighbors
+        self._account_ids = itertools.count(run_id << 24)
+        # The accounts of each region that are never carried.
+        self.shared_accounts = {
+            region: [self.allocate_account() for _ in range(shared_count)] for region in neighbors
+        }
+        self.trading_accounts: list[str] = []
+        # The region that the run has added last. It may have been removed.
+        self.added_regions: list[int] = []
+
+    def allocate_account(self) -> str:
+        """Returns an unused account ID."""
+        return str(next(self._account_ids))
+
+    def describe_names(self) -> JsonObject:
+        """Returns the fields of the `setup` event."""
+        names = {name: getattr(self, name) for name in ("quantity", "gold", "ore", "neighbors")}
+        return names | {"shared_accounts": list(itertools.chain(*self.shared_accounts.values()))}
 
     def build_operation(self, kind: str, amount: int, **locations: JsonObject) -> JsonObject:
         """Returns a move, source or sink between the locations `debit` and `credit`."""
@@ -64,7 +80,7 @@ class ContendingClient:
 
     def _read_region(self, region: int) -> None:
         quantity = self._workload.quantity
-        account = self._rng.choice(self._workload.shared_accounts)
+        account = self._rng.choice(self._workload.shared_accounts[region])
         location, path = self._rng.choice(
             (
                 (account, f"accounts/{account}"),
@@ -85,7 +101,11 @@ class ContendingClient:
         batch = [command, *self._completed_commands[-2:], command]
         duplicates = [
             threading.Thread(target=send_duplicate)
-            for send_duplicate in (send, partial(self._session.send_batch, batch))
+            for send_duplicate in (
+                send,
+                partial(self._session.send_batch, batch),
+                partial(self._session.send_stream, batch),
+            )
             if self._rng.random() < 0.15
         ]
         for duplicate in duplicates:
@@ -97,7 +117,7 @@ class ContendingClient:
 
     def _generate_operation(self, region: int) -> JsonObject:
         workload, rng = self._workload, self._rng
-        locations: list[JsonObject] = [{"account": key} for key in workload.shared_accounts]
+        locations: list[JsonObject] = [{"account": key} for key in workload.shared_accounts[region]]
         debit, credit = rng.sample([{"cell": 0}, *locations], 2)
         amount = rng.randint(1, 1000)
         precondition = rng.choice(({}, {"expected_version": self._versions[region]}))
@@ -112,20 +132,21 @@ class ContendingClient:
 
 
 class CarryingClient:
-    """Carries `accounts`, which no other client uses, from region to region."""
+    """Carries two accounts, which no other client uses, from region to region."""
 
-    def __init__(
-        self, session: Session, workload: Workload, rng: random.Random, accounts: list[str]
-    ) -> None:
+    def __init__(self, session: Session, workload: Workload, rng: random.Random) -> None:
         self._session = session
         self._workload = workload
         self._rng = rng
-        self._accounts = accounts
-        self._region = rng.choice(list(workload.neighbors))
-        for account in accounts:
+        self._accounts = [workload.allocate_account(), workload.allocate_account()]
+        self._region = self._choose_first_region()
+        for account in self._accounts:
             # Above 2^53, so that a conversion to floating point changes the balance.
             source = workload.build_operation("source", 2**55 + 1, credit={"account": account})
             session.execute_command(self._region, [source])
+
+    def _choose_first_region(self) -> int:
+        return self._rng.choice(list(self._workload.neighbors))
 
     def run_step(self) -> None:
         """Carries every account over one link, and reads them in the reverse order."""
@@ -160,3 +181,33 @@ class CarryingClient:
         path = f"/v1/regions/{region}/accounts/{account}"
         response = self._session.record_read("carried_read", path, region=region, account=account)
         return response.status == 200
+
+
+class TouringClient(CarryingClient):
+    """Carries one account around a cycle, faster than its parcels are acknowledged.
+
+    The regions then still hold earlier parcels of the account, which a lookup must not return.
+    """
+
+    def _choose_first_region(self) -> int:
+        """Returns region 0, which in world.toml is fast, and so logs acknowledgements late."""
+        return 0
+
+    def run_step(self) -> None:
+        """Runs several laps, and looks the account up after each acknowledged carry."""
+        neighbors, first, account = self._workload.neighbors, self._region, self._accounts[0]
+        second = self._rng.choice(neighbors[first])
+        common_neighbors = [region for region in neighbors[second] if region in neighbors[first]]
+        route = [second, *self._rng.sample(common_neighbors, min(1, len(common_neighbors))), first]
+        for destination in route * 4:
+            description = f"account {account} to arrive in region {self._region}"
+            wait_until(partial(self._try_carry, account, destination), description, 0.002)
+            self._region = destination
+            hints = ["", *(f"?region_hint={region}" for region in [*route, destination])]
+            path = f"/v1/accounts/{account}{self._rng.choice(hints)}"
+            self._session.record_read("lookup", path, account=account)
+
+    def _try_carry(self, account: str, destination: int) -> bool:
+        put = self._workload.build_put(self._rng, account=account)
+        carry = {"type": "carry", "account": account, "to_region": destination}
+        return self._execute_on_account(self._region, account, put, carry).status == 200

@@ -4,6 +4,7 @@ Invariant: the faults stay within the fault model. A round damages at most one n
 the next round starts only after every group has three healthy replicas again.
 """
 
+import itertools
 import json
 import random
 import signal
@@ -14,10 +15,13 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from .local_cluster import LocalCluster, LocalNode
+from .machines import MachineCluster
 from .session import Session, wait_until
 
 PROCESS_FAULTS = ("kill", "kill", "kill_all", "pause", "pause_in_turn", "terminate", "set_rate")
 DISK_FAULTS = ("old_disk", "stale_majority", "empty_disk", "corrupt_disk")
+NETWORK_FAULTS = ("isolation", "partition", "one_way_partition", "cut_path")
+CLOCK_FAULTS = ("wrong_clock", "wrong_clock", "all_clocks_ahead")
 # `status` lags by up to 2 s, so an earlier result may describe the time before a fault.
 STATUS_LAG_S = 3
 RECOVERY_DELAY_S = 15
@@ -43,16 +47,20 @@ class FaultInjector:
         self, session: Session, cluster: LocalCluster, regions: list[int], rng: random.Random
     ) -> None:
         self._session = session
+        self._cluster = cluster
         self._nodes = cluster.nodes
         self._regions = regions
         self._rng = rng
 
     def run_round(self) -> None:
-        """Runs two to five faults concurrently, and waits until the cluster has healed."""
+        """Runs several faults concurrently, and waits until the cluster has healed."""
         is_replicated = len(self._nodes) > 1
         names = self._rng.choices(
             PROCESS_FAULTS + ("move_region",) * 2 * is_replicated, k=self._rng.randint(2, 4)
         )
+        if isinstance(self._cluster, MachineCluster):
+            names += self._rng.choices(NETWORK_FAULTS, k=self._rng.randint(1, 2))
+            names += self._rng.choices(CLOCK_FAULTS, k=self._rng.randint(0, 1))
         if is_replicated and self._rng.random() < 0.75:
             names.append(self._rng.choice(DISK_FAULTS))
         faults = list(map(self._generate_fault, names))
@@ -60,13 +68,12 @@ class FaultInjector:
             list(executor.map(self._inject_fault, faults))
         self._wait_for_health(has_disk_fault=names[-1] in DISK_FAULTS)
 
-    def upgrade_node(self, node: LocalNode) -> None:
-        """Restarts `node` with the session's binary, and waits until the cluster has healed."""
+    def upgrade_nodes(self, binary: str, signal_number: signal.Signals) -> None:
+        """Follows the upgrade step, and waits until the cluster has healed."""
         start = time.monotonic()
-        node.replace_binary(str(self._session.binary))
-        self._session.history.append_event(
-            "fault", start=start, name="upgrade", nodes=[node.node_id]
-        )
+        self._cluster.upgrade_nodes(binary, signal_number)
+        self._session.binary = binary
+        self._session.history.append_event("fault", start=start, name="upgrade")
         self._wait_for_health(has_disk_fault=False)
 
     def _wait_for_health(self, has_disk_fault: bool) -> None:
@@ -102,6 +109,11 @@ class FaultInjector:
                 with pause_nodes(fault.nodes[1:]):
                     fault.nodes[0].send_signal(signal.SIGCONT)
                     time.sleep(fault.duration_s + 0.5)
+            case name if isinstance(self._cluster, MachineCluster) and name in NETWORK_FAULTS:
+                with self._cluster.cut_paths(list_cut_paths(fault)):
+                    time.sleep(fault.duration_s + 1)
+            case name if isinstance(self._cluster, MachineCluster) and name in CLOCK_FAULTS:
+                step_clocks(self._cluster, fault)
             case _:
                 stopped_nodes = stop_nodes(fault)
                 time.sleep(fault.duration_s)
@@ -118,6 +130,7 @@ class FaultInjector:
             return False
         status = json.loads(output)
         groups = [status["directory"] | {"id": "directory"}, *status["regions"]]
+        groups += status.get("registry", [])
         is_blocked = any("region recover" in (group["blocked_cause"] or "") for group in groups)
         # The runbook's step for a restart during the loss of a replica. It must lose no data.
         if is_blocked and has_disk_fault and time.monotonic() - start > RECOVERY_DELAY_S:
@@ -134,6 +147,30 @@ class FaultInjector:
             self._session.send_request("/readyz", node=node.node_id).status == 200
             for node in self._nodes
         )
+
+
+def list_cut_paths(fault: Fault) -> list[tuple[int, int]]:
+    """Returns the (sender, receiver) pairs whose packets a network fault drops."""
+    node_ids = [node.node_id for node in fault.nodes]
+    if fault.name == "cut_path":
+        node_ids = node_ids[:2]
+    size = 1 if fault.name == "isolation" else fault.rng.randint(1, max(1, len(node_ids) - 1))
+    paths = list(itertools.product(node_ids[:size], node_ids[size:]))
+    if fault.name == "one_way_partition":
+        return paths
+    return paths + [(receiver, sender) for sender, receiver in paths]
+
+
+def step_clocks(cluster: MachineCluster, fault: Fault) -> None:
+    """Sets one wall clock ahead or behind, or all of them ahead, and corrects them again."""
+    nodes, offset_s = fault.nodes, fault.rng.choice((30, 3600, 86400))
+    if fault.name == "wrong_clock":
+        nodes, offset_s = nodes[:1], offset_s * fault.rng.choice((-1, 1))
+    for node in nodes:
+        cluster.set_clock_offset(node, offset_s)
+    time.sleep(fault.duration_s + 4)
+    for node in nodes:
+        cluster.set_clock_offset(node, 0)
 
 
 def stop_nodes(fault: Fault) -> list[LocalNode]:

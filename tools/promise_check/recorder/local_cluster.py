@@ -11,7 +11,9 @@ import signal
 import subprocess
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from ..history import HistoryWriter, JsonObject
@@ -24,11 +26,19 @@ def spawn_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]
         return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 
+def run_program(*words: object) -> None:
+    """Runs a program, and raises `ChildProcessError` with its output if it fails."""
+    process = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
+    if process.returncode != 0:
+        raise ChildProcessError(f"{words} exited with {process.returncode}: {process.stderr}")
+
+
 class LocalNode:
     """One node. Its methods are idempotent, so that faults can overlap."""
 
     def __init__(self, entry: JsonObject, history: HistoryWriter) -> None:
         self.node_id: int = entry["id"]
+        self.command_prefix: list[str] = []
         self._command: list[str] = entry["command"]
         self._data_dir = Path(entry["data_dir"])
         self._copy_dir = self._data_dir.with_suffix(".copy")
@@ -62,15 +72,12 @@ class LocalNode:
         """Runs the node's `command` of cluster.json unless the node is running."""
         with self._lock:
             if self._process_id is None:
-                self._child = spawn_process(self._command, self._log_path)
+                self._child = spawn_process(self.command_prefix + self._command, self._log_path)
                 self._process_id = self._child.pid
 
-    def replace_binary(self, binary: str) -> None:
-        """Stops the node as an operator would, and restarts it with `binary`."""
-        with self._lock:
-            self.stop_process(signal.SIGTERM)
-            self._command[0] = binary
-            self.start_process()
+    def set_binary(self, binary: str) -> None:
+        """Makes the next start use `binary`."""
+        self._command[0] = binary
 
     def modify_disk(self, modify: Callable[[], object]) -> None:
         """Kills the node, so that `modify` has exclusive access to its data directory."""
@@ -112,31 +119,46 @@ class LocalNode:
         return True
 
 
+@dataclass
 class LocalCluster:
-    """Runs `up_command` with `directory` as its data directory."""
+    """Runs `up` with `directory` as its data directory."""
 
-    def __init__(self, up_command: list[str], directory: Path, history: HistoryWriter) -> None:
-        self.cluster_path = directory / "cluster.json"
-        self.nodes: list[LocalNode] = []
-        self._command = [*up_command, "--data-dir", str(directory)]
-        self._history = history
-        self._process: subprocess.Popen[bytes] | None = None
+    binary: str
+    # The argument of `up` that names the input.
+    world: str
+    node_count: int
+    directory: Path
+    history: HistoryWriter
+    clock_rate: float = 1
+    nodes: list[LocalNode] = field(default_factory=list)
+    _process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def cluster_path(self) -> Path:
+        """The path of cluster.json."""
+        return self.directory / "cluster.json"
 
     def start_nodes(self) -> None:
         """Creates or resumes the cluster, and waits for cluster.json."""
         self.cluster_path.unlink(missing_ok=True)
-        log_path = self.cluster_path.parent.with_name("up.log")
-        process = self._process = spawn_process(self._command, log_path)
+        log_path = self.directory.with_name("up.log")
+        options = [f"--nodes={self.node_count}", f"--clock-rate={self.clock_rate}"]
+        command = [self.binary, "up", self.world, *options, f"--data-dir={self.directory}"]
+        process = self._process = spawn_process(command, log_path)
         wait_until(lambda: self.cluster_path.exists() or process.poll() is not None, "cluster.json")
         if process.poll() is not None:
             raise ChildProcessError(f"up exited with {process.returncode}: {log_path.read_text()}")
         entries = json.loads(self.cluster_path.read_text(encoding="utf-8"))["nodes"]
-        self.nodes = [LocalNode(entry, self._history) for entry in entries]
+        self.nodes = [LocalNode(entry, self.history) for entry in entries]
 
-    def begin_upgrade(self, binary: str) -> list[LocalNode]:
-        """Makes `start_nodes` use `binary`. Returns the nodes that run a different one."""
-        previous_binary, self._command[0] = self._command[0], binary
-        return [] if previous_binary == binary else list(self.nodes)
+    def upgrade_nodes(self, binary: str, signal_number: signal.Signals) -> None:
+        """Stops every node with `signal_number`, and then starts every node with `binary`."""
+        self.binary = binary
+        with ThreadPoolExecutor(len(self.nodes)) as executor:
+            list(executor.map(lambda node: node.stop_process(signal_number), self.nodes))
+        for node in self.nodes:
+            node.set_binary(binary)
+            node.start_process()
 
     def stop_nodes(self) -> None:
         """Kills every node and stops `up`."""

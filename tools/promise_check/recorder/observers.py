@@ -1,15 +1,19 @@
-"""Clients that follow feeds and change streams and take cuts."""
+"""Clients that follow feeds and change streams and take cuts and backups."""
 
+import itertools
 import json
 import random
+import shutil
 import time
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlencode
 
 from ..history import JsonObject
 from .clients import Workload
+from .local_cluster import LocalCluster, run_program
 from .session import TRANSPORT_ERRORS, Session, retry_request
 
 
@@ -86,9 +90,65 @@ class Auditor:
         """Records an export. Returns its lines, or none if the cut is incomplete."""
         start = time.monotonic()
         self._session.run_cli("audit", "--json", "--export", self._export_path)
-        if not self._export_path.exists():
-            return []
-        regions = list(map(json.loads, self._export_path.read_text(encoding="utf-8").splitlines()))
-        self._export_path.unlink()
-        self._session.history.append_event("export", start=start, regions=regions)
+        if regions := take_export(self._export_path):
+            self._session.history.append_event("export", start=start, regions=regions)
         return regions
+
+
+def take_export(path: Path) -> list[JsonObject]:
+    """Returns the lines of the export at `path` and deletes it. An absent file has no lines."""
+    if not path.exists():
+        return []
+    regions = list(map(json.loads, path.read_text(encoding="utf-8").splitlines()))
+    path.unlink()
+    return regions
+
+
+class Backup(NamedTuple):
+    """A backup file, and the times between which it was taken."""
+
+    path: Path
+    start: float
+    end: float
+
+
+class BackupTaker:
+    """Runs `zinc-flux backup` during the load, and restores some of the files after it."""
+
+    def __init__(self, session: Session, output_directory: Path) -> None:
+        self._session = session
+        self._output_directory = output_directory
+        self._backups_by_binary: dict[str, list[Backup]] = {}
+
+    def run_step(self) -> None:
+        """Takes one backup. Retains each binary's latest one and its slowest one."""
+        start, binary = time.monotonic(), self._session.binary
+        path = self._output_directory / f"{start * 1000:.0f}.backup"
+        if self._session.run_cli("backup", path).status == 0:
+            latest = Backup(path, start, time.monotonic())
+            backups = [*self._backups_by_binary.get(binary, []), latest]
+            retained = {latest, max(backups, key=lambda backup: backup.end - backup.start)}
+            self._backups_by_binary[binary] = sorted(retained)
+            for backup in set(backups) - retained:
+                backup.path.unlink()
+        time.sleep(1)
+
+    def has_backup(self) -> bool:
+        """Returns whether a backup has succeeded."""
+        return bool(self._backups_by_binary)
+
+    def restore_backups(self) -> None:
+        """Records an export of each restored world, with the times of its backup."""
+        binary, history = self._session.binary, self._session.history
+        for path, start, end in itertools.chain(*self._backups_by_binary.values()):
+            cluster = LocalCluster(binary, f"--restore={path}", 1, path.with_suffix(""), history)
+            export_path = path.with_suffix(".jsonl")
+            try:
+                cluster.start_nodes()
+                options = [f"--export={export_path}", f"--cluster={cluster.cluster_path}"]
+                run_program(binary, "audit", *options)
+            finally:
+                cluster.stop_nodes()
+            regions = take_export(export_path)
+            history.append_event("restored_export", start=start, end=end, regions=regions)
+            shutil.rmtree(cluster.directory)

@@ -16,7 +16,7 @@ def send_probes(session: Session, workload: Workload) -> None:
     """Records a `probe` event for each kind of invalid request, and for each public path."""
     region = next(iter(workload.neighbors))
     commands_path = f"/v1/regions/{region}/commands"
-    absent_account = str(int(workload.shared_accounts[0]) - 1)
+    absent_account = workload.allocate_account()
     source = workload.build_operation("source", 1, credit={"account": absent_account})
 
     def send_probe(

@@ -1,55 +1,80 @@
 """The phases of one run: setup, load with or without faults, and final reads."""
 
 import random
+import signal
 import time
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from ..history import JsonObject
-from .clients import CarryingClient, ContendingClient, Workload
+from .accounts import CreatingClient, TradingClient
+from .clients import CarryingClient, ContendingClient, TouringClient, Workload
 from .faults import FaultInjector
 from .local_cluster import LocalCluster
-from .observers import Auditor, ChangeReader, FeedReader
+from .observers import Auditor, BackupTaker, ChangeReader, FeedReader
 from .probes import send_probes
 from .session import Session, retry_request, wait_until
+from .topology import TopologyClient
 
 MAX_REGION_COUNT = 9
-CONTENDING_CLIENT_COUNT = 6
-CARRYING_CLIENT_COUNT = 3
+SHARED_ACCOUNTS_PER_REGION = 2
+INITIAL_TOUR_COUNT = 25
 
 
-def record_run(
-    session: Session,
-    cluster: LocalCluster | None,
-    output_directory: Path,
-    seed: int,
-    duration_s: float,
-) -> None:
-    """Applies load for `duration_s`, with faults if there is a `cluster`."""
+@dataclass
+class RunOptions:
+    """The settings of one run."""
+
+    output_directory: Path
+    seed: int
+    duration_s: float
+    # The binary under test, and the signal that stops the nodes of an earlier one.
+    binary: str
+    upgrade_signal: signal.Signals
+
+
+def record_run(session: Session, cluster: LocalCluster | None, options: RunOptions) -> None:
+    """Applies load, with faults if there is a `cluster`, and then reads the final state."""
     workload = create_workload(session)
-    session.history.append_event("setup", seed=seed, **vars(workload))
-    feed_reader, auditor = FeedReader(session, workload), Auditor(session, output_directory)
-    steps = [feed_reader.run_step, auditor.run_step, ChangeReader(session, workload).run_step]
-    for index in range(CONTENDING_CLIENT_COUNT):
-        rng = random.Random(f"{seed} contending {index}")
-        steps.append(ContendingClient(session, workload, rng).run_step)
-    for index in range(CARRYING_CLIENT_COUNT):
-        rng = random.Random(f"{seed} carrying {index}")
-        accounts = [str(int(workload.shared_accounts[-1]) + 2 * index + step) for step in (1, 2)]
-        steps.append(CarryingClient(session, workload, rng, accounts).run_step)
-    threads = list(map(session.start_thread, steps))
-    print("The clients are running.", flush=True)
+    session.history.append_event("setup", seed=options.seed, **workload.describe_names())
+    feed_reader, auditor = FeedReader(session, workload), Auditor(session, options.output_directory)
+    backup_taker = BackupTaker(session, options.output_directory)
+    observers = (feed_reader, auditor, backup_taker, ChangeReader(session, workload))
+    if session.binary == options.binary:
+        # Only a client that has the interpreter to itself is faster than a parcel.
+        touring_client = TouringClient(session, workload, random.Random(options.seed))
+        for _ in range(INITIAL_TOUR_COUNT):
+            touring_client.run_step()
+    threads = [session.start_thread(observer.run_step) for observer in observers]
+
+    def start_clients(
+        count: int, create_step: Callable[[random.Random], Callable[[], None]]
+    ) -> None:
+        for _ in range(count):
+            run_step = create_step(random.Random(f"{options.seed} {len(threads)}"))
+            threads.append(session.start_thread(run_step))
+
     try:
-        if cluster is None:
-            time.sleep(duration_s)
-        else:
-            rng, deadline = random.Random(seed), time.monotonic() + duration_s
-            injector = FaultInjector(session, cluster, list(workload.neighbors), rng)
-            for node in cluster.begin_upgrade(str(session.binary)):
-                injector.upgrade_node(node)
-                injector.run_round()
-            while time.monotonic() < deadline:
-                injector.run_round()
+        start_clients(5, lambda rng: ContendingClient(session, workload, rng).run_step)
+        rng, regions = random.Random(options.seed), list(workload.neighbors)
+        injector = None if cluster is None else FaultInjector(session, cluster, regions, rng)
+        start_clients(2, lambda rng: CarryingClient(session, workload, rng).run_step)
+        if injector is not None and session.binary != options.binary:
+            injector.run_round()
+            wait_until(backup_taker.has_backup, "a backup of the earlier version")
+            injector.upgrade_nodes(options.binary, options.upgrade_signal)
+        start_clients(1, lambda rng: TouringClient(session, workload, rng).run_step)
+        start_clients(1, lambda rng: CreatingClient(session, workload, rng).run_step)
+        if session.has_trades:
+            start_clients(5, lambda rng: TradingClient(session, workload, rng).run_step)
+            start_clients(1, lambda rng: TopologyClient(session, workload, rng).run_step)
+        print("The clients are running.", flush=True)
+        deadline = time.monotonic() + options.duration_s
+        while injector is not None and time.monotonic() < deadline:
+            injector.run_round()
+        time.sleep(max(0, deadline - time.monotonic()))
     finally:
         session.stop_event.set()
     for thread in threads:
@@ -58,35 +83,39 @@ def record_run(
         # The final reads then show only what the disks hold.
         cluster.stop_nodes()
         cluster.start_nodes()
-    for region in workload.neighbors:
-        session.execute_command(region, [{"type": "get", "key": workload.quantity}])
-    feed_reader.reread_feeds()
-    wait_for_delivery(auditor)
+    try:
+        wait_for_delivery(auditor, workload)
+    finally:
+        TradingClient(session, workload, rng).read_settled_accounts()
+        for region in workload.neighbors:
+            session.execute_command(region, [{"type": "get", "key": workload.quantity}])
+        feed_reader.reread_feeds()
     send_probes(session, workload)
+    backup_taker.restore_backups()
     session.history.append_event("finished")
 
 
 def create_workload(session: Session) -> Workload:
-    """Registers a new quantity, and selects connected regions and unused accounts."""
-    run_id = random.getrandbits(48)
-    quantity = f"check-{run_id:012x}"
-    wait_until(lambda: session.run_cli("quantity", "add", quantity).status != 3, "quantity add")
+    """Registers new quantities, and selects connected regions and unused accounts."""
     regions = retry_request(partial(session.send_request, "/v1/regions")).body["regions"]
+    all_neighbors = {region["id"]: region["neighbors"] for region in regions}
     selected = [0]
     for region in selected:
-        candidates = [peer for peer in regions[region]["neighbors"] if peer not in selected]
+        candidates = [peer for peer in all_neighbors[region] if peer not in selected]
         selected += candidates[: MAX_REGION_COUNT - len(selected)]
     if len(selected) < 2:
         raise ValueError("region 0 has no neighbor, so no account can be carried")
     neighbors = {
-        region: [peer for peer in regions[region]["neighbors"] if peer in selected]
-        for region in selected
+        region: [peer for peer in all_neighbors[region] if peer in selected] for region in selected
     }
-    return Workload(quantity, neighbors, [str(run_id << 16 | index) for index in (1, 2)])
+    workload = Workload(random.getrandbits(40), neighbors, SHARED_ACCOUNTS_PER_REGION)
+    for quantity in (workload.quantity, workload.gold, workload.ore):
+        session.retry_cli("quantity", "add", quantity)
+    return workload
 
 
-def wait_for_delivery(auditor: Auditor) -> None:
-    """Records cuts until one has applied every transfer that the first one has sent."""
+def wait_for_delivery(auditor: Auditor, workload: Workload) -> None:
+    """Records cuts until one has applied what the first has sent, and each trade is settled."""
     sent_sequences: dict[tuple[int, int], int] = {}
 
     def is_delivered(regions: list[JsonObject]) -> bool:
@@ -99,4 +128,20 @@ def wait_for_delivery(auditor: Auditor) -> None:
             for link in region["inbound"]
         )
 
-    wait_until(lambda: is_delivered(auditor.export_cut()), "escrow to be delivered", 1)
+    def is_out_of_escrow(regions: list[JsonObject], quantity: str) -> bool:
+        def sum_amounts(items: list[dict[str, str]]) -> int:
+            return sum(int(amounts.get(quantity, 0)) for amounts in items)
+
+        balances = [amounts for line in regions for amounts in line["accounts"].values()]
+        sources, sinks = ([line[name] for line in regions] for name in ("sources", "sinks"))
+        cell_total = sum(
+            int(value) for line in regions for value in line["cells"].get(quantity, [])
+        )
+        # A surplus is for the checker to report.
+        return cell_total + sum_amounts(balances + sinks) >= sum_amounts(sources)
+
+    def is_settled() -> bool:
+        regions, quantities = auditor.export_cut(), (workload.gold, workload.ore)
+        return is_delivered(regions) and all(is_out_of_escrow(regions, name) for name in quantities)
+
+    wait_until(is_settled, "escrow to be delivered and trades to be settled", 1)

@@ -9,7 +9,8 @@ import threading
 import time
 import uuid
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -41,6 +42,12 @@ def wait_until(condition: Callable[[], bool], description: str, interval_s: floa
         time.sleep(interval_s)
 
 
+@cache
+def read_version(binary: str) -> str:
+    """Returns the version number that `binary` prints."""
+    return subprocess.check_output([binary, "--version"], text=True).split()[1]
+
+
 def generate_key(offset_s: float = 0) -> str:
     """Returns a UUIDv7 that is dated `offset_s` after the current time."""
     time_ms = int((time.time() + offset_s) * 1000)
@@ -50,7 +57,7 @@ def generate_key(offset_s: float = 0) -> str:
 class Session:
     """Sends requests to the nodes of `cluster_path` and runs `binary` against them."""
 
-    def __init__(self, binary: Path, cluster_path: Path, history: HistoryWriter) -> None:
+    def __init__(self, binary: str, cluster_path: Path, history: HistoryWriter) -> None:
         cluster = json.loads(cluster_path.read_text(encoding="utf-8-sig"))
         self.binary = binary
         self.cluster_path = cluster_path
@@ -60,6 +67,11 @@ class Session:
         self.stop_event = threading.Event()
         self._retry_times = dict.fromkeys(self.urls, 0.0)
         self._tls_context = ssl.create_default_context(cadata=cluster.get("ca_certificate"))
+
+    @property
+    def has_trades(self) -> bool:
+        """Whether `binary` is later than 0.1.0, which lacks trades and topology changes."""
+        return read_version(self.binary) != "0.1.0"
 
     def choose_node(self) -> int:
         """Returns a random node, preferably one whose retry delay has ended."""
@@ -119,10 +131,15 @@ class Session:
         self.history.append_event(kind, start=start, **command, **response._asdict())
         return response
 
-    def execute_command(self, region: int, operations: list[JsonObject]) -> Response:
-        """Retries a new command until its outcome is known."""
+    def execute_command(
+        self, region: int, operations: list[JsonObject], is_modeled: bool = True
+    ) -> Response:
+        """Retries a new command until its outcome is known.
+
+        `is_modeled` tells the checker to replay it on the model of `region`.
+        """
         command = {"region": region, "key": generate_key(), "operations": operations}
-        return retry_request(lambda: self.send_command(command))
+        return retry_request(lambda: self.send_command(command | {"is_modeled": is_modeled}))
 
     def send_batch(self, commands: list[JsonObject]) -> None:
         """Records one attempt of each of `commands`, sent in one request."""
@@ -133,6 +150,29 @@ class Session:
             if status == 200:
                 status, body = decode_batch_result(body["results"][index])
             self.history.append_event("command", start=start, **command, status=status, body=body)
+
+    def send_stream(self, commands: list[JsonObject]) -> None:
+        """Records one attempt of each of `commands`, sent on a new command stream."""
+        start, pending_commands = time.monotonic(), dict(enumerate(commands))
+        headers = self.authorization | {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
+        with suppress(*TRANSPORT_ERRORS), closing(self.open_connection(None, 1)) as connection:
+            connection.request("GET", "/v1/commands/stream", headers=headers)
+            with connection.sock.makefile("rb") as reader:
+                is_upgraded = b" 101 " in reader.readline()
+                http.client.parse_headers(reader)
+                lines = (json.dumps(command) + "\n" for command in commands if is_upgraded)
+                connection.sock.sendall("".join(lines).encode())
+                while (
+                    is_upgraded and pending_commands and (line := reader.readline()).endswith(b"\n")
+                ):
+                    result = json.loads(line)
+                    for index in result.get("indexes", []):
+                        fields = pending_commands.pop(index) | decode_batch_result(result)._asdict()
+                        self.history.append_event(
+                            "command", start=start, is_streamed=True, **fields
+                        )
+        for command in pending_commands.values():
+            self.history.append_event("command", start=start, **command, status=NO_RESPONSE)
 
     def record_read(self, kind: str, path: str, **fields: object) -> Response:
         """Records one GET as an event with `kind` and `fields`."""
@@ -156,6 +196,17 @@ class Session:
             "cli", start=start, arguments=words, stderr=process.stderr, **response._asdict()
         )
         return response
+
+    def retry_cli(self, *arguments: object) -> Response:
+        """Repeats `run_cli` until its exit code is not 3, which means incomplete."""
+        responses = []
+
+        def try_command() -> bool:
+            responses.append(self.run_cli(*arguments))
+            return responses[-1].status != 3
+
+        wait_until(try_command, f"the command {arguments}")
+        return responses[-1]
 
     def start_thread(self, run_step: Callable[[], object]) -> threading.Thread:
         """Repeats `run_step` until `stop_event` is set. An exception becomes a `failure` event."""

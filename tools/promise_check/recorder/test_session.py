@@ -19,7 +19,7 @@ class NodeChoiceTest(unittest.TestCase):
         with TemporaryDirectory() as directory:
             path = Path(directory, "cluster.json")
             path.write_text(json.dumps({"token": "test", "nodes": nodes}), encoding="utf-8")
-            session = Session(Path("unused"), path, Mock())
+            session = Session("unused", path, Mock())
         with (
             patch("time.monotonic", side_effect=count()),
             patch("http.client.HTTPConnection.connect", side_effect=TimeoutError),

@@ -1,0 +1,36 @@
+"""Checks closed borders, and that an heir receives a removed region's contents once."""
+
+from collections import Counter
+
+from ..history import History, index_export
+from .commands import Command
+from .report import Report
+
+
+def check_topology(history: History, commands: list[Command], gold: str, report: Report) -> None:
+    """Checks the carries and lookups of the topology client, and the last cut."""
+    for event in history.select_events("crossing"):
+        expected_code = None if event["is_open"] else "border_closed"
+        report.check_condition("closed_borders", event["body"].get("code") == expected_code, event)
+    credit_counts = Counter(
+        command.operations[0]["to"].get("account")
+        for command in commands
+        if command.operations[0]["type"] == "source" and "outputs" in (command.result or {})
+    )
+    removals, expected_totals = history.select_answers("inheritance"), Counter[int]()
+    report.statistics["removed regions"] = len(removals)
+    for event in removals:
+        expected_totals[event["heir"]] += event["cell_amount"]
+        balance = event["initial_balance"] + credit_counts[event["account"]]
+        expected = {"region": event["heir"], "balances": {gold: str(balance)}}
+        is_valid = all(event["body"].get(name) == value for name, value in expected.items())
+        report.check_condition("inheritance", is_valid, event, "expected", expected)
+    if removals and history.select_events("finished"):
+        lines = index_export(history.select_events("export")[-1])
+        totals = Counter(
+            {key: sum(map(int, line["cells"].get(gold, []))) for key, line in lines.items()}
+        )
+        is_valid = totals == expected_totals and all(
+            event["region"] not in lines for event in removals
+        )
+        report.check_condition("inheritance", is_valid, totals, "expected", expected_totals)

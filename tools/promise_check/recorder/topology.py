@@ -1,0 +1,102 @@
+"""A client that adds and removes regions and borders, while traders move through them."""
+
+import time
+from functools import partial
+
+from ..history import JsonObject
+from .accounts import AccountClient, run_concurrently
+from .session import Response, generate_key, retry_request, wait_until
+
+CELL_AMOUNT = 5
+INITIAL_BALANCE = 1000
+
+
+class TopologyClient(AccountClient):
+    """Is the only client that changes the topology, or puts gold into cells."""
+
+    def run_step(self) -> None:
+        """Adds a region with an account, changes its borders, and removes it into an heir."""
+        workload = self._workload
+        region, account = (
+            self._get_json("/v1/topology")["next_region_id"],
+            workload.allocate_account(),
+        )
+        neighbor, other_neighbor = self._rng.sample(list(workload.neighbors), 2)
+        self._add_region(region, account, [neighbor, other_neighbor])
+        self._regions[account] = region
+        workload.added_regions[:] = [region]
+        for change, is_open in (("close_border", False), ("open_border", True)):
+            self._change_topology({change: [region, neighbor]})
+            status, body = self._carry_account(account, neighbor)
+            self._session.history.append_event(
+                "crossing", is_open=is_open, status=status, body=body
+            )
+        run_concurrently(
+            partial(self._carry_account, account, region),
+            partial(self._change_topology, {"remove_border": [region, neighbor]}),
+        )
+        self._carry_account(account, region)
+        time.sleep(self._rng.uniform(0, 1))
+        self._remove_region(region, account, self._choose_region())
+
+    def _add_region(self, region: int, account: str, neighbors: list[int]) -> None:
+        gold = self._workload.gold
+        definition = {
+            "id": region,
+            "cell_count": 2,
+            "tick_hz": self._rng.choice((0.1, 1, 60)),
+            "cells": {gold: ["0", str(CELL_AMOUNT)]},
+            "accounts": [{"id": account, "balances": {gold: str(INITIAL_BALANCE)}}],
+        }
+        borders = [{"regions": [peer, region], "cell_pairs": [[9, 0]]} for peer in neighbors]
+        self._change_topology(
+            {"add": {"reason": "promise_check", "regions": [definition], "borders": borders}}
+        )
+
+    def _remove_region(self, region: int, account: str, heir: int) -> None:
+        """Credits `account` one unit at a time until the removal stops that, and repeats each."""
+        session, workload = self._session, self._workload
+        source = workload.build_operation("source", 1, credit={"account": account})
+        operations = [source | {"quantity": workload.gold}]
+        commands: list[JsonObject] = []
+
+        def is_credit_rejected() -> bool:
+            commands.append(
+                {
+                    "region": region,
+                    "key": generate_key(),
+                    "operations": operations,
+                    "is_modeled": False,
+                }
+            )
+            return retry_request(partial(session.send_command, commands[-1])).status not in (
+                200,
+                409,
+            )
+
+        is_credit_rejected()
+        run_concurrently(
+            partial(wait_until, is_credit_rejected, f"region {region} to reject commands", 0),
+            partial(self._change_topology, {"remove_region": {"region": region, "heir": heir}}),
+        )
+        for command in commands[-5:]:
+            retry_request(partial(session.send_command, command))
+        amounts = {"initial_balance": INITIAL_BALANCE, "cell_amount": CELL_AMOUNT}
+        self._look_up_account("inheritance", account, region=region, heir=heir, **amounts)
+
+    def _get_json(self, path: str) -> JsonObject:
+        return require_success(retry_request(partial(self._session.send_request, path)), path)
+
+    def _change_topology(self, change: JsonObject) -> None:
+        send = partial(
+            self._session.send_request, f"/v1/topology/changes?key={generate_key()}", change
+        )
+        path = f"/v1/topology/changes/{require_success(retry_request(send), change)['version']}"
+        wait_until(lambda: self._get_json(path)["is_complete"], f"the change {change}")
+
+
+def require_success(response: Response, request: object) -> JsonObject:
+    """Returns the body of `response`, and raises `ValueError` unless its status is 200."""
+    if response.status != 200:
+        raise ValueError(f"{request} got {response}")
+    return dict(response.body)
