@@ -13,7 +13,7 @@ overflows. The other empties replica sets, but only if the rest could take 1.1 t
 - The unit is the replica set, not the node. A follower of a fast region wakes and syncs in every frame too, so emptying single
   nodes saves little.
 - Slow regions join the sets of fast ones, where their records share a sync.
-- If over 35% of the regions must move, all regions are tiled again. Over half of the fast borders then lie inside one node. Clusters that
+- If over 20% of the regions must move, all regions are tiled again. Over half of the fast borders then lie inside one node. Clusters that
   move across the map erode that to 36-47%, for 6-26 moves per step of 21 regions.
 
 ## Measurements
@@ -40,3 +40,6 @@ overdrawn cells and the quiet failure detector.
 - Packing regardless of the cluster's state, with 1,000 nodes on 125 saturated two-core machines. Each new leader of the directory
   packed again, with up to 1,477 moves, and steal inflated tick costs until hundreds of regions overflowed. Sets are now emptied only in
   a settled cluster, and relief shares the limit of balancing.
+- Emptying every set with a slow node. With 10-50% steal on a tenth of 125 machines, that retiled 2,111 and then 4,337 regions within a
+  minute. Such sets now stay, and slow regions move only if there are twice the necessary sets. In the same run the final export
+  outlasted the 30 s for which balancing waits, so that time now grows with the world.

@@ -25,7 +25,8 @@ const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
 /// The time for which a region stays with the leader that a failover gave it.
 const FAILBACK_DELAY: Duration = Duration::from_secs(5);
 /// The time for which balancing moves no region after the cut of an export or a backup.
-const DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
+const MIN_DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
+const DOWNLOAD_PAUSE_PER_REGION: Duration = Duration::from_millis(20);
 /// The time for which balancing waits after a node returns, so that snapshots do not compete with
 /// the catch-up of its links and replicas.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
@@ -83,7 +84,9 @@ impl Scheduler {
     /// extended, so that frequent exports cannot prevent balancing.
     pub fn pause_balancing(&mut self, now: Duration) {
         if self.previous_round_time >= self.balancing_resume_time {
-            self.balancing_resume_time = now + DOWNLOAD_PAUSE;
+            let pause =
+                MIN_DOWNLOAD_PAUSE.max(DOWNLOAD_PAUSE_PER_REGION * self.meters.len() as u32);
+            self.balancing_resume_time = now + pause;
         }
     }
 

@@ -15,7 +15,7 @@ pub(super) const MIN_LEADER_COUNT: usize = 16;
 /// The most cores in ticks and commands. It is well below the load that balancing spreads.
 const MAX_LOAD: f64 = 0.16;
 /// The longest frame that the slow regions of one node can cause, if all of them tick in it.
-const MAX_SLOW_TICK_TIME: Duration = Duration::from_millis(8);
+const MAX_SLOW_TICK_TIME: Duration = Duration::from_millis(16);
 /// The most bytes of state. A node also follows about twice as many.
 const MAX_STATE_BYTES: f64 = (16 << 20) as f64;
 /// Covers the rounding of tick rates and of sums.

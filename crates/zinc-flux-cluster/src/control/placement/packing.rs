@@ -11,16 +11,18 @@ use zinc_flux_replication::{GroupId, NodeId};
 
 use super::REPLICA_COUNT;
 use super::demand::Demand;
-use super::planner::Planner;
+use super::planner::{Availability, Planner};
 use super::tiling::Tiling;
 use crate::message::ReplicaNodes;
 
 /// Sets are emptied only if the others could take this multiple of the demand.
 const SPARE_CAPACITY_FACTOR: f64 = 1.1;
+/// A set without fast regions costs little, so slow ones move only above this multiple of the sets.
+const SLOW_SET_FACTOR: usize = 2;
 /// Sets are emptied only once this share of their regions is measured and may move.
 const MIN_MOVABLE_FRACTION: f64 = 0.9;
 /// All regions get new tiles if more than this share of them must move.
-const MIN_RETILED_FRACTION: f64 = 0.35;
+const MIN_RETILED_FRACTION: f64 = 0.2;
 
 /// The regions of each replica set, by its sorted nodes.
 type RegionsBySet = BTreeMap<ReplicaNodes, Vec<usize>>;
@@ -76,16 +78,17 @@ impl Planner<'_> {
         sets
     }
 
-    /// Returns `set_count` disjoint, healthy sets. It prefers those with fast regions, then those
+    /// Returns `set_count` disjoint sets of nodes that are `is_usable`. It prefers those with fast regions, then those
     /// on machines that no chosen set uses, and then the fullest.
     fn choose_sets(
         &self,
         sets: &RegionsBySet,
         set_count: usize,
         keeps_fast_sets: bool,
+        is_usable: impl Fn(NodeId) -> bool,
     ) -> Vec<ReplicaNodes> {
         let is_healthy = |set: &ReplicaNodes| {
-            set.len() == REPLICA_COUNT && set.iter().all(|&node| self.can_lead(node))
+            set.len() == REPLICA_COUNT && set.iter().all(|&node| is_usable(node))
         };
         // Each candidate has the number of chosen nodes on its machines.
         let mut candidates: Vec<_> = (sets.iter().filter(|(set, _)| is_healthy(set)))
@@ -122,9 +125,18 @@ impl Planner<'_> {
         let demand = regions().fold(Demand::default(), |sum, region| {
             sum + self.region_loads[region].demand
         });
-        let required_count = demand.count_nodes(capacity) / REPLICA_COUNT as f64;
+        // A slow or briefly silent node keeps its set, because emptying one moves about 100 regions.
+        let is_usable = |node| self.nodes[&node].availability != Availability::Evacuating;
+        let slow_count = self.nodes.values().filter(|load| load.is_slow).count();
+        let required_count =
+            (demand.count_nodes(capacity) + slow_count as f64) / REPLICA_COUNT as f64;
         let spare_count = (required_count * SPARE_CAPACITY_FACTOR).ceil() as usize;
-        if sets.len() <= spare_count {
+        let max_count = if moves_fast_regions {
+            spare_count
+        } else {
+            spare_count * SLOW_SET_FACTOR
+        };
+        if sets.len() <= max_count {
             return;
         }
         let is_selected = |region: &usize| {
@@ -136,7 +148,7 @@ impl Planner<'_> {
         if (unassigned.len() as f64) < selected_count as f64 * MIN_MOVABLE_FRACTION {
             return;
         }
-        let mut kept_sets = self.choose_sets(&sets, spare_count, !moves_fast_regions);
+        let mut kept_sets = self.choose_sets(&sets, spare_count, !moves_fast_regions, is_usable);
         let kept_regions: BTreeSet<_> = kept_sets
             .iter()
             .flat_map(|set| &sets[set])
@@ -147,8 +159,12 @@ impl Planner<'_> {
         let retiles_all =
             displaced_regions.len() as f64 > unassigned.len() as f64 * MIN_RETILED_FRACTION;
         if retiles_all {
-            kept_sets =
-                self.choose_sets(&sets, required_count.ceil() as usize, !moves_fast_regions);
+            kept_sets = self.choose_sets(
+                &sets,
+                required_count.ceil() as usize,
+                !moves_fast_regions,
+                is_usable,
+            );
         } else {
             unassigned = displaced_regions;
         }
@@ -162,7 +178,7 @@ impl Planner<'_> {
         } else {
             0
         };
-        for set in self.choose_sets(&sets, further_count, !moves_fast_regions) {
+        for set in self.choose_sets(&sets, further_count, !moves_fast_regions, is_usable) {
             if !tiling.unassigned.is_empty() && !set.iter().any(|&node| tiling.has_node(node)) {
                 tiling.add_set(&set);
                 tiling.fill_tiles();
@@ -224,7 +240,7 @@ impl Planner<'_> {
             self.group_by_set(|region| self.is_fast(region)),
             self.group_by_set(|_| true),
         ] {
-            for set in self.choose_sets(&sets, sets.len(), true) {
+            for set in self.choose_sets(&sets, sets.len(), true, |node| self.can_lead(node)) {
                 if !set.iter().any(|&node| tiling.has_node(node)) {
                     tiling.add_set(&set);
                 }

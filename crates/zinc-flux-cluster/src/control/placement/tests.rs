@@ -20,6 +20,7 @@ struct Scenario {
     max_fast_region_count: u32,
     state_bytes: u64,
     dead_nodes: Vec<NodeId>,
+    slow_nodes: Vec<NodeId>,
 }
 
 impl Scenario {
@@ -36,6 +37,7 @@ impl Scenario {
             max_fast_region_count: 0,
             state_bytes: 200_000,
             dead_nodes: Vec::new(),
+            slow_nodes: Vec::new(),
         };
         for node in 0..node_count {
             scenario.add_node(node, node / nodes_per_machine, node / nodes_per_rack);
@@ -111,6 +113,7 @@ impl Scenario {
             }
         });
         planner.plan_repairs(Some(self.view.directory_nodes[1]));
+        (self.slow_nodes.iter()).for_each(|&node| planner.mark_slow(node));
         planner.plan_packing(10, true);
         planner.plan_moves(4);
         let changes = planner.into_changes();

@@ -217,3 +217,22 @@ fn settles_under_uneven_and_noisy_loads() {
         assert!(late_move_count <= 10, "seed {seed}: {move_counts:?}");
     }
 }
+
+#[test]
+fn slow_nodes_do_not_make_their_sets_move() {
+    let mut scenario = Scenario::for_torus(200, 1);
+    // A lower limit leaves surplus sets, as evacuations do.
+    scenario.max_fast_region_count = 4;
+    scenario.run_until_stable();
+    assert_eq!(scenario.count_replica_sets(), 10);
+    scenario.max_fast_region_count = 6;
+    scenario.slow_nodes = scenario
+        .count_led_regions(true)
+        .into_keys()
+        .step_by(5)
+        .collect();
+    assert_eq!(scenario.run_round(), 0);
+    scenario.slow_nodes.clear();
+    let move_count = scenario.run_round();
+    assert!((1..=117).contains(&move_count), "{move_count} moves");
+}
