@@ -115,3 +115,19 @@ Only a node that restarts reads its disk, so the other disks now store no conten
 minutes, 59 CPU-minutes and 38 GiB, on 16 threads of a loaded host. The world takes 11 GiB at the start; the history and
 the idempotency keys grow from there. The time did not improve: about 40% of it is threads that wait at the end of each
 250 µs window. A 6 s run took 106 s on 16 threads and 112 s on 4, with half the CPU, so set `RAYON_NUM_THREADS=4` on a busy host.
+
+## Seeds after demotion, relays, trades and topology changes
+
+| Seeds | Failed | Causes |
+|---|---|---|
+| 30,000 | 10 | The simulated operator did not recover a lost one of two voters |
+| 30,000 | 31 | A deleted replica was recreated (29); a repeated handover; a refused lossless recovery. All 31 pass with the fixes |
+| 104,000, at `55b910d` | 5 | Open, see below |
+
+No seed lost or duplicated a unit, transfer or command.
+
+- Seeds 134520, 158440 and 170249: the leader of a group with four or five entries rejects an acknowledgement beyond its log,
+  and the run then heals. In the two that we read, its disk had just been rolled back or corrupted. We suspect a new group's
+  only voter that lost an entry which its learner holds.
+- Seeds 184139 and 191624: a client still waits 15 s after the faults. In the first, a transfer returns only after 22 s, probably
+  with the periodic report of a closed account. We have not diagnosed the second.
