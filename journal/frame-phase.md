@@ -9,7 +9,7 @@ of slow regions. Log writes were about 10% of a node's CPU, without the wake-ups
 ## Options
 
 Runs have 200 processes on an otherwise idle 32-vCPU host, 40 s of warm-up and 12 s of load. One build varies by 10% between runs,
-so the sync counts are firm and the CPU figures are not. The two hosts differ in speed.
+so the sync counts are firm and the CPU figures are not. The hosts differ in speed.
 
 | Host | Variant | Syncs/s | Cores | Border p99, ms | Command p99, ms |
 |---|---|---|---|---|---|
@@ -20,6 +20,9 @@ so the sync counts are firm and the CPU figures are not. The two hosts differ in
 | 1 | Frame shifts and merged syncs, without commands | 1,667 | 1.77 | 9.4 | |
 | 2 | Only slow regions wait for the frame (`sync_merge_delay_us = 0`) | 3,914, 2,828, 2,835 | 3.99, 3.09, 3.44 | 11.8, 9.8, 9.7 | 24.9, 21.6, 22.2 |
 | 2 | With shifts, merged syncs and waiting lazy entries (chosen) | 1,544, 1,547, 1,531 | 2.96, 3.26, 3.15 | 9.5, 9.1, 9.0 | 22.1, 22.8, 22.6 |
+| 3 | `256d7e3`, after 20 s | 8,721 | 6.15 | 9.5 | 25.7 |
+| 3 | `90162f1`, with the changes below, after 45 s | 1,755 | 2.70 | 9.8 | 21.3 |
+| 3 | That with `max_fast_region_count = 3` | 3,276 | 3.78 | 9.8 | 20.2 |
 
 Shifts and merging save about 1,060 syncs per second, slow regions about 300, and lazy entries about 230. The median CPU on host 2
 falls by 8%, but the ranges overlap. Median border latency rises by about 0.4 ms. One phase for the whole cluster saves nothing more,
@@ -51,7 +54,7 @@ against 2,060-2,780 and 3.2-3.6 without the phase.
 ## The roofline
 
 A frame needs one sync, one append, one acknowledgement and one packet per neighboring node, about seven packets in all. That is
-1,260 syncs and about 8,500 packets per second, against 1,540 and 9,500 now. Fewer syncs and packets can therefore save about 4% more.
+1,260 syncs and about 8,500 packets per second, against 1,755 and 10,000 now. Fewer syncs and packets can therefore save about 6% more.
 A profile of the fast nodes, on a loaded host, is flat:
 
 | Work | Share of CPU |

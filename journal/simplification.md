@@ -72,3 +72,9 @@ The target of 12 is missed. The amounts are random, so three full copies cannot 
 | Credits logged once per checkpoint | About 4, computed | Acknowledgements, and sends of the received units, wait for that checkpoint |
 
 Reaching 12 takes two of the larger ones.
+
+## Against Valkey
+
+In one run each on an idle 32-vCPU host, `exchange_only.toml` took 0.94 cores at a border p99 of 8.1 ms and 19.7 disk bytes per
+transfer, after 70 s of warm-up. Valkey with records of the same size took 1.27 cores at 11.3 ms. The ratios of 0.74 and 0.71 miss the
+targets of 0.35 and 0.5. Ticks, which Valkey does not run, are about 40% of a node's CPU, and applying records is 17%.

@@ -19,15 +19,17 @@ In the simulator, every second node runs all its snapshots as jobs that take up 
 
 ## Results
 
-`clients/python/benchmarks/backup.py` runs the built-in planet with 100 regions of 256 x 256 cells on three nodes. These runs shared a
-host with a load average of 60, on which they got about three cores, so they show no gain and do not test the target of one frame.
+`clients/python/benchmarks/backup.py` runs the built-in planet with 100 regions of 256 x 256 cells on three nodes. The host had 32 otherwise
+idle vCPUs, and each backup took 0.2-0.3 s.
 
 | Slowest command, ms | Without a backup | During a backup |
 |---|---|---|
-| `256d7e3` | 50, 55, 57 | 147, 235, 156 |
-| Snapshot jobs | 78, 75, 262 | 165, 222, 105 |
-| Snapshot jobs, on tmpfs | 24, 18, 31 | 70, 59, 100 |
+| `256d7e3` | 32, 36, 34 | 40, 28, 34 |
+| `90162f1`, with snapshot jobs | 14, 13, 15 | 49, 23, 52 |
 
-A profile shows about 80 ms of encoding per node and backup on the snapshot thread. About 35 ms stay under the lock, in paced steps:
+A backup adds 10-37 ms to the slowest command, so the target of one frame is missed, and commands during a backup are no faster than
+before. This world does not reproduce the delay of 1.05 s, whose world was not run again. Ticks were not measured.
+
+A profile on a loaded host shows about 80 ms of encoding per node and backup on the snapshot thread. About 35 ms stay under the lock, in paced steps:
 the marker's field checkpoint, the audit's sums, and the capture. A region with very many accounts, or with a million cells, still
 holds the lock for longer than a frame.
