@@ -126,7 +126,7 @@ Nothing was changed, because each remedy costs more than it saves:
 | Raising the limit in steps, or allocating all segments at once | It flattens a 30-minute curve and saves no byte. |
 | Storing feeds and keys outside the snapshots | This is the real remedy for the first cause, and needs a new disk format and a new snapshot transfer. |
 
-Three 30-minute runs of `a2ad7b9` (seeds 8201-8203, in [performance.md](../docs/performance.md#simulation-and-long-runs)) had no disk growth after minute 20. Nothing in the
+Three 30-minute runs of `a2ad7b9` (seeds 8201-8203, in [previous-release-runs.md](previous-release-runs.md#simulation-and-long-runs)) had no disk growth after minute 20. Nothing in the
 log's policy had changed, so that is within the variation of placement and no gain. Their RSS rose by 9%, 5% and 3%, which the next section examines.
 
 ## Why RSS rose after minute 20
@@ -167,7 +167,7 @@ Wrong guesses were `RecordArena` chunks, which hold 5-10 MiB in all, retained bu
 | Purging a free huge page of which only a part was ever used | The arena map shows that mimalloc never does, contrary to the guess dismissed above; that test had no large replay. It is 2-10 huge pages per node, and needs a change in mimalloc. |
 | A smaller multiple on disk | No new option was found; the table above still applies. |
 
-Three runs of `bfe7cdf` (seeds 9301-9303, in [performance.md](../docs/performance.md#simulation-and-long-runs)) ended at 982, 918 and 980 MiB, against 1,161, 1,083 and 979 before, although the
+Three runs of `bfe7cdf` (seeds 9301-9303, in [previous-release-runs.md](previous-release-runs.md#simulation-and-long-runs)) ended at 982, 918 and 980 MiB, against 1,161, 1,083 and 979 before, although the
 [prefault thread](handover.md#the-remaining-misses) adds 7 MiB per node. They rose by 2.1%, 0.5% and 4.1% after minute 20. With such a spread, three runs do not prove a smaller slope. No run of this build was longer.
 
 ## First measurements

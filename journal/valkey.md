@@ -50,7 +50,7 @@ about Valkey. Its highest sustained rate was therefore not located, and an uncon
 With longer timeouts and a mostly idle host, 8 shards with 30 producers each sustained 10.7 million transfers/s of 8 KB records
 in two of three runs, and fell behind at 13.8. My earlier ratio of 3.3, from 7.0 million, was therefore too favorable. Loads between those two
 then showed that it delivers 99% of 12.8 million in two of three runs, at a p99 of 0.15-0.8 s; 12 shards deliver less. I count
-that as sustained, which favors Valkey. `docs/performance.md` has the runs.
+that as sustained, which favors Valkey. [previous-release-runs.md](previous-release-runs.md#capacity) has the runs.
 
 ## Comparison at `32265e2`
 
@@ -70,4 +70,4 @@ Medians (ranges) on an idle 32-vCPU host with AVX-512 and varying CPU steal. Eve
 
 - The result depends on the host. On another one, the same build had CPU ratios of 0.24 and 0.285 (MISSED) in two sets of six rounds, and zirconia took 7.0-10.3 cores (MISSED in six of nine runs).
 - Drained border cells cost more: after 4 minutes exchange_only takes 0.81 cores for 3.01M/s, and large_regions with drained ore writes 209 MB/s. Both would miss their targets.
-- The Valkey baseline started its clock before opening its connections, which corrupted overloaded runs. It now also refuses a warm-up that ends before its clients have started, including `run.warmup_s = 0`. Valkey's reference and capacity figures were measured after the fix, and its small records before it. Nine rounds before it gave a CPU ratio of 0.22 (0.19-0.26). Valkey's capacity rows in docs/performance.md predate the fix.
+- The Valkey baseline started its clock before opening its connections, which corrupted overloaded runs. It now also refuses a warm-up that ends before its clients have started, including `run.warmup_s = 0`. Valkey's reference and capacity figures were measured after the fix, and its small records before it. Nine rounds before it gave a CPU ratio of 0.22 (0.19-0.26). Valkey's capacity rows in previous-release-runs.md predate the fix.
