@@ -265,3 +265,19 @@ without it. Removing one costs only time:
 | `timer <= time` in `can_keep_timer` | A command that waits for a tick which never occurs is answered after 76 ms instead of within 35 ms |
 
 `COMMIT_DELAY_MARGIN` only avoids early wake-ups, so it has no test.
+
+## Blind spots
+
+The benchmark passed with three planted bugs, and the promise check never provoked the stale lookup of 0.1.0. In each case the fault
+happened, but no client asked at the instant at which the answer was wrong.
+
+| Bug | What failed to show it | What shows it | Findings |
+|---|---|---|---|
+| Stale lookup | Two clients that carry an account around three regions beside the other clients: 0 of 523 lookups, probably because the shared interpreter made a lookup slower than a parcel | One such client alone for 300 hops, with the write and the carry in one command | 47 of 1,060 |
+| Keys lost at a failover | Players, who retry only what is in flight | A probe that repeats its previous command after each new one | 8 in `three_failures`, 27 in `every_fault` |
+| Skipped rejoin | An old disk beside two current replicas | An old disk and a lagging replica while the current one is suspended | 3 and 3 |
+| Read without a quorum | An isolated leader, which steps down before its successor commits | A read while every other node is suspended | 1 |
+
+Partitions use a wrong static neighbor entry in a node's network namespace, which drops packets silently, per direction, and needs no
+packet filter. Across the upgrade from 0.1.0, 153 feed entries differed only in the wording of `account_moved`, so such runs compare
+the numbers in a refusal's text.

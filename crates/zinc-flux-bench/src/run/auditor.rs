@@ -175,15 +175,16 @@ impl Auditor<'_> {
                 .iter()
                 .all(|region| region.group.healthy_replica_count >= 3)
         };
-        let mut has_observed_loss = false;
+        // Nodes notice a loss at different times, so a healthy status counts only if it lasts.
+        let mut healthy_since = None;
         let is_restored = async || {
-            let is_replicated = self.client.get_status().await.map(is_replicated);
-            has_observed_loss |= is_replicated == Ok(false);
-            is_replicated == Ok(true)
-                && (has_observed_loss || self.clock.has_reached(fault_time + MAX_STATUS_LAG))
+            let is_healthy = self.client.get_status().await.is_ok_and(is_replicated);
+            healthy_since = is_healthy.then(|| healthy_since.unwrap_or(self.clock.get_time()));
+            is_healthy && self.clock.has_reached(fault_time + MAX_STATUS_LAG)
         };
-        if self.poll_until_deadline(is_restored).await {
-            let time_us = to_microseconds(self.clock.get_time());
+        if self.poll_until_deadline(is_restored).await
+            && let Some(time_us) = healthy_since.map(to_microseconds)
+        {
             self.state
                 .record_observations([Observation::ReplicasRestored {
                     fault_index,

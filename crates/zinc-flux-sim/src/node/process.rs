@@ -338,8 +338,9 @@ impl Process {
 
     fn record_sample(&mut self, environment: &Environment, context: &mut NodeContext) {
         let run_time = environment.to_run_time(context.time);
-        self.initial_counters
-            .get_or_insert_with(|| self.core.get_metrics().replication);
+        let counters = self.core.get_metrics().replication;
+        self.initial_counters.get_or_insert(counters);
+        self.sample.failover_count = counters.failover_count;
         self.next_sample_time = run_time + SAMPLE_INTERVAL;
         self.sample.time_us = to_microseconds(run_time);
         self.sample.data_directory_bytes = self.disk.get_used_bytes();
