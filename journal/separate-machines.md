@@ -168,3 +168,46 @@ waits 5 s. This moves the snapshots away from the catch-up and saves no bytes. O
 | Second of the heal, before the change | 8.0 | 16.6 |
 | Second of the heal, after it | 8.1 | 7.5 |
 | First 60 s, after it | 462 | 454 |
+
+## Release 0.2.0
+
+The machines were much noisier than above: the median one lost 5-16% of its time to CPU steal, and the worst 27-60%. Each row is one run.
+The 200 nodes ran on 25 machines unless stated.
+
+| Build and run | Cores | Syncs/s | Border p50, p99, ms | Command p99, ms | Unplanned failovers |
+|---|---|---|---|---|---|
+| `256d7e3`, first network | 7.10 | 9,741 | 4.4, 18.7 | 38 | |
+| Packing without the frame phase, three runs | 3.16-3.62 | 2,058-2,777 | 5.0-5.5, 15.9-20.3 | 31-57 | 0 |
+| `10808ec`, with the frame phase | 3.77 | 2,988 | 5.8, 17.8 | 39 | 0 |
+| `256d7e3`, second network | 8.06 | 9,548 | 4.1, 24.8 | 50 | |
+| About `c8505d0` | 4.16 | 2,447 | 6.0, 21.1 | 43 | 0 |
+| The same for 10 minutes, on 8 machines | 4.01 | 2,446 | 6.3, 23.0 | 42 | 28 |
+
+- The CPU ratio is 0.52, against 0.44 on one host. No run shows a gain of the frame phase across a network, and it seems to add 1 ms
+  to the median. That needs alternating runs on the same machines.
+- The 28 failovers equal the slow regions of one node; their cause was not determined. The largest node grew from 141 to 250 MiB and had
+  not levelled off. Accepted transfers averaged 2.93 million/s, probably because ore cells drain.
+
+Real faults, on the second network. The 200-node run had no carries, because an account in transit across a partition cannot answer.
+
+| Fault | Longest pause, ms | Slowest command, ms |
+|---|---|---|
+| A silent machine with six fast regions | 136 | 183 |
+| Another, 20 s later, with ten | 370 | 436 |
+| 9 of 23 machines partitioned for 15 s | 358 | 1,011 |
+| A one-way partition for 5 s, which caused no failover | 92 | 126 |
+| Three nodes: a silent machine | 141 | |
+| A power loss of another 2 s later, which returned after 1.3 s | 1,915 | 2,026 |
+
+The second loss probably met timeouts that steal had lengthened. An earlier run with carries was exact too, but its faults came 24 s late, so
+its per-fault figures are void. It showed a pause of 4.4 s in seven slow regions, which may be lost observations of the destroyed host.
+
+`thousand_nodes.toml` on 125 machines, with an injected machine loss:
+
+| Build, cores per machine | Million transfers/s | Cores | Border p99, ms | Command p99, ms | Unplanned failovers | Result |
+|---|---|---|---|---|---|---|
+| `10808ec`, 2 | 30.7 | 39.1 | 225 | 558 | 245 | Exact |
+| `d613edc`, 4 | 31.3 | 41.2 | 54 | 376 | 44 | Unchecked: [moves](packing.md) broke the final export |
+| `eccdb35`, 4 | 31.3 | 43.5 | 53 | 208 | 93 | Exact; at most 82 connections per node after warm-up |
+
+`256d7e3` was not run on these machines, so the share of the latency that steal causes is unknown.
