@@ -123,6 +123,7 @@ the idempotency keys grow from there. The time did not improve: about 40% of it 
 | 30,000 | 10 | The simulated operator did not recover a lost one of two voters |
 | 30,000 | 31 | A deleted replica was recreated (29); a repeated handover; a refused lossless recovery. All 31 pass with the fixes |
 | 104,000, at `55b910d` | 5 | Open, see below |
+| 96,000, at `eccdb35` | 12 | Open: the same rejection in seed 310155, and 11 waiting clients, as in seeds 307644, 309021 and 338366 |
 
 No seed lost or duplicated a unit, transfer or command.
 
