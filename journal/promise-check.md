@@ -281,3 +281,15 @@ happened, but no client asked at the instant at which the answer was wrong.
 Partitions use a wrong static neighbor entry in a node's network namespace, which drops packets silently, per direction, and needs no
 packet filter. Across the upgrade from 0.1.0, 153 feed entries differed only in the wording of `account_moved`, so such runs compare
 the numbers in a refusal's text.
+
+## Release 0.2.0
+
+`.ci/release-promises` ran twice with new seeds. Eight of its twelve runs of this release passed. None of the four failures lost or
+duplicated a unit.
+
+| Run | Finding | State |
+|---|---|---|
+| Five nodes | Four commands got 404 `unknown_region` for a region that had just been added | Open. A node must ask the directory before it denies a region |
+| Upgrade after a kill | A retried addition got 409, because its own account existed. The check then also miscounted the heir's cells | Fixed while the account is still in its new region; no directed test, and not rerun |
+| Three nodes | A command got 410 `region_removed` | Open. The manual allows it once the keys are gone, and the checker never does |
+| Upgrade after a kill | An export refused format 2, apparently in the old command against new nodes | Open in the check |

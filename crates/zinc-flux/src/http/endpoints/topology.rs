@@ -144,6 +144,10 @@ async fn check_accounts(session: &Session, regions: &[control::NewRegion]) -> Ap
         else {
             return Ok(());
         };
+        // The view may predate an earlier attempt of this change.
+        if regions.iter().any(|region| region.id == location.region) {
+            return Ok(());
+        }
         let detail = format!(
             "account {account} already exists, in region {}",
             location.region
