@@ -424,10 +424,10 @@ fn upgrades_version_1_and_refuses_a_later_version() {
         open_directory(directory.path(), create_config())
     };
     assert!(matches!(
-        open_version(3),
+        open_version(4),
         Err(OpenError::UnsupportedVersion {
-            expected: 2,
-            actual: 3
+            expected: 3,
+            actual: 4
         })
     ));
     let (_, _, recovered) = open_version(1).unwrap();

@@ -29,7 +29,7 @@ pub enum DecodeError {
 }
 
 /// The first byte of every record, frame and snapshot.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 
 /// Returns an error that names `field` and `value` unless `is_valid`.
 #[inline]
