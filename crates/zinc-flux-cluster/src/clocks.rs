@@ -1,6 +1,6 @@
 //! The wall clocks of the nodes that share a replica group with this one.
 //!
-//! Invariant: a reading only rides on a replication packet, so it costs no packet of its own.
+//! Invariant: every replication packet has a reading, so a leader knows the clocks of its quorum.
 //! Readings decide which keys are accepted and retained, and never whether one is executed twice.
 
 use std::time::Duration;
@@ -11,14 +11,12 @@ use zinc_flux_replication::{GroupId, NodeId, Replication};
 
 use crate::config::Now;
 
-/// The shortest time between two readings for one peer.
-const SEND_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader rereads the voters of its group at this interval.
 const VOTER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// An older reading does not count against this node's clock in its status.
 const MAX_REPORTED_AGE: Duration = Duration::from_secs(5);
 /// A smaller difference may be the time that a reading spent in transit.
-const MIN_REPORTED_OFFSET_MS: u64 = 5000;
+const MIN_OFFSET_MS: u64 = 5000;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -37,25 +35,23 @@ impl Reading {
 #[derive(Default)]
 pub(crate) struct PeerClocks {
     readings: FxHashMap<NodeId, Reading>,
-    next_send_times: FxHashMap<NodeId, Duration>,
+    /// This node's clock when a peer's reading last agreed with it.
+    confirmed_reading: Option<Reading>,
 }
 
 impl PeerClocks {
-    /// Returns the reading to send to `peer`, if one is due.
-    pub fn take_due_reading(&mut self, now: Now, peer: NodeId) -> Option<u64> {
-        let send_time = self.next_send_times.entry(peer).or_default();
-        (now.monotonic >= *send_time).then(|| {
-            *send_time = now.monotonic + SEND_INTERVAL;
-            now.get_unix_time_ms()
-        })
-    }
-
     pub fn record_reading(&mut self, now: Now, peer: NodeId, unix_time_ms: u64) {
         let reading = Reading {
             unix_time_ms,
             arrival_time: now.monotonic,
         };
         self.readings.insert(peer, reading);
+        if unix_time_ms.abs_diff(now.get_unix_time_ms()) < MIN_OFFSET_MS {
+            self.confirmed_reading = Some(Reading {
+                unix_time_ms: now.get_unix_time_ms(),
+                ..reading
+            });
+        }
     }
 
     /// Returns how far this node's clock is ahead of the median of the recent readings, or 0 if
@@ -63,12 +59,27 @@ impl PeerClocks {
     pub fn compute_offset_ms(&self, now: Now) -> i64 {
         let readings = (self.readings.values())
             .filter(|reading| now.monotonic <= reading.arrival_time + MAX_REPORTED_AGE);
-        let offset_ms = (now.get_unix_time_ms()).wrapping_sub(find_median_ms(now, readings)) as i64;
-        if offset_ms.unsigned_abs() < MIN_REPORTED_OFFSET_MS {
+        let offset_ms =
+            (now.get_unix_time_ms()).wrapping_sub(self.find_median_ms(now, readings)) as i64;
+        if offset_ms.unsigned_abs() < MIN_OFFSET_MS {
             0
         } else {
             offset_ms
         }
+    }
+
+    /// Returns the median of `readings` and this node's clock. Of two middle values, the one that
+    /// has not stepped since the confirmed reading counts. Without that reading it is the later one,
+    /// because a late time refuses no correct key.
+    fn find_median_ms<'a>(&self, now: Now, readings: impl Iterator<Item = &'a Reading>) -> u64 {
+        let extrapolate = |reading: &Reading| reading.extrapolate_time_ms(now);
+        let mut times_ms: SmallVec<[u64; 8]> = readings.map(extrapolate).collect();
+        times_ms.push(now.get_unix_time_ms());
+        if times_ms.len().is_multiple_of(2) {
+            times_ms.extend(self.confirmed_reading.as_ref().map(extrapolate));
+        }
+        times_ms.sort_unstable();
+        times_ms[times_ms.len() / 2]
     }
 }
 
@@ -104,18 +115,35 @@ impl GroupClock {
                 .into();
         }
         let readings = (self.voters.iter()).filter_map(|voter| clocks.readings.get(voter));
-        if readings.clone().count() == 1 {
-            // Two clocks have no majority, as after a demotion, so other peers break the tie.
-            return find_median_ms(now, clocks.readings.values());
+        if readings.clone().count() < 2 {
+            // A new or demoted group has too few clocks to outvote a wrong one.
+            return clocks.find_median_ms(now, clocks.readings.values());
         }
-        find_median_ms(now, readings)
+        clocks.find_median_ms(now, readings)
     }
 }
 
-/// Of two middle values it takes the later, because a late time refuses no correct key.
-fn find_median_ms<'a>(now: Now, readings: impl Iterator<Item = &'a Reading>) -> u64 {
-    let times_ms = readings.map(|reading| reading.extrapolate_time_ms(now));
-    let mut times_ms: SmallVec<[u64; 8]> = times_ms.chain([now.get_unix_time_ms()]).collect();
-    times_ms.sort_unstable();
-    times_ms[times_ms.len() / 2]
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_one_of_two_clocks_does_not_move_the_median() {
+        const START_MS: u64 = 1_800_000_000_000;
+        let build_time = |elapsed_ms, unix_time_ms| Now {
+            monotonic: Duration::from_millis(elapsed_ms),
+            unix: Duration::from_millis(unix_time_ms),
+        };
+        let expected_ms = START_MS + 10;
+        for wrong_ms in [expected_ms + 86_400_000, expected_ms - 86_400_000] {
+            for (own_ms, peer_ms) in [(wrong_ms, expected_ms), (expected_ms, wrong_ms)] {
+                let mut clocks = PeerClocks::default();
+                clocks.record_reading(build_time(0, START_MS), NodeId(2), START_MS);
+                let now = build_time(10, own_ms);
+                clocks.record_reading(now, NodeId(2), peer_ms);
+                let median_ms = clocks.find_median_ms(now, clocks.readings.values());
+                assert_eq!(median_ms, expected_ms);
+            }
+        }
+    }
 }

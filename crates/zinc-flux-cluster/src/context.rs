@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication};
+use zinc_flux_replication::{
+    GroupId, NodeId, Outbox, REPLICATION_CHANNEL, Replication, split_packet,
+};
 
 use crate::clocks::PeerClocks;
 use crate::command_traffic::CommandTraffic;
@@ -129,11 +131,10 @@ impl Context {
         }
     }
 
-    /// Appends a reading of the wall clock to a replication `packet` for `peer`, if one is due.
-    pub(crate) fn append_clock_reading(&mut self, peer: NodeId, packet: &mut Vec<u8>) {
-        if packet.first() == Some(&REPLICATION_CHANNEL)
-            && let Some(unix_time_ms) = self.peer_clocks.take_due_reading(self.now, peer)
-        {
+    /// Appends a reading of the wall clock to `packet` for `peer`, if it has a replication message.
+    pub(crate) fn append_clock_reading(&self, peer: NodeId, packet: &mut Vec<u8>) {
+        if split_packet(packet).any(|message| matches!(message, Ok((REPLICATION_CHANNEL, _)))) {
+            let unix_time_ms = self.now.get_unix_time_ms();
             let mut outbox = Outbox::default();
             outbox.push(peer, Channel::Clock as u8, |payload| {
                 postcard::to_io(&unix_time_ms, payload).expect("an integer has a size");

@@ -70,11 +70,6 @@ async fn check_clock_error(
     leader_clock
         .ahead_s
         .store(leader_ahead_s, Ordering::Relaxed);
-    poll_until(async || {
-        let nodes = cluster.client.get_status().await.unwrap().nodes;
-        node_count == 1 || nodes.iter().any(|node| node.clock_offset_ms > 0)
-    })
-    .await;
 
     let send_ahead = async |key: &str| {
         let command = build_command(client_ahead_s, json!({"type": "get", "key": key}));
