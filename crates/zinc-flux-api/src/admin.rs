@@ -86,6 +86,10 @@ pub struct RecoveryRequest {
     /// is refused while any other node is silent, because that node may still run the group.
     #[serde(default)]
     pub stopped_nodes: Vec<u32>,
+    /// Every node that the caller knows, as in the cluster file. One that joined while the reachable
+    /// nodes were down may hold later commits.
+    #[serde(default)]
+    pub known_nodes: Vec<u32>,
 }
 
 /// The options of a reconciliation.

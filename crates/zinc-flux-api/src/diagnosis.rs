@@ -185,8 +185,7 @@ impl ClusterStatus {
                 let is_degraded = group.leader.is_some() && group.is_under_replicated();
                 let own_cause = group.blocked_cause.as_deref();
                 let causes = [
-                    summarize_state(group.state)
-                        .map(|text| (get_severity(group.state), text, own_cause)),
+                    summarize_state(group).map(|text| (get_severity(group.state), text, own_cause)),
                     is_overloaded.then_some((Severity::Warning, OVERLOAD_MESSAGE, None)),
                     is_degraded.then_some((Severity::Warning, describe_degradation(group), None)),
                 ];
@@ -343,14 +342,17 @@ fn get_severity(state: GroupState) -> Severity {
     }
 }
 
-/// Returns a cause that holds for every group in `state`. `{group}` stands for one of them.
-fn summarize_state(state: GroupState) -> Option<&'static str> {
-    Some(match state {
+/// Returns a cause that holds for every group in the state of `group`. `{group}` stands for one of them.
+fn summarize_state(group: &GroupStatus) -> Option<&'static str> {
+    Some(match group.state {
         GroupState::Serving | GroupState::Creating => return None,
         GroupState::Paused => {
             "paused after repeated physics failures; resume each, as with `zinc-flux region resume {group}`"
         }
         GroupState::Electing => "no leader has reported; an election may be in progress",
+        GroupState::Blocked if group.leader.is_some() => {
+            "only one voter, and a commit needs two; start another node, or add one with `zinc-flux node add`"
+        }
         GroupState::Blocked => {
             "no quorum; start the missing nodes, or if their data cannot return, run `zinc-flux region recover all --dry-run`"
         }

@@ -113,7 +113,8 @@ impl Client {
         url.filter(|url| self.transport.config.routes_to_leaders || self.is_url_configured(url))
     }
 
-    async fn probe_url(&self, url: &str) -> NodeReachability {
+    /// Contacts the node whose HTTP API is at `url`.
+    pub async fn probe_url(&self, url: &str) -> NodeReachability {
         let Some(url) = self.parse_permitted_url(url) else {
             return NodeReachability::Silent;
         };

@@ -1,4 +1,4 @@
-//! Settings of a node's Raft groups. They affect availability and cost, never safety.
+//! Settings of a node's Raft groups. The delays affect availability and cost, never safety.
 
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub struct ReplicationConfig {
     pub demotion_delays: Option<DemotionDelays>,
     /// The readiness of a replica's host before the first call of `set_host_ready`.
     pub is_host_initially_ready: bool,
+    /// Whether no other node can hold a replica, so that an only voter may trust its disk.
+    pub is_one_node_world: bool,
 }
 
 impl ReplicationConfig {
@@ -49,6 +51,7 @@ impl ReplicationConfig {
                 after_silence: Duration::from_millis(1500),
             }),
             is_host_initially_ready: true,
+            is_one_node_world: false,
         }
     }
 }

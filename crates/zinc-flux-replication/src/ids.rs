@@ -54,6 +54,10 @@ impl LogId {
     /// A forced configuration skips this many terms, so that it outranks whatever a lost replica holds.
     pub const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
+    /// A lossless recovery skips this many terms. Half of it exceeds the terms of the failed
+    /// elections that another survivor may have seen.
+    pub const RESUMED_TERM_INCREMENT: u64 = 1 << 10;
+
     /// Returns how often a group has been restarted from one replica before `term`, each time
     /// possibly without some committed entries.
     pub fn count_lossy_recoveries(term: u64) -> u64 {

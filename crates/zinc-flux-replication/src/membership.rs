@@ -73,6 +73,12 @@ impl Membership {
         self.voters.len() == 1 && !self.is_joint()
     }
 
+    /// Whether the only voter names no node that would know of a later configuration. In a world of
+    /// several nodes, only a recovery creates such a configuration.
+    pub fn has_unplanned_growth(&self) -> bool {
+        self.has_single_voter() && self.planned_nodes.len() == 1
+    }
+
     /// Returns the node whose voter was demoted and has not been promoted or replaced since.
     pub fn find_demoted_node(&self) -> Option<NodeId> {
         let mut nodes = self.planned_nodes.iter().copied();
@@ -121,6 +127,12 @@ impl Membership {
                 voters.is_empty()
                     || 2 * voters.iter().filter(|voter| predicate(voter)).count() > voters.len()
             })
+    }
+
+    /// Returns the sets of nodes of which a quorum needs a majority each.
+    pub fn list_voter_sets(&self) -> Vec<Vec<NodeId>> {
+        let sets = [&self.voters, &self.outgoing_voters].into_iter();
+        (sets.filter(|voters| !voters.is_empty()).map(collect_nodes)).collect()
     }
 
     pub fn enter_joint(&self, voters: Vec<Member>) -> Self {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, NodeId, ReplicaId};
+use crate::{LogId, NodeId, Quorums, ReplicaId};
 
 /// Where a group is, as far as this node knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +40,11 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// The sets of nodes of which a quorum needs a majority each: two during a replacement.
     pub voter_sets: Vec<Vec<NodeId>>,
-    /// The nodes that hold voters once every change in this replica's log has committed.
-    pub latest_voters: Vec<NodeId>,
+    /// The quorums of the configurations that may be in effect.
+    pub quorums: Quorums,
+    /// Whether the replica was read from disk as the only voter of a recovery. Another history may
+    /// have committed since, so it waits for that history's replicas or for another recovery.
+    pub is_stranded: bool,
     /// The ID of this replica.
     pub replica: ReplicaId,
     /// The node and ID of each voter, those of an uncommitted change included. After a disk

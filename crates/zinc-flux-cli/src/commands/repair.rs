@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, stream};
-use zinc_flux_api::{ClusterStatus, RecoveryReport, RecoveryRequest};
-use zinc_flux_client::{Client, ClientError};
+use futures_util::{StreamExt, future, stream};
+use zinc_flux_api::{ClusterFile, ClusterStatus, RecoveryReport, RecoveryRequest};
+use zinc_flux_client::{Client, ClientError, NodeReachability};
 
 use crate::arguments::{Connected, Group, LinkCommand, RecoverArguments};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
@@ -14,20 +14,32 @@ use crate::output::{format_list, print_line, print_table};
 
 const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
-pub async fn recover_group(client: &Client, arguments: RecoverArguments) -> Result<()> {
+pub async fn recover_group(
+    client: &Client,
+    cluster_file: &ClusterFile,
+    arguments: RecoverArguments,
+) -> Result<()> {
     let (group, is_dry_run) = (arguments.group, arguments.dry_run);
     let is_single_group = !matches!(group, Group::All);
     ensure!(
         is_single_group || !arguments.accept_data_loss,
         "--accept-data-loss needs one group, not `all`"
     );
-    let request = RecoveryRequest {
+    let mut request = RecoveryRequest {
         dry_run: is_dry_run,
         accept_data_loss: arguments.accept_data_loss || (is_dry_run && is_single_group),
         stopped_nodes: arguments.stopped_nodes,
+        known_nodes: cluster_file.nodes.iter().map(|node| node.id).collect(),
     };
     // This also directs the following requests to a node that is not isolated.
     let status = client.get_status().await?;
+    // The client probes only the nodes of the status.
+    let unlisted_nodes = (cluster_file.nodes.iter())
+        .filter(|node| status.nodes.iter().all(|member| member.id != node.id));
+    let probes = unlisted_nodes.map(async |node| {
+        (client.probe_url(&node.http_url).await == NodeReachability::Stopped).then_some(node.id)
+    });
+    (request.stopped_nodes).extend(future::join_all(probes).await.into_iter().flatten());
     match group {
         Group::All => return recover_leaderless_groups(client, &status, request).await,
         Group::Directory => print_recovery(&client.recover_directory(request).await?)?,

@@ -119,6 +119,30 @@ fn recover_all_loses_nothing_after_a_crash_of_all_nodes_and_one_lost_disk() {
 }
 
 #[test]
+fn recovers_a_region_with_the_greatest_id() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let region = r#"{"region": {"id": 99999999, "cell_count": 1, "tick_hz": 1}}"#;
+    fs::write(cluster.workspace.get_path("region.jsonl"), region).unwrap();
+    (cluster.workspace).run_command("region add --import region.jsonl --reason test");
+    let get_region =
+        |cluster: &Cluster| cluster.workspace.run_json_command("status")["regions"][9].take();
+    wait_until("the region has three replicas", || {
+        get_region(&cluster)["healthy_replica_count"] == 3
+    });
+    let api = cluster.connect_api();
+    wait_until("node 2 knows the region", || {
+        let response = api.try_request(2, "/v1/regions/99999999/feed", None);
+        response.is_some_and(|(status, _)| status == 200)
+    });
+    cluster.stop_nodes(&[0, 1], Signal::KILL);
+    (cluster.workspace)
+        .run_command("region recover 99999999 --accept-data-loss --stopped-nodes 0,1");
+    wait_until("the survivor leads the region", || {
+        get_region(&cluster)["leader"] == 2
+    });
+}
+
+#[test]
 fn rolling_restart_beside_a_lost_node_needs_no_recovery_even_with_an_old_disk() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     let players = Players::start(&cluster.connect_api());

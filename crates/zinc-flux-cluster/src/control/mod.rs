@@ -234,12 +234,14 @@ impl Control {
                 is_dry_run,
                 requires_quorum,
                 stopped_nodes,
+                known_nodes,
             }) => {
                 let options = operation::RecoveryOptions {
                     group,
                     is_dry_run,
                     requires_quorum,
                     stopped_nodes,
+                    known_nodes,
                 };
                 self.begin_recovery(context, reply_to, options)
             }

@@ -15,7 +15,8 @@ use super::protocol::ControlResult;
 use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
-    AnyControlRequest, ControlResponse, Destination, RecoveryReport, RequestId, WorldInput,
+    AnyControlRequest, ControlError, ControlResponse, Destination, RecoveryReport, RequestError,
+    RequestId, WorldInput,
 };
 use crate::request::ReplyTo;
 
@@ -25,6 +26,7 @@ pub(super) struct RecoveryOptions {
     pub is_dry_run: bool,
     pub requires_quorum: bool,
     pub stopped_nodes: Vec<NodeId>,
+    pub known_nodes: Vec<NodeId>,
 }
 
 /// What to do with the result of one request.
@@ -50,7 +52,9 @@ pub(super) enum BroadcastPurpose {
 #[derive(Default)]
 pub(super) struct BroadcastResult {
     pub responses: BTreeMap<NodeId, PeerResponse>,
+    /// The nodes without a response, those that refused included.
     pub silent_nodes: Vec<NodeId>,
+    pub refusal: Option<ControlError>,
 }
 
 impl BroadcastResult {
@@ -142,6 +146,9 @@ impl Operations {
             broadcast.result.responses.insert(node, response);
         } else {
             broadcast.result.silent_nodes.push(node);
+            if let Err(RequestError::Control(error)) = result {
+                broadcast.result.refusal = Some(error);
+            }
         }
         broadcast.remaining_count -= 1;
         if broadcast.remaining_count > 0 {

@@ -8,7 +8,7 @@ use zinc_flux_ledger::{RegionId, RegionPhase};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::observations::Observations;
-use super::protocol::format_nodes;
+use super::protocol::{SINGLE_VOTER_CAUSE, format_nodes};
 use crate::message::{
     ClusterStatus, ClusterView, GroupOverview, GroupState, NodeOverview, RegionOverview,
     RegionPlacement, ReplicaNodes, ShardId, ShardOverview, ShardPlacement,
@@ -149,6 +149,7 @@ impl StatusBuilder<'_> {
         let status = observations.get_region_status(group);
         let state = match leader {
             _ if !self.view.is_running() => GroupState::Creating,
+            Some(_) if voter_nodes.len() == 1 && target_nodes.len() > 1 => GroupState::Blocked,
             Some(_) if status.is_some_and(|status| status.is_paused) => GroupState::Paused,
             Some(_) => GroupState::Serving,
             None if self.is_partial() => GroupState::Unknown,
@@ -156,7 +157,10 @@ impl StatusBuilder<'_> {
             None if is_majority(healthy_count) => GroupState::Electing,
             None => GroupState::Blocked,
         };
-        let mut blocked_cause = self.describe_state(group, state, &silent_nodes, &lagging_nodes);
+        let mut blocked_cause = match (leader, state) {
+            (Some(_), GroupState::Blocked) => Some(SINGLE_VOTER_CAUSE.to_owned()),
+            _ => self.describe_state(group, state, &silent_nodes, &lagging_nodes),
+        };
         if let (None, Some(cause), Some(node)) = (leader, &mut blocked_cause, demoted_node) {
             *cause += &format!("; node {node} is demoted, so the group needs both other nodes");
         }

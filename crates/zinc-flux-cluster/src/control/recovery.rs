@@ -4,20 +4,24 @@
 //! If the reachable replicas are a quorum that only waits to rejoin, no entry is discarded. Otherwise
 //! every silent node must be declared stopped: behind a partition, any of them may run the group.
 //! The survivor of two voters holds every commit, so it restarts the group without a loss.
+//! Either is lossless only if no two nodes can have continued the group after an earlier recovery.
+
+mod survey;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
+use self::survey::Survey;
 use super::Control;
 use super::creation::build_unreachable_error;
 use super::operation::{BroadcastPurpose, BroadcastResult, RecoveryOptions};
 use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
-use super::replica::{holds_voter, summarize_replica};
+use super::replica::summarize_replica;
 use crate::context::Context;
-use crate::message::peer::{PeerRequest, PeerResponse, ReplicaSummary};
+use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
     ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes, ShardId,
 };
@@ -25,6 +29,8 @@ use crate::request::ReplyTo;
 
 /// Generous, because a recovery discards the entries of every node that misses it.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the nodes that a request names, each of which gets a probe.
+const MAX_NAMED_NODE_COUNT: usize = 16_384;
 
 struct RecoveryPlan {
     report: RecoveryReport,
@@ -47,10 +53,19 @@ impl Control {
             )));
         }
         view.get_group_nodes(options.group)?;
-        let nodes = self.list_broadcast_nodes(context);
+        let named_count = options.stopped_nodes.len() + options.known_nodes.len();
+        if named_count > MAX_NAMED_NODE_COUNT {
+            return Err(ControlError::Invalid(format!(
+                "stopped_nodes and known_nodes have {named_count} elements, above the limit of {MAX_NAMED_NODE_COUNT}"
+            )));
+        }
+        // A node that the view lacks may have joined a history that this node has missed.
+        let mut nodes = BTreeSet::from_iter(self.list_broadcast_nodes(context));
+        let named_nodes = options.stopped_nodes.iter().chain(&options.known_nodes);
+        nodes.extend(named_nodes.filter(|node| !view.members.contains_key(node)));
         self.operations.start_broadcast(
             context,
-            &nodes,
+            &Vec::from_iter(nodes),
             &PeerRequest::ProbeReplica(options.group),
             BROADCAST_TIMEOUT,
             BroadcastPurpose::RecoverGroup(reply_to, options),
@@ -131,6 +146,9 @@ impl Control {
 }
 
 pub(super) fn confirm_recovery(report: RecoveryReport, broadcast: &BroadcastResult) -> Outcome {
+    if let Some(refusal) = &broadcast.refusal {
+        return Err(refusal.clone());
+    }
     if !broadcast.silent_nodes.is_empty() {
         return Err(build_unreachable_error(broadcast));
     }
@@ -147,96 +165,81 @@ fn plan_recovery(
 ) -> Result<RecoveryPlan, ControlError> {
     let group = options.group;
     let name = describe_group(group);
-    let replicas: Vec<_> = broadcast
-        .iter_probes()
-        .filter_map(|(node, probe)| Some((node, probe.boot_id, probe.replica.as_ref()?)))
-        .collect();
-    let Some(&(survivor, boot_id, newest)) = replicas
-        .iter()
-        .max_by_key(|(_, _, replica)| replica.last_log_id)
-    else {
+    let Some(survey) = Survey::new(view, broadcast) else {
         return Err(ControlError::Conflict(format!(
             "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
         )));
     };
-    let voters = replicas
-        .iter()
-        .filter(|(node, _, replica)| holds_voter(&newest.voter_replicas, *node, replica.id));
-    let active_nodes: Vec<_> = voters
-        .clone()
-        .filter_map(|&(node, _, replica)| replica.can_vote.then_some(node))
-        .collect();
-    if is_quorum(newest, &active_nodes) {
+    let (survivor, lost_nodes) = (survey.survivor, survey.lost_nodes.clone());
+    let (quorums, last_log_id) = (&survivor.replica.quorums, survivor.replica.last_log_id);
+    if quorums.can_elect_on(&survey.active_nodes) {
         return Err(ControlError::Conflict(format!(
             "{name} has a quorum and needs no recovery"
         )));
     }
-    let (voter_nodes, boot_ids): (Vec<_>, Vec<_>) =
-        voters.map(|&(node, boot_id, _)| (node, boot_id)).unzip();
-    let lost_nodes = list_lost_nodes(newest, &voter_nodes);
-    let mut report = RecoveryReport {
-        survivor,
-        replicas: replicas
-            .iter()
-            .map(|(node, _, replica)| (*node, replica.last_log_id))
+    let (has_lost_quorum, unverified_nodes) = (survey.has_lost_quorum(), &survey.unverified_nodes);
+    let is_lossless = !has_lost_quorum && unverified_nodes.is_empty();
+    if options.requires_quorum && !is_lossless {
+        let cause = if has_lost_quorum {
+            format!("needs nodes {} for a quorum", format_nodes(&lost_nodes))
+        } else {
+            let nodes = format_nodes(unverified_nodes);
+            format!("may have continued on nodes {nodes} while its reachable replicas were down")
+        };
+        return Err(ControlError::Conflict(format!(
+            "{name} {cause}; a recovery without them may discard commits, and needs --accept-data-loss"
+        )));
+    }
+    let has_quorum = survey.has_quorum();
+    if !has_quorum || !is_lossless {
+        require_stopped_nodes(options, broadcast)?;
+    }
+    let voter_nodes = Vec::from_iter(survey.voters.iter().map(|voter| voter.node));
+    let risks = if is_lossless {
+        let reason = if has_quorum {
+            "are a quorum"
+        } else {
+            "took part in every commit"
+        };
+        vec![format!(
+            "Nodes {} {reason}, so no committed entry is lost, unless a reachable node's disk is old, emptied or corrupt, or the cluster file omits a node.",
+            format_nodes(&voter_nodes)
+        )]
+    } else {
+        let nodes = BTreeSet::from_iter(lost_nodes.iter().chain(unverified_nodes).copied());
+        list_risks(view, group, last_log_id, &Vec::from_iter(nodes))
+    };
+    let report = RecoveryReport {
+        survivor: survivor.node,
+        replicas: (broadcast.iter_probes())
+            .filter_map(|(node, probe)| Some((node, probe.replica.as_ref()?.last_log_id)))
             .collect(),
         unreachable_nodes: lost_nodes.clone(),
-        risks: Vec::new(),
+        risks,
         is_applied: false,
     };
-    if is_quorum(newest, &voter_nodes) && is_majority(&newest.latest_voters, &voter_nodes) {
-        report.risks.push(format!(
-            "Nodes {} are a quorum, so no committed entry is lost, unless one of their disks is old or corrupt.",
-            format_nodes(&voter_nodes)
-        ));
+    // With a possible loss, even a quorum restarts, so that it outranks the discarded history.
+    if has_quorum && is_lossless {
         return Ok(RecoveryPlan {
             report,
             request: PeerRequest::ExcludeFromRejoin {
                 group,
-                boot_ids,
+                boot_ids: survey.voters.iter().map(|voter| voter.boot_id).collect(),
                 lost_nodes,
             },
             recipients: voter_nodes,
         });
     }
-    // A restarted survivor may have an old disk, unless a node that would know of a later
-    // configuration has answered.
-    let is_current = !active_nodes.is_empty()
-        || voter_nodes.len() > 1
-        || (broadcast.silent_nodes.iter()).all(|node| lost_nodes.contains(node))
-        || (newest.voter_nodes.iter())
-            .any(|node| !voter_nodes.contains(node) && broadcast.responses.contains_key(node));
-    let is_lossless = is_current && !is_quorum(newest, &lost_nodes);
-    if options.requires_quorum && !is_lossless {
-        return Err(ControlError::Conflict(format!(
-            "{name} needs nodes {} for a quorum; a recovery without them may discard commits, and needs --accept-data-loss",
-            format_nodes(&lost_nodes)
-        )));
-    }
-    require_stopped_nodes(options, broadcast)?;
-    view.get_member(survivor)?;
-    let (last_log_id, nodes) = (
-        newest.last_log_id,
-        choose_new_nodes(view, group, survivor, &voter_nodes, broadcast),
-    );
-    report.risks = if is_lossless {
-        vec![format!(
-            "Nodes {} took part in every commit, so no committed entry is lost, unless one of their disks is old or corrupt.",
-            format_nodes(&voter_nodes)
-        )]
-    } else {
-        list_risks(view, group, last_log_id, &lost_nodes)
-    };
     Ok(RecoveryPlan {
         report,
         request: PeerRequest::RestartGroup {
             group,
-            boot_id,
+            boot_id: survivor.boot_id,
             last_log_id,
-            nodes,
+            nodes: choose_new_nodes(view, group, survivor.node, &voter_nodes, broadcast),
             lost_minority: is_lossless.then_some(lost_nodes),
         },
-        recipients: vec![survivor],
+        recipients: vec![survivor.node],
     })
 }
 
@@ -257,28 +260,6 @@ fn require_stopped_nodes(
     )))
 }
 
-/// Returns whether `nodes` hold a majority of each voter set that `replica` knows.
-fn is_quorum(replica: &ReplicaSummary, nodes: &[NodeId]) -> bool {
-    (replica.voter_sets.iter()).all(|set| is_majority(set, nodes))
-}
-
-fn is_majority(set: &[NodeId], nodes: &[NodeId]) -> bool {
-    2 * set.iter().filter(|node| nodes.contains(node)).count() > set.len()
-}
-
-/// Returns the nodes of `replica`'s voters that are not in `reachable_nodes`, in order of ID.
-fn list_lost_nodes(replica: &ReplicaSummary, reachable_nodes: &[NodeId]) -> Vec<NodeId> {
-    let mut nodes: Vec<_> = replica
-        .voter_replicas
-        .iter()
-        .map(|&(node, _)| node)
-        .collect();
-    nodes.sort_unstable();
-    nodes.dedup();
-    nodes.retain(|node| !reachable_nodes.contains(node));
-    nodes
-}
-
 /// Returns `survivor` and reachable partners: first `voter_nodes`, whose old replicas are thereby
 /// deleted, then those of the intended placement.
 fn choose_new_nodes(
@@ -288,13 +269,19 @@ fn choose_new_nodes(
     voter_nodes: &[NodeId],
     broadcast: &BroadcastResult,
 ) -> ReplicaNodes {
+    let nodes = ReplicaNodes::from(&[survivor][..]);
+    if !view.members.contains_key(&survivor) {
+        // Its machine is unknown here, so the directory chooses the partners.
+        return nodes;
+    }
     let candidates = (voter_nodes.iter())
         .chain(view.find_group_nodes(group).into_iter().flatten())
         .chain(view.members.keys());
     let is_usable = |node: &&NodeId| {
-        broadcast.responses.contains_key(node) && view.members[node].state == MemberState::Active
+        broadcast.responses.contains_key(node)
+            && (view.members.get(node)).is_some_and(|member| member.state == MemberState::Active)
     };
-    Topology::new(&view.members).extend_set([survivor][..].into(), candidates.filter(is_usable))
+    Topology::new(&view.members).extend_set(nodes, candidates.filter(is_usable))
 }
 
 fn list_risks(

@@ -78,6 +78,8 @@ pub enum ControlRequest {
         /// The nodes that the caller knows to be stopped. No entry is discarded while any other
         /// node is silent.
         stopped_nodes: Vec<NodeId>,
+        /// Nodes that the caller knows to exist. They are asked even if the view lacks them.
+        known_nodes: Vec<NodeId>,
     },
     /// Appends a quantity to the registry. Returns `Quantity`.
     AddQuantity {

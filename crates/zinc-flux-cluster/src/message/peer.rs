@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::RegionSet;
-use zinc_flux_replication::{GroupId, LogId, NodeId, ReplicaId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId};
 
 use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
@@ -143,8 +143,9 @@ pub(crate) struct ReplicaSummary {
     pub can_vote: bool,
     pub id: ReplicaId,
     pub demotion: Option<Demotion>,
-    pub voter_sets: Vec<Vec<NodeId>>,
-    pub latest_voters: Vec<NodeId>,
+    pub quorums: Quorums,
+    /// Whether the replica restarted as the only voter of a recovery.
+    pub is_stranded: bool,
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.

@@ -60,6 +60,7 @@ impl NodeCore {
             lazy_follower_delay: Duration::from_millis(config.tuning.lazy_follower_delay_ms),
             sync_merge_delay: Duration::from_micros(config.tuning.sync_merge_delay_us),
             is_host_initially_ready: !config.requires_region_ready,
+            is_one_node_world: config.seed_peers.is_empty(),
             ..ReplicationConfig::new(config.node_id, random.u64(..))
         };
         let mut context = Context {

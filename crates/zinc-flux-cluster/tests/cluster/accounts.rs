@@ -182,6 +182,7 @@ impl TestCluster {
                 is_dry_run: false,
                 requires_quorum: false,
                 stopped_nodes: stopped_nodes.clone(),
+                known_nodes: Vec::new(),
             };
             self.execute_control(survivor as u32, request).unwrap();
         }

@@ -119,6 +119,7 @@ fn a_lossy_recovery_reuses_no_number_and_a_failover_skips_none() {
         is_dry_run: false,
         requires_quorum: false,
         stopped_nodes: vec![NodeId(0), NodeId(1)],
+        known_nodes: Vec::new(),
     };
     cluster.execute_control(4, request).unwrap();
     cluster.wait_for_ticks(5);

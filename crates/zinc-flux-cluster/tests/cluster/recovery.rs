@@ -1,5 +1,10 @@
 //! Releasing groups after faults beyond the fault model.
 
+mod histories;
+mod operator;
+mod random_schedules;
+mod release;
+
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, RecoveryReport};
@@ -15,6 +20,7 @@ fn build_request(group: GroupId, is_dry_run: bool, stopped_nodes: &[u32]) -> Con
         is_dry_run,
         requires_quorum: false,
         stopped_nodes: stopped_nodes.iter().copied().map(NodeId).collect(),
+        known_nodes: Vec::new(),
     }
 }
 

@@ -40,6 +40,7 @@ fn build_lossless_recovery(group: GroupId, stopped_nodes: &[u32]) -> ControlRequ
         is_dry_run: false,
         requires_quorum: true,
         stopped_nodes: stopped_nodes.iter().copied().map(NodeId).collect(),
+        known_nodes: Vec::new(),
     }
 }
 

@@ -44,6 +44,8 @@ pub(crate) struct Replica {
     election_timer: ElectionTimer,
     /// Present exactly while `raft` leads.
     leadership: Option<Leadership>,
+    /// The nodes to which this process grows the group after a recovery from this replica.
+    recovery_nodes: Box<[NodeId]>,
     handover: Option<Box<Handover>>,
     snapshotter: Snapshotter,
     reporter: Reporter,
@@ -67,6 +69,7 @@ impl Replica {
             rejoin: state.rejoin,
             election_timer: ElectionTimer::default(),
             leadership: None,
+            recovery_nodes: Box::default(),
             handover: None,
             snapshotter: Snapshotter::default(),
             reporter: Reporter::default(),
@@ -145,7 +148,10 @@ impl Replica {
         raft.read_states.clear();
         self.election_timer = ElectionTimer::default();
         if term.is_some() {
-            self.leadership = Some(Leadership::new(&self.consensus));
+            let leadership = self.leadership.insert(Leadership::new(&self.consensus));
+            if self.consensus.membership.has_unplanned_growth() {
+                (leadership.reconfiguration).set_target_nodes(&self.recovery_nodes);
+            }
             context.counters.election_count += 1;
             context.counters.failover_count +=
                 u64::from(self.handover.as_deref().is_none_or(Handover::is_failover));

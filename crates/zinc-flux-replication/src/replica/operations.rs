@@ -11,7 +11,7 @@ use crate::lazy::CommitCheck;
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{Readiness, ReplicaMessage};
 use crate::{
-    GroupError, GroupEvent, GroupStatus, LogId, NodeId, ReplicaId, Route, SnapshotRequest,
+    GroupError, GroupEvent, GroupStatus, LogId, NodeId, Quorums, ReplicaId, Route, SnapshotRequest,
 };
 
 impl Replica {
@@ -43,6 +43,11 @@ impl Replica {
 
     pub fn is_rejoined(&self) -> bool {
         self.rejoin.is_finished()
+    }
+
+    /// See [`GroupStatus::is_stranded`].
+    pub fn is_stranded(&self, context: &Context) -> bool {
+        self.rejoin.is_stranded(context, &self.consensus)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -80,13 +85,10 @@ impl Replica {
         GroupStatus {
             route: self.get_route(),
             learners: collect_nodes(&membership.learners),
-            latest_voters: collect_nodes(&latest.voters),
+            quorums: self.get_quorums(),
+            is_stranded: self.is_stranded(context),
             replica: self.get_id(),
-            voter_sets: [&membership.voters, &membership.outgoing_voters]
-                .into_iter()
-                .filter(|voters| !voters.is_empty())
-                .map(collect_nodes)
-                .collect(),
+            voter_sets: membership.list_voter_sets(),
             voter_replicas: (membership.iter_voters().chain(added_voters))
                 .map(|voter| (voter.node, voter.replica))
                 .collect(),
@@ -255,14 +257,11 @@ impl Replica {
         self.rejoin.exclude_lost_nodes(&self.consensus, nodes)
     }
 
-    /// Whether the voters on `nodes` are a quorum of a configuration that may be in effect.
-    pub fn can_commit_on(&self, nodes: &[NodeId]) -> bool {
-        [
+    pub fn get_quorums(&self) -> Quorums {
+        Quorums::new(
             self.get_membership(),
             &self.consensus.find_latest_membership(),
-        ]
-        .iter()
-        .any(|membership| membership.has_quorum(|voter| nodes.contains(&voter.node)))
+        )
     }
 
     /// Commits the whole local log and continues as the only voter, which grows to `nodes`.
@@ -274,8 +273,8 @@ impl Replica {
     ) {
         self.step_down(context);
         self.writer.write_changes(context, &mut self.consensus);
-        let state =
-            InitialState::force_single_voter(context, &mut self.consensus, term_increment, nodes);
+        let state = InitialState::force_single_voter(context, &mut self.consensus, term_increment);
+        self.recovery_nodes = nodes.into();
         (self.consensus, self.writer, self.rejoin) = (state.consensus, state.writer, state.rejoin);
         (self.election_timer, self.handover) = Default::default();
     }
@@ -287,6 +286,10 @@ impl Replica {
         let (group, mut tombstone) = (self.consensus.group, self.consensus.build_report());
         // The committed entry stands for the log up to it, which this replica may not have received.
         tombstone.last_log_id = tombstone.last_log_id.max(membership.id);
+        if self.is_stranded(context) {
+            // Its log may belong to an abandoned history with a higher term.
+            tombstone.last_log_id = membership.id;
+        }
         tombstone.committed_membership = membership.clone();
         tombstone.latest_membership = membership.clone();
         context.tombstones.insert(group, tombstone.clone());

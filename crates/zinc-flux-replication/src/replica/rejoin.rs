@@ -6,6 +6,9 @@
 //! without a free vote, and supports no candidate below their longest log (the log floor).
 //!
 //! An empty disk is the oldest one, so a voter that its node has lost can rejoin in the same way.
+//!
+//! The only voter of a recovery has no peer to read, and any two other nodes may have continued the
+//! group since its disk was written. It is stranded: it finishes no rejoin as the only voter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +17,7 @@ use super::consensus::Consensus;
 use crate::context::Context;
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, ReplicaReport};
-use crate::{GroupError, GroupId, LogId, NodeId, RejoinStatus, ReplicaId};
+use crate::{GroupError, GroupId, LogId, NodeId, Quorums, RejoinStatus, ReplicaId};
 
 /// The default value is a finished rejoin.
 #[derive(Debug, Default)]
@@ -48,8 +51,10 @@ struct RequiredPeers {
     floor_voters: Vec<Member>,
     /// The nodes of `voters`, and the planned nodes of a group with a single voter.
     nodes: BTreeSet<NodeId>,
-    /// If the only other voter has lost its disk, a learner may still know a newer configuration.
-    learner_nodes: Vec<NodeId>,
+    /// Nodes that may know a newer configuration, even if no other voter does.
+    queried_nodes: Vec<NodeId>,
+    /// Whether the state of `nodes` suffices.
+    is_sufficient: bool,
 }
 
 impl Rejoin {
@@ -81,6 +86,10 @@ impl Rejoin {
 
     pub fn is_finished(&self) -> bool {
         self.probe.is_none() && self.log_floor.is_none()
+    }
+
+    pub fn is_stranded(&self, context: &Context, consensus: &Consensus) -> bool {
+        !self.is_finished() && is_only_voter_of_recovery(context, consensus)
     }
 
     pub fn permits_candidate(&self, last_log_id: LogId) -> bool {
@@ -122,11 +131,9 @@ impl Rejoin {
         nodes: &[NodeId],
     ) -> Result<(), GroupError> {
         let report = self.find_newest_report(consensus, self.probe.as_deref());
-        let is_survivor = |voter: &Member| !nodes.contains(&voter.node);
         // The next leader would commit a pending demotion, even that of a survivor.
-        if !report.committed_membership.has_quorum(is_survivor)
-            || !report.latest_membership.has_quorum(is_survivor)
-        {
+        let quorums = Quorums::new(&report.committed_membership, &report.latest_membership);
+        if !quorums.can_commit_without(nodes) {
             let group = consensus.group;
             return Err(GroupError::NoQuorum { group });
         }
@@ -143,7 +150,17 @@ impl Rejoin {
     fn find_newest_report(&self, consensus: &Consensus, probe: Option<&Probe>) -> ReplicaReport {
         let own_report = consensus.build_report();
         let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
-        let reports = replies.flat_map(|(_, reports)| reports);
+        let is_foreign = |report: &ReplicaReport| {
+            let mut memberships = [&own_report, report]
+                .into_iter()
+                .map(|report| &report.latest_membership);
+            // A recovery that has not grown may have been abandoned, so its term orders nothing.
+            memberships.any(Membership::has_unplanned_growth)
+                && !report.latest_membership.contains(own_report.replica)
+                && !report.committed_membership.contains(own_report.replica)
+        };
+        let reports =
+            (replies.flat_map(|(_, reports)| reports)).filter(|report| !is_foreign(report));
         let get_rank =
             |report: &&ReplicaReport| (report.last_log_id, report.committed_membership.id);
         (self.initial_report.as_deref().into_iter().chain(reports))
@@ -182,11 +199,18 @@ impl Rejoin {
             .filter(|_| latest.has_single_voter())
             .filter(|node| *node != context.config.node_id && is_required(node));
         let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
+        let is_sufficient = !voters.is_empty() || !is_only_voter_of_recovery(context, consensus);
+        let queried_nodes = if is_sufficient {
+            collect_nodes(&latest.learners)
+        } else {
+            context.peers.history.keys().copied().collect()
+        };
         RequiredPeers {
             voters,
             floor_voters,
             nodes,
-            learner_nodes: collect_nodes(&latest.learners),
+            queried_nodes,
+            is_sufficient,
         }
     }
 
@@ -208,7 +232,7 @@ impl Rejoin {
         let mut voters = Vec::new();
         if let Some(mut probe) = self.probe.take() {
             let required = self.find_required_peers(context, consensus, &probe);
-            if !probe.list_missing_nodes(&required).is_empty() {
+            if !required.is_sufficient || !probe.list_missing_nodes(&required).is_empty() {
                 probe.send_requests(context, consensus.group, &required);
                 self.probe = Some(probe);
             } else if self.finish_probe(context, consensus, &probe, &required) {
@@ -245,6 +269,12 @@ impl Rejoin {
         context.counters.lagging_rejoin_count += u64::from(log_floor > consensus.get_last_log_id());
         true
     }
+}
+
+fn is_only_voter_of_recovery(context: &Context, consensus: &Consensus) -> bool {
+    !context.config.is_one_node_world
+        && consensus.membership.is_voter(consensus.get_id())
+        && consensus.find_latest_membership().has_unplanned_growth()
 }
 
 impl Probe {
@@ -287,7 +317,7 @@ impl Probe {
         for &node in &self.query_targets {
             context.send(node, group, GroupMessage::Probe { round: self.round });
         }
-        for &node in &required.learner_nodes {
+        for &node in &required.queried_nodes {
             let known_id = LogId::default();
             context.send(node, group, GroupMessage::MembershipQuery { known_id });
         }

@@ -140,11 +140,13 @@ impl InitialState {
 
     /// Takes and commits the written log of `previous`, as the only voter and under a new replica
     /// ID. The old ID leaves no tombstone, so the lost replicas cannot rejoin each other.
+    ///
+    /// The configuration plans no other node, because none of them could confirm after a restart
+    /// that no other recovery has happened.
     pub(super) fn force_single_voter(
         context: &mut Context,
         previous: &mut Consensus,
         term_increment: u64,
-        nodes: &[NodeId],
     ) -> Self {
         let (group, raft) = (previous.group, &mut previous.raft);
         let mut log = std::mem::take(raft.mut_store());
@@ -155,7 +157,7 @@ impl InitialState {
             term: raft.term + term_increment,
             index: log.get_last_id().index + 1,
         };
-        let (vote, membership) = create_single_voter(context, id, nodes);
+        let (vote, membership) = create_single_voter(context, id, &[context.config.node_id]);
         let entry = build_entry(id, true, encode_value(&membership));
         context.disk.write_entry(group, &entry);
         log.append(entry);

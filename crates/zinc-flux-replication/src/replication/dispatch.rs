@@ -2,7 +2,11 @@
 //!
 //! Invariant: a replica is deleted only on a committed configuration that is newer than its own
 //! and excludes it. Replica IDs are never added twice, so that exclusion is final.
+//!
+//! A stranded voter has acknowledged nothing, whatever its term. It therefore announces no
+//! configuration, and any leader that has continued without its node replaces it.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use super::{INCARNATION_HISTORY_KEY, Replication};
@@ -220,6 +224,7 @@ impl Replication {
             .map(|tombstone| &tombstone.committed_membership);
         self.groups
             .get_initialized(group)
+            .filter(|replica| !replica.is_stranded(&self.context))
             .map(Replica::get_membership)
             .or(removed)
     }
@@ -296,6 +301,15 @@ impl Replication {
     /// for a newer `membership` gets a new one.
     fn create_replica(&mut self, node: NodeId, group: GroupId, membership: &Membership) {
         self.learn_membership(node, group, membership);
+        let context = &mut self.context;
+        // A deposed leader from before the recovery would still list this node.
+        if membership.is_valid()
+            && (membership.iter_members()).all(|member| member.node != context.config.node_id)
+            && let Entry::Occupied(entry) = self.groups.replicas.entry(group)
+            && entry.get().is_stranded(context)
+        {
+            entry.remove().remove(context, membership);
+        }
         let replica = match self.groups.replicas.get(&group) {
             Some(replica)
                 if replica.is_initialized() || replica.get_membership().id > membership.id =>

@@ -11,9 +11,6 @@ use crate::membership::collect_nodes;
 use crate::replica::{InitialState, Replica};
 use crate::{GroupId, GroupStatus, LogId, MAX_PAYLOAD_BYTES, NodeId, Route, SnapshotRequest};
 
-/// Exceeds the terms of the failed elections that another survivor may have seen.
-const RESUMED_TERM_INCREMENT: u64 = 1 << 10;
-
 /// A refused operation on a group. It changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants")]
@@ -275,7 +272,8 @@ impl Replication {
 
     /// Restarts `group` from this replica's log alone, then grows it to `nodes`. Entries that only
     /// other replicas hold are lost. Call it on one survivor only, the one with the longest log,
-    /// and only if no quorum of the old voters is running.
+    /// and only if no quorum of the old voters is running. If the node restarts before the group has
+    /// a second voter, the replica is [stranded](GroupStatus::is_stranded).
     pub fn force_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Result<(), GroupError> {
         check_nodes(nodes)?;
         let (replica, context) = self.modify_replica(group)?;
@@ -293,10 +291,16 @@ impl Replication {
     ) -> Result<(), GroupError> {
         check_nodes(nodes)?;
         let (replica, context) = self.modify_replica(group)?;
-        if replica.can_commit_on(lost_nodes) {
+        if replica.get_quorums().can_commit_on(lost_nodes) {
             return Err(GroupError::LostQuorum { group });
         }
-        replica.force_single_voter(context, RESUMED_TERM_INCREMENT, nodes);
+        // A stranded voter repeats its recovery, and must not outrank one that happened meanwhile.
+        let term_increment = if replica.is_stranded(context) {
+            1
+        } else {
+            LogId::RESUMED_TERM_INCREMENT
+        };
+        replica.force_single_voter(context, term_increment, nodes);
         Ok(())
     }
 

@@ -128,6 +128,7 @@ impl Cluster {
         let config = ReplicationConfig {
             node_id: node,
             seed: self.random.u64(..),
+            is_one_node_world: self.machines.len() == 1,
             ..self.config.clone()
         };
         let machine = &mut self.machines[node.0 as usize];

@@ -26,6 +26,8 @@ pub(crate) struct Node {
     pub restore_points: BTreeMap<usize, DiskImage>,
     pub process: Option<Box<Process>>,
     pub is_paused: bool,
+    /// False for a spare that the operator has not added.
+    pub has_started: bool,
     /// A powered machine refuses connections to a stopped node; otherwise they go silent.
     is_powered: bool,
     /// Keyed by arrival time and insertion order.
@@ -43,6 +45,7 @@ impl Node {
             restore_points: BTreeMap::new(),
             process: None,
             is_paused: false,
+            has_started: false,
             is_powered: true,
             inputs: BTreeMap::new(),
             input_count: 0,
@@ -126,7 +129,7 @@ impl Node {
             .is_none_or(|process| process.is_shutting_down)
         {
             self.stop_process(environment, StopMode::Kill);
-            self.is_powered = true;
+            (self.is_powered, self.has_started) = (true, true);
             self.process =
                 Process::start(environment, &mut self.context, self.disk.clone()).map(Box::new);
         }

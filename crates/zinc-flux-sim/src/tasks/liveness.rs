@@ -251,7 +251,7 @@ async fn recover_group(simulation: &Simulation, group: GroupId, allows_blocked_r
     }
     for _ in 0..MAX_RECOVERY_ATTEMPT_COUNT {
         let stopped_nodes = (simulation.get_cluster().get_nodes().iter())
-            .filter(|node| node.get_core().is_none())
+            .filter(|node| node.has_started && node.get_core().is_none())
             .map(|node| node.context.id)
             .collect();
         let result = simulation
@@ -260,6 +260,7 @@ async fn recover_group(simulation: &Simulation, group: GroupId, allows_blocked_r
                 is_dry_run: false,
                 requires_quorum: true,
                 stopped_nodes,
+                known_nodes: Vec::new(),
             })
             .await;
         tracing::info!(?group, ?result, "recovery");

@@ -49,6 +49,8 @@ pub(super) struct DirectoryLeader {
     is_starting_world: bool,
     is_changing_registry: bool,
     is_deleting_regions: bool,
+    /// The latest result of [`lacks_second_voter`].
+    is_suspended: bool,
 }
 
 impl DirectoryLeader {
@@ -69,6 +71,7 @@ impl DirectoryLeader {
             is_starting_world: false,
             is_changing_registry: false,
             is_deleting_regions: false,
+            is_suspended: false,
             topology: TopologyCoordinator::default(),
         }
     }
@@ -85,6 +88,9 @@ impl DirectoryLeader {
     }
 
     pub fn get_next_timeout(&self) -> Duration {
+        if self.is_suspended {
+            return self.next_round_time;
+        }
         let push_time = (!self.push_queue.is_empty()).then_some(self.next_push_time);
         push_time
             .into_iter()
@@ -96,7 +102,7 @@ impl DirectoryLeader {
     pub fn process(&mut self, context: &mut Context, view: &ClusterView) {
         let now = context.now.monotonic;
         self.observations.now = now;
-        if self.audits.poll_start(context, view) {
+        if !self.is_suspended && self.audits.poll_start(context, view) {
             let command = DirectoryCommand::AllocateEpoch {
                 observed_epoch: self.observations.max_epoch,
             };
@@ -109,7 +115,7 @@ impl DirectoryLeader {
             self.next_round_time = now + ROUND_INTERVAL;
             self.run_round(context, view);
         }
-        if !self.push_queue.is_empty() && now >= self.next_push_time {
+        if !self.is_suspended && !self.push_queue.is_empty() && now >= self.next_push_time {
             self.next_push_time = now + PUSH_INTERVAL;
             for _ in 0..PUSH_BATCH_LENGTH {
                 let Some(node) = self.push_queue.pop_first() else {
@@ -122,6 +128,10 @@ impl DirectoryLeader {
 
     /// Advances the changes of the topology, and deletes the removed regions that no cut needs.
     pub fn advance_topology(&mut self, context: &mut Context, state: &DirectoryState) {
+        self.is_suspended = lacks_second_voter(context, &state.view);
+        if self.is_suspended {
+            return;
+        }
         let now = context.now.monotonic;
         self.observations.now = now;
         let input = build_round_input(state, &self.observations, &self.audits);
@@ -232,7 +242,7 @@ impl DirectoryLeader {
         state: &DirectoryState,
         node: NodeId,
         descriptor: NodeDescriptor,
-        report: NodeReport,
+        mut report: NodeReport,
     ) -> Outcome {
         let view = &state.view;
         if view
@@ -243,7 +253,16 @@ impl DirectoryLeader {
             state.check_registration(node)?;
             propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
         }
-        let update = self.plan_update(view, node, report.view_version);
+        if view.world.is_some() && !view.members.contains_key(&node) {
+            // A lossy recovery has discarded its registration, and placement knows only members.
+            report.led_groups.clear();
+        }
+        // Another recovery may replace this history, and could not then update a cached view of it.
+        let update = if lacks_second_voter(context, view) {
+            ViewUpdate::default()
+        } else {
+            self.plan_update(view, node, report.view_version)
+        };
         self.observations.record_report(node, report);
         self.advance_registry(context, state);
         if view.count_created_shards().is_some()
@@ -389,6 +408,11 @@ fn build_round_input<'a>(
             retains_state: audits.is_retaining_state(),
         },
     }
+}
+
+/// Whether a recovery has left the directory of a replicated world with one voter.
+pub(super) fn lacks_second_voter(context: &Context, view: &ClusterView) -> bool {
+    view.world.is_some() && !context.is_replicated(GroupId::DIRECTORY)
 }
 
 /// Returns `None` if this node has lost, or is transferring, the leadership.

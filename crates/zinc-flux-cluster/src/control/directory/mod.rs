@@ -2,7 +2,8 @@
 //! membership, placement, tokens and audit epochs.
 //!
 //! Invariant: `leader` is present exactly between the acquisition and the loss of the group's
-//! leadership, and only it answers requests.
+//! leadership, and only it answers requests. With one voter in a world of several nodes, it would
+//! commit to one disk, so it only registers nodes and repairs the placement.
 
 mod audit;
 mod leader;
@@ -19,11 +20,12 @@ use std::time::Duration;
 use zinc_flux_replication::{GroupEvent, GroupId};
 
 use crate::context::Context;
-use crate::control::protocol::send_outcome;
+use crate::control::protocol::{SINGLE_VOTER_CAUSE, send_outcome};
 use crate::error::FatalError;
-use crate::message::{AnyControlRequest, RequestError, RequestId, RequestResult};
+use crate::message::peer::PeerRequest;
+use crate::message::{AnyControlRequest, ControlError, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
-use leader::DirectoryLeader;
+use leader::{DirectoryLeader, lacks_second_voter};
 pub(super) use state::DirectoryState;
 
 #[derive(Default)]
@@ -80,7 +82,15 @@ impl Directory {
         reply_to: ReplyTo,
         request: AnyControlRequest,
     ) {
+        let needs_replication = !matches!(
+            request,
+            AnyControlRequest::Peer(PeerRequest::SubmitReport(..) | PeerRequest::GetStatus)
+        );
         match &mut self.leader {
+            Some(_) if needs_replication && lacks_second_voter(context, &self.state.view) => {
+                let message = format!("the directory has {SINGLE_VOTER_CAUSE}");
+                send_outcome(context, reply_to, Err(ControlError::Unavailable(message)));
+            }
             Some(leader) => {
                 let outcome = leader.handle_request(context, &self.state, reply_to, request);
                 send_outcome(context, reply_to, outcome);

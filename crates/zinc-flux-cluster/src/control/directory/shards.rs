@@ -13,10 +13,12 @@ use crate::control::observations::Observations;
 use crate::message::peer::{Directive, ShardPlan};
 use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
 
-/// Returns each distinct replica set of the regions whose nodes are all live and active.
+/// Returns each distinct replica set of the regions in which at most `max_unusable_count` nodes are
+/// not live and active.
 fn list_usable_sets<'a>(
     view: &'a ClusterView,
     observations: &Observations,
+    max_unusable_count: usize,
 ) -> Vec<&'a ReplicaNodes> {
     let is_usable = |node: &NodeId| {
         view.members[node].state == MemberState::Active
@@ -25,7 +27,8 @@ fn list_usable_sets<'a>(
     let mut seen_sets = BTreeSet::new();
     (view.regions.values().map(|region| &region.nodes))
         .filter(|nodes| {
-            seen_sets.insert(BTreeSet::from_iter(nodes.iter())) && nodes.iter().all(is_usable)
+            seen_sets.insert(BTreeSet::from_iter(nodes.iter()))
+                && nodes.iter().filter(|node| !is_usable(node)).count() <= max_unusable_count
         })
         .collect()
 }
@@ -41,7 +44,7 @@ pub(super) fn place_shards(
     observations: &Observations,
     shard_count: u32,
 ) -> Option<Vec<ReplicaNodes>> {
-    let mut sets = list_usable_sets(view, observations);
+    let mut sets = list_usable_sets(view, observations, 0);
     let is_independent =
         |nodes: &&ReplicaNodes| count_common_nodes(nodes, &view.directory_nodes) < 2;
     if sets.iter().any(is_independent) {
@@ -64,12 +67,16 @@ pub(super) fn plan_shard_moves(
         .filter(|(_, placement)| placement.is_created);
     let moves = shards.filter_map(|(shard, placement)| {
         let (group, nodes) = (shard.get_group(), &placement.nodes);
-        let mut sets = needs_move(group, nodes).then(|| list_usable_sets(view, observations))?;
+        let mut sets = needs_move(group, nodes).then(|| list_usable_sets(view, observations, 0))?;
+        if sets.is_empty() && observations.get_voter_nodes(group, nodes).len() == 1 {
+            // After a recovery, the shard serves only once it has a second voter.
+            sets = list_usable_sets(view, observations, 1);
+        }
         // Shards that leave one node do not all choose the same set.
         let offset = shard.0 as usize * sets.len() / view.shards.len();
         sets.rotate_left(offset);
         let set = (sets.into_iter()).min_by_key(|set| Reverse(count_common_nodes(set, nodes)))?;
-        Some((group, set.clone()))
+        (set != nodes).then(|| (group, set.clone()))
     });
     moves.collect()
 }

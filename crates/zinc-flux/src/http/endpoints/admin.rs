@@ -10,7 +10,7 @@ use zinc_flux_api::{
 };
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, MemberState};
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestError, ShardId};
-use zinc_flux_ledger::world::MAX_REGION_COUNT;
+use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, TickRate};
 
 use super::status::encode_node_state;
@@ -128,7 +128,7 @@ pub async fn recover_region(
     Path(region): Path<u32>,
     JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
-    if region as usize >= MAX_REGION_COUNT {
+    if region > MAX_REGION_ID {
         return Err(RequestError::UnknownRegion(RegionId(region)).into());
     }
     recover_group(&session, GroupId(region), body).await
@@ -185,6 +185,7 @@ async fn recover_group(
         is_dry_run: body.dry_run,
         requires_quorum: !body.accept_data_loss,
         stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
+        known_nodes: body.known_nodes.into_iter().map(NodeId).collect(),
     };
     expect_response!(ControlResponse::Recovery(report) = session.call_control(request).await?);
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {

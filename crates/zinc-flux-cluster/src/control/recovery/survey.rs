@@ -1,0 +1,139 @@
+//! Finds the replica that a recovery keeps, and the nodes that may hold commits which it lacks.
+//!
+//! An earlier recovery needs only one replica and any second node, so the other replicas need not
+//! know of it. Invariant: `unverified_nodes` is empty only if a voter has run since it read all
+//! other voters, or if the nodes that are silent or have lost their voter are on one machine.
+
+use std::collections::BTreeSet;
+
+use zinc_flux_replication::{LogId, NodeId};
+
+use crate::control::operation::BroadcastResult;
+use crate::control::placement::Topology;
+use crate::control::replica::holds_voter;
+use crate::message::ClusterView;
+use crate::message::peer::ReplicaSummary;
+
+#[derive(Clone, Copy)]
+pub(super) struct ReachableReplica<'a> {
+    pub node: NodeId,
+    pub boot_id: u64,
+    pub replica: &'a ReplicaSummary,
+}
+
+/// The reachable replicas of a group, by the configuration of one of them.
+pub(super) struct Survey<'a> {
+    pub survivor: ReachableReplica<'a>,
+    pub voters: Vec<ReachableReplica<'a>>,
+    /// The nodes of the `voters` that have finished their rejoin.
+    pub active_nodes: Vec<NodeId>,
+    /// The nodes of the other voters, in order of ID.
+    pub lost_nodes: Vec<NodeId>,
+    /// The nodes on which a history that `survivor` does not know may have committed.
+    pub unverified_nodes: BTreeSet<NodeId>,
+}
+
+/// No group has two replicas on one machine. A node that `view` lacks counts as a further machine.
+fn count_machines(view: &ClusterView, nodes: &BTreeSet<NodeId>) -> usize {
+    let (members, other_nodes): (Vec<NodeId>, Vec<_>) = nodes
+        .iter()
+        .partition(|node| view.members.contains_key(node));
+    Topology::new(&view.members).count_machines(members) + other_nodes.len()
+}
+
+impl<'a> Survey<'a> {
+    /// Returns `None` if no node has answered with a replica.
+    pub fn new(view: &ClusterView, broadcast: &'a BroadcastResult) -> Option<Self> {
+        let replicas = Vec::from_iter(broadcast.iter_probes().filter_map(|(node, probe)| {
+            Some(ReachableReplica {
+                node,
+                boot_id: probe.boot_id,
+                replica: probe.replica.as_ref()?,
+            })
+        }));
+        let stranded_voters = replicas.iter().filter(|other| other.replica.is_stranded);
+        // A learner of a stranded voter holds nothing that the voter lacks.
+        let other_replicas = replicas.iter().filter(|other| {
+            (stranded_voters.clone())
+                .all(|voter| voter.replica.voter_replicas != other.replica.voter_replicas)
+        });
+        let stranded = Self::from_longest_log(stranded_voters.clone(), &replicas);
+        let other = Self::from_longest_log(other_replicas, &replicas);
+
+        let mut nodes = BTreeSet::from_iter(broadcast.silent_nodes.iter().copied());
+        nodes.extend(other.iter().flat_map(|other| &other.lost_nodes));
+        nodes.retain(|&node| stranded_voters.clone().all(|voter| voter.node != node));
+        if count_machines(view, &nodes) < 2 {
+            nodes.clear();
+        }
+        let mut survey = match (stranded, other) {
+            (Some(stranded), Some(other)) if other.precedes_recovery_of(&stranded) => {
+                if other.count_lossy_recoveries() == stranded.count_lossy_recoveries()
+                    || other.has_lost_quorum()
+                {
+                    stranded
+                } else {
+                    // The replicas that a lossy recovery gave up can run without a new term, so
+                    // either history may have commits that the other lacks.
+                    nodes.insert(stranded.survivor.node);
+                    other
+                }
+            }
+            (stranded, other) => other.or(stranded)?,
+        };
+        if survey.active_nodes.is_empty() {
+            survey.unverified_nodes = nodes;
+        }
+        Some(survey)
+    }
+
+    fn from_longest_log<'b>(
+        candidates: impl Iterator<Item = &'b ReachableReplica<'a>>,
+        replicas: &'b [ReachableReplica<'a>],
+    ) -> Option<Self> {
+        let survivor = *candidates.max_by_key(|candidate| candidate.replica.last_log_id)?;
+        let mut voters = replicas.to_vec();
+        voters.retain(|other| {
+            holds_voter(
+                &survivor.replica.voter_replicas,
+                other.node,
+                other.replica.id,
+            )
+        });
+        let mut lost_nodes = BTreeSet::from_iter(survivor.replica.quorums.iter_nodes());
+        lost_nodes.retain(|&node| voters.iter().all(|voter| voter.node != node));
+        let active_voters = voters.iter().filter(|voter| voter.replica.can_vote);
+        Some(Self {
+            survivor,
+            active_nodes: active_voters.map(|voter| voter.node).collect(),
+            voters,
+            lost_nodes: Vec::from_iter(lost_nodes),
+            unverified_nodes: BTreeSet::new(),
+        })
+    }
+
+    /// Whether the reachable voters could elect a leader if their rejoins omitted the lost ones.
+    pub fn has_quorum(&self) -> bool {
+        let replica = self.survivor.replica;
+        !replica.is_stranded && replica.quorums.can_commit_without(&self.lost_nodes)
+    }
+
+    /// Whether the lost voters may have committed without the reachable ones.
+    pub fn has_lost_quorum(&self) -> bool {
+        (self.survivor.replica.quorums).can_commit_on(&self.lost_nodes)
+    }
+
+    fn get_term(&self) -> u64 {
+        self.survivor.replica.last_log_id.term
+    }
+
+    fn count_lossy_recoveries(&self) -> u64 {
+        LogId::count_lossy_recoveries(self.get_term())
+    }
+
+    /// Whether this log has seen fewer recoveries than that of `stranded`. Two recoveries of one
+    /// history get similar terms, in any order.
+    fn precedes_recovery_of(&self, stranded: &Self) -> bool {
+        self.get_term() + LogId::RESUMED_TERM_INCREMENT / 2 < stranded.get_term()
+    }
+}

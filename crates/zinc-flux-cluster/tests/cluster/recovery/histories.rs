@@ -1,0 +1,187 @@
+//! One history per group can commit, whichever nodes return after a recovery.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::control::{ControlRequest, GroupState, TokenRecord};
+use zinc_flux_storage::SimulatedFileSystem;
+
+use super::operator::{
+    assert_needs_accepted_loss, assert_one_history, read_balance, recover_all, start_funded_world,
+    stop_in_turn, swap_nodes,
+};
+use crate::harness::TestCluster;
+use crate::player::{REGION_0, mine_ore};
+
+/// Loses nodes 2 and 1, and recovers every group on node 0 without a loss.
+fn start_recovered_world(node_count: u32) -> TestCluster {
+    let mut cluster = start_funded_world(node_count);
+    stop_in_turn(&mut cluster, &[2, 1]);
+    recover_all(&mut cluster, 0, false).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster
+}
+
+#[test]
+fn a_second_recovery_does_not_discard_what_two_silent_nodes_committed() {
+    // With three nodes, nodes 1 and 2 never learn of node 3.
+    for node_count in [4, 3] {
+        let mut cluster = start_recovered_world(node_count);
+        if node_count == 3 {
+            cluster.add_node();
+            cluster.run_for(Duration::from_secs(20));
+        }
+        cluster.execute_operation(REGION_0, mine_ore(10));
+        swap_nodes(&mut cluster, &[0, 3], &[1, 2]);
+        assert_needs_accepted_loss(recover_all(&mut cluster, 1, false));
+        swap_nodes(&mut cluster, &[], &[0, 3]);
+        assert_one_history(&mut cluster, 11);
+    }
+}
+
+#[test]
+fn a_recovery_keeps_the_log_of_a_running_node_that_the_view_lacks() {
+    let mut cluster = start_recovered_world(3);
+    cluster.add_node();
+    cluster.run_for(Duration::from_secs(20));
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.kill_process(0);
+    (1..3).for_each(|node| cluster.start_node(node));
+    recover_all(&mut cluster, 1, false).unwrap();
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
+fn an_emptied_voter_does_not_rule_out_an_earlier_recovery() {
+    let mut cluster = start_recovered_world(4);
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.wipe_node(0);
+    swap_nodes(&mut cluster, &[3], &[0, 1, 2]);
+    assert_needs_accepted_loss(recover_all(&mut cluster, 1, false));
+}
+
+#[test]
+fn a_restarted_quorum_does_not_discard_what_two_silent_nodes_committed() {
+    let mut cluster = start_funded_world(4);
+    swap_nodes(&mut cluster, &[1, 2], &[]);
+    recover_all(&mut cluster, 0, true).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    swap_nodes(&mut cluster, &[0, 3], &[1, 2]);
+    assert_needs_accepted_loss(recover_all(&mut cluster, 1, false));
+    recover_all(&mut cluster, 1, true).unwrap();
+    assert_eq!(read_balance(&mut cluster, 1), Some(1));
+}
+
+#[test]
+fn the_only_voter_of_an_abandoned_recovery_joins_the_later_history() {
+    // After a lossy recovery, the abandoned voter has the higher term.
+    for is_lossy in [false, true] {
+        let mut cluster = start_funded_world(3);
+        if is_lossy {
+            swap_nodes(&mut cluster, &[1, 2], &[]);
+        } else {
+            stop_in_turn(&mut cluster, &[2, 1]);
+        }
+        recover_all(&mut cluster, 0, is_lossy).unwrap();
+        cluster.run_for(Duration::from_secs(2));
+        swap_nodes(&mut cluster, &[0], &[1, 2]);
+        recover_all(&mut cluster, 1, false).unwrap();
+        cluster.execute_operation(REGION_0, mine_ore(10));
+        cluster.execute_control(1, build_token_creation()).unwrap();
+
+        swap_nodes(&mut cluster, &[], &[0]);
+        cluster.add_node();
+        assert_one_history(&mut cluster, 11);
+        assert_eq!(cluster.get_core(0).get_cluster_view().tokens.len(), 1);
+        for node in [1, 2] {
+            swap_nodes(&mut cluster, &[node], &[node]);
+            assert_one_history(&mut cluster, 11);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_prefers_the_later_history_to_an_abandoned_voter() {
+    let mut cluster = start_recovered_world(3);
+    swap_nodes(&mut cluster, &[0], &[1, 2]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    swap_nodes(&mut cluster, &[1, 2], &[0, 1]);
+    recover_all(&mut cluster, 0, false).unwrap();
+    cluster.start_node(2);
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
+fn a_disk_from_the_time_of_a_recovery_catches_up() {
+    let mut cluster = start_recovered_world(3);
+    let old_disk = cluster.nodes[0].disk.capture_image();
+    swap_nodes(&mut cluster, &[], &[1, 2]);
+    assert_one_history(&mut cluster, 1);
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    stop_in_turn(&mut cluster, &[0]);
+    cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+    cluster.start_node(0);
+    cluster.add_node();
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
+fn the_only_voter_of_a_recovery_needs_another_after_a_restart() {
+    for accepts_loss in [false, true] {
+        let mut cluster = start_recovered_world(3);
+        swap_nodes(&mut cluster, &[0], &[0]);
+        cluster.add_node();
+        cluster.run_for(Duration::from_secs(15));
+        assert_eq!(read_balance(&mut cluster, 0), None);
+        assert_needs_accepted_loss(recover_all(&mut cluster, 0, false));
+        if accepts_loss {
+            cluster.add_node();
+        } else {
+            swap_nodes(&mut cluster, &[], &[1]);
+        }
+        recover_all(&mut cluster, 0, accepts_loss).unwrap();
+        assert_one_history(&mut cluster, 1);
+    }
+}
+
+fn build_token_creation() -> ControlRequest {
+    ControlRequest::CreateToken(TokenRecord {
+        name: "shop".into(),
+        secret_hash: [7; 32],
+        scopes: vec!["read".into()],
+    })
+}
+
+#[test]
+fn a_directory_with_one_voter_acknowledges_no_change_but_admits_a_node() {
+    let mut cluster = start_recovered_world(3);
+    assert!(cluster.execute_control(0, build_token_creation()).is_err());
+    cluster.add_node();
+    cluster.wait_for_ticks(20);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(cluster.get_core(3).get_cluster_view().tokens.is_empty());
+    cluster.execute_control(0, build_token_creation()).unwrap();
+}
+
+#[test]
+fn groups_with_one_voter_are_blocked_until_one_node_joins() {
+    let mut cluster = start_recovered_world(3);
+    let list_groups = |cluster: &mut TestCluster| {
+        let status = cluster.get_status(0);
+        [
+            &status.directory,
+            &status.regions[0].group,
+            &status.shards[0].group,
+        ]
+        .map(Clone::clone)
+    };
+    for group in list_groups(&mut cluster) {
+        assert_eq!(group.state, GroupState::Blocked);
+        assert!(group.blocked_cause.unwrap().contains("node add"));
+    }
+    cluster.add_node();
+    cluster.wait_until(30, |cluster| {
+        (list_groups(cluster).iter())
+            .all(|group| (group.state, group.healthy_replica_count) == (GroupState::Serving, 2))
+    });
+}
