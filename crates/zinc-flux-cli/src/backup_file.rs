@@ -150,7 +150,7 @@ fn split_section(bytes: &mut Bytes) -> Result<Bytes> {
 }
 
 fn decode_state(index: usize, snapshot: &[u8]) -> Result<RegionState> {
-    RegionState::decode_snapshot(snapshot).with_context(|| format!("snapshot {index}"))
+    RegionState::decode_cut_snapshot(snapshot).with_context(|| format!("snapshot {index}"))
 }
 
 fn verify_cut(header: &BackupHeader, reports: &[Option<CutReport>]) -> Result<()> {

@@ -97,7 +97,7 @@ impl WorldSource {
                     .snapshots
                     .get(&region)
                     .with_context(describe_absence)?;
-                let mut state = RegionState::decode_snapshot(snapshot)?;
+                let mut state = RegionState::decode_cut_snapshot(snapshot)?;
                 state.reset_for_restore();
                 state.restore_topology(&backup.topology);
                 return Ok(state);

@@ -24,7 +24,7 @@ pub fn write_export(
 ) -> Result<()> {
     let mut states = BTreeMap::new();
     for (&region, snapshot) in &backup.snapshots {
-        states.insert(region, RegionState::decode_snapshot(snapshot)?);
+        states.insert(region, RegionState::decode_cut_snapshot(snapshot)?);
     }
     let definition = &backup.header.definition;
     let quantity_count = definition.quantities.len();

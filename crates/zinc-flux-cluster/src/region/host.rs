@@ -83,10 +83,14 @@ impl RegionHost {
         let Checkout { region, term, .. } = sealed.checkout;
         let error = TickError::NotLeader { region };
         self.checkouts.end_checkout(sealed.checkout);
+        let Some(tick) = sealed.tick else {
+            self.discard_leader(context, sealed.checkout);
+            return Err(error);
+        };
         let replica = self.find_leader(sealed.checkout).ok_or(error)?;
         let leadership = replica.leadership.as_mut().ok_or(error)?;
         leadership.schedule.record_cost(sealed.cost);
-        let (id, requires_advance) = leadership.stage_tick(context, sealed.tick);
+        let (id, requires_advance) = leadership.stage_tick(context, tick);
         let commit_id = id.map(|LogId { index, .. }| CommitId {
             region,
             term,
@@ -104,13 +108,25 @@ impl RegionHost {
     pub fn abort_tick(&mut self, context: &mut Context, open_tick: RegionTick, has_panicked: bool) {
         let RegionTick { checkout, tick } = open_tick;
         self.checkouts.end_checkout(checkout);
-        if let Some(replica) = self.find_leader(checkout)
+        if tick.is_poisoned() {
+            self.discard_leader(context, checkout);
+        } else if let Some(replica) = self.find_leader(checkout)
             && let Some(leadership) = &mut replica.leadership
         {
             leadership.leader = Some(tick.roll_back());
             if has_panicked {
                 replica.record_tick_failure(context, checkout.tick, TickFailure::Panic);
             }
+            self.replicas.mark_dirty(checkout.region);
+        }
+    }
+
+    /// Ends the leadership whose speculative state the tick of `checkout` has poisoned. The next
+    /// leader starts from the committed state.
+    fn discard_leader(&mut self, context: &mut Context, checkout: Checkout) {
+        if let Some(replica) = self.find_leader(checkout) {
+            replica.record_tick_failure(context, checkout.tick, TickFailure::Panic);
+            context.replication.step_down(get_group_id(checkout.region));
             self.replicas.mark_dirty(checkout.region);
         }
     }

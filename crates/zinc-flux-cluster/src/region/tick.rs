@@ -100,7 +100,7 @@ impl RegionTick {
         SealedRegionTick {
             checkout: self.checkout,
             cost,
-            tick: self.tick.seal(),
+            tick: (!self.tick.is_poisoned()).then(|| self.tick.seal()),
         }
     }
 }
@@ -123,7 +123,8 @@ impl DerefMut for RegionTick {
 pub struct SealedRegionTick {
     pub(super) checkout: Checkout,
     pub(super) cost: Duration,
-    pub(super) tick: SealedTick,
+    /// `None` if the tick was poisoned.
+    pub(super) tick: Option<SealedTick>,
 }
 
 /// Why a tick cannot begin or commit. The call had no effect.

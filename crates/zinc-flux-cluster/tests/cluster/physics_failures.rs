@@ -1,5 +1,6 @@
 //! Physics that panics, hangs or crashes its process.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, RegionTick, TickError};
@@ -60,6 +61,30 @@ fn occasional_panics_do_not_pause_a_region() {
         cluster.get_core(leader).abort_tick(now, tick, true);
         cluster.run_for(Duration::from_millis(50));
         assert!(!cluster.read_status(REGION_0).is_paused);
+    }
+}
+
+#[test]
+fn panic_inside_a_write_ends_the_leadership() {
+    for (node_count, is_committed) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut cluster = TestCluster::with_world(node_count, 2, 60.0);
+        cluster.is_ticking = false;
+        let (leader, mut tick) = begin_tick_on_leader(&mut cluster, None);
+        let (term, number, now) = (tick.get_term(), tick.get_tick(), cluster.get_now());
+        let write = AssertUnwindSafe(|| tick.run_write(|_| panic!("injected panic")));
+        assert!(catch_unwind::<_, ()>(write).is_err());
+        spread_ore(&mut tick);
+        let core = cluster.get_core(leader);
+        if is_committed {
+            let result = core.commit_tick(now, tick.seal(Duration::ZERO));
+            assert_eq!(result, Err(TickError::NotLeader { region: REGION_0 }));
+        } else {
+            core.abort_tick(now, tick, true);
+        }
+        cluster.run_for(Duration::from_secs(1));
+        let (_, tick) = begin_tick_on_leader(&mut cluster, None);
+        assert!(tick.get_term() > term, "the leader of term {term} remains");
+        assert_eq!(tick.get_tick(), number);
     }
 }
 

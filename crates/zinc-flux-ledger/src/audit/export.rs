@@ -134,7 +134,7 @@ impl<Cell> ExportLine<Cell> {
         snapshot: &[u8],
         convert_cell: impl Fn(&u64) -> Cell,
     ) -> Result<Self, DecodeError> {
-        let state = RegionState::decode_snapshot(snapshot)?;
+        let state = RegionState::decode_cut_snapshot(snapshot)?;
         let names: Vec<_> = state
             .get_quantities()
             .iter()

@@ -26,6 +26,8 @@ pub enum DecodeError {
     UnsupportedVersion { version: u8 },
     #[error("malformed structure: {0}")]
     Structure(#[from] postcard::Error),
+    #[error("the cells of region {region} do not sum to their logged total")]
+    UnbalancedCells { region: crate::RegionId },
 }
 
 /// The first byte of every record, frame and snapshot.

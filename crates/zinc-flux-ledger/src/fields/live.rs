@@ -173,7 +173,11 @@ impl LiveField {
             Column::Dense(values) if is_cached => move_until_failure::<false>(values, &mut fluxes),
             Column::Dense(values) => move_until_failure::<true>(values, &mut fluxes),
             Column::Sparse { .. } => (0..flux_count).find(|&index| {
-                fluxes.limit_amount(index, self.get_value(fluxes.as_ref()[index].from));
+                // An earlier flux may have made the column dense, which has no value past its end.
+                let from = fluxes.as_ref()[index].from;
+                if (from as usize) < cell_count {
+                    fluxes.limit_amount(index, self.get_value(from));
+                }
                 let flux = fluxes.as_ref()[index];
                 (self
                     .check_flux(flux)

@@ -108,6 +108,7 @@ impl RegionLeader {
             // A report states only totals, which every record logs. A snapshot shows the cells.
             if marker.retains_state {
                 self.checkpoint_fields();
+                (self.fields).checkpoint_written_fields(&self.logged.links, &mut self.record);
             }
             // Only committed states retain cuts, so the event is not applied here.
             self.write_event(&Event::Marker(marker));

@@ -11,6 +11,7 @@ use super::lazy_snapshot::LazySnapshot;
 use super::{RecordError, RegionState};
 use crate::QuantityId;
 use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut};
+use crate::codec::DecodeError;
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 use crate::sign::{Sign, add_to_totals};
 
@@ -121,6 +122,17 @@ impl RegionState {
     /// Frees the retained snapshots of the markers up to `last_epoch`. Recent reports remain.
     pub fn release_cut_snapshots(&mut self, last_epoch: u64) {
         self.cuts.release_snapshots(last_epoch);
+    }
+
+    /// Decodes a [`Cut::snapshot`], and checks that the cells of each quantity hold its total.
+    ///
+    /// A cut has no unlogged flow, so the writes since its checkpoints are exact modulo 2^64. They
+    /// are folded into the cells, because in format 2 they can exceed the signed range.
+    pub fn decode_cut_snapshot(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        let mut state = Self::decode_snapshot(snapshot)?;
+        let result = state.fields.settle_fields(&state.links);
+        result.map_err(|_| DecodeError::UnbalancedCells { region: state.id })?;
+        Ok(state)
     }
 
     /// Returns the raw balances of this state. For an export, decode a [`Cut::snapshot`] first.

@@ -23,7 +23,9 @@ impl OpenTick {
         fluxes: &[Flux],
     ) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
-        Ok((self.leader.fields).apply_fluxes(quantity, fluxes, &self.leader.logged.links)?)
+        self.run_write(|tick| {
+            Ok((tick.leader.fields).apply_fluxes(quantity, fluxes, &tick.leader.logged.links)?)
+        })
     }
 
     /// Like [`apply_fluxes`](Self::apply_fluxes), but first lowers each amount, in place, to the
@@ -34,7 +36,9 @@ impl OpenTick {
         fluxes: &mut [Flux],
     ) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
-        Ok((self.leader.fields).apply_fluxes(quantity, fluxes, &self.leader.logged.links)?)
+        self.run_write(|tick| {
+            Ok((tick.leader.fields).apply_fluxes(quantity, fluxes, &tick.leader.logged.links)?)
+        })
     }
 
     /// Adds `deltas`, which must sum to zero, to the cells from `first_cell` on. For a stencil that
@@ -47,7 +51,10 @@ impl OpenTick {
     ) -> Result<(), WriteError> {
         let quantity = self.leader.check_quantity(quantity)?;
         let cells = self.check_cell_range(first_cell, deltas.len())?;
-        (self.leader.fields).apply_deltas(quantity, cells.start, deltas, &self.leader.logged.links)
+        self.run_write(|tick| {
+            let leader = &mut *tick.leader;
+            (leader.fields).apply_deltas(quantity, cells.start, deltas, &leader.logged.links)
+        })
     }
 
     /// Creates `amounts` in the cells from `first_cell` on, and logs their sum under `reason`.
@@ -59,7 +66,7 @@ impl OpenTick {
         amounts: &[u64],
     ) -> Result<(), WriteError> {
         let kind = (Sign::Credit, Logging::Exact);
-        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
+        self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
     /// Destroys `amounts` in the cells from `first_cell` on, and logs their sum under `reason`.
@@ -71,7 +78,7 @@ impl OpenTick {
         amounts: &[u64],
     ) -> Result<(), WriteError> {
         let kind = (Sign::Debit, Logging::Exact);
-        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
+        self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
     /// Like [`apply_sources`](Self::apply_sources), for a field such as sunlight. The sum is logged
@@ -84,7 +91,7 @@ impl OpenTick {
         amounts: &[u64],
     ) -> Result<(), WriteError> {
         let kind = (Sign::Credit, Logging::Deferred);
-        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
+        self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
     /// Like [`apply_sinks`](Self::apply_sinks), for a field such as radiation. The sum is logged
@@ -97,7 +104,7 @@ impl OpenTick {
         amounts: &[u64],
     ) -> Result<(), WriteError> {
         let kind = (Sign::Debit, Logging::Deferred);
-        self.write_with_reason(kind, quantity, reason, first_cell, amounts)
+        self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
     fn write_with_reason(

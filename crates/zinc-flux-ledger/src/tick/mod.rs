@@ -34,6 +34,8 @@ pub struct OpenTick<Tail: ?Sized = [()]> {
     buffers: Box<TickBuffers>,
     /// The rate from the next tick on. It is logged once, however often the tick changes it.
     tick_rate: TickRate,
+    /// Set during each write, so that it stays set if the write panics.
+    is_writing: bool,
     _tail: Tail,
 }
 
@@ -81,8 +83,25 @@ impl OpenTick {
             start_time: now,
             savepoint,
             buffers,
+            is_writing: false,
             _tail: [],
         })
+    }
+
+    /// Runs `write`, which may leave the leader inconsistent if it panics.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn run_write<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        let is_poisoned = std::mem::replace(&mut self.is_writing, true);
+        let result = write(self);
+        self.is_writing = is_poisoned;
+        result
+    }
+
+    /// Returns whether a write has panicked inside this crate. Its changes may then be missing from
+    /// the undo log and from the record, so the tick and its leader can only be dropped.
+    pub fn is_poisoned(&self) -> bool {
+        self.is_writing
     }
 
     /// Sends the border cells of `quantity`, as they are at the end of this tick, to every neighbor.
@@ -101,7 +120,7 @@ impl OpenTick {
         command: &Command,
         unix_time_ms: u64,
     ) -> Result<CommandReply, CommandError> {
-        self.leader.execute_tick_command(command, unix_time_ms)
+        self.run_write(|tick| tick.leader.execute_tick_command(command, unix_time_ms))
     }
 
     /// Changes the tick rate, from the next tick on.
@@ -117,12 +136,17 @@ impl OpenTick {
         bound: u64,
     ) -> Result<(), WriteError> {
         self.leader.record.check_size()?;
-        self.leader.set_link_bound(link, quantity, bound)
+        self.run_write(|tick| tick.leader.set_link_bound(link, quantity, bound))
     }
 
     /// Adds the field checkpoints that are due and encodes the record.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the tick [is poisoned](Self::is_poisoned).
     #[allow(clippy::boxed_local, reason = "the type is unsized")]
     pub fn seal(mut self: Box<Self>) -> SealedTick {
+        assert!(!self.is_poisoned(), "a write of the tick has panicked");
         let output = self.encode_output();
         let mut leader = self.leader;
         leader.fields.commit_tick();
@@ -141,8 +165,13 @@ impl OpenTick {
     }
 
     /// Reverts the tick, its credits included. Writes from before the tick stay in the open record.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the tick [is poisoned](Self::is_poisoned).
     #[allow(clippy::boxed_local, reason = "the type is unsized")]
     pub fn roll_back(self: Box<Self>) -> Box<RegionLeader> {
+        assert!(!self.is_poisoned(), "a write of the tick has panicked");
         let mut leader = self.leader;
         leader.fields.roll_back_tick(&leader.logged.links);
         leader.roll_back_to(self.savepoint);

@@ -36,6 +36,16 @@ impl OpenTick {
         amounts: &[u64],
         accepted_amounts: &mut [u64],
     ) -> Result<SendSummary, WriteError> {
+        self.run_write(|tick| tick.send_amounts(link, quantity, amounts, accepted_amounts))
+    }
+
+    fn send_amounts(
+        &mut self,
+        link: LinkId,
+        quantity: QuantityId,
+        amounts: &[u64],
+        accepted_amounts: &mut [u64],
+    ) -> Result<SendSummary, WriteError> {
         let leader = &mut *self.leader;
         let (link_index, quantity) = (leader.check_link(link)?, leader.check_quantity(quantity)?);
         leader.record.check_size()?;

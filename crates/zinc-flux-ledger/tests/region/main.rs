@@ -17,5 +17,6 @@ mod overdrafts;
 mod parcels;
 mod random_schedules;
 mod reconciliation;
+mod replay;
 mod ticks;
 mod timing;
