@@ -179,6 +179,10 @@ pub(crate) enum Event {
     SettleEpoch(u64),
     DeliverySurplus(QuantityId, i128),
     Topology(StepPosition, TopologyEvent),
+    /// Follows the `AddQuantity` of this quantity and bound.
+    SetDefaultBound(QuantityId, u64),
+    /// Adds units that the world has lost to the initial total and to the sinks.
+    LostInitialTotal(QuantityId, u128),
 }
 
 impl<'a> Entry<'a> {

@@ -33,6 +33,8 @@ pub struct RegionStatus {
     pub is_paused: bool,
     /// Only an active region is expected to tick.
     pub phase: RegionPhase,
+    /// Whether a restore or a lossy recovery has discarded a part of the region's history.
+    pub has_discarded_history: bool,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
     /// Some accounts for which the region has held a transfer, a price or a refund for seconds.

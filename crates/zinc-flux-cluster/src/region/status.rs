@@ -25,6 +25,7 @@ impl RegionStatus {
             escrow_fraction: 0.0,
             is_paused: false,
             phase: state.get_phase(),
+            has_discarded_history: state.has_discarded_history(),
             degraded_links: Vec::new(),
             undeliverable_accounts: Vec::new(),
             blocked_receivers: Vec::new(),

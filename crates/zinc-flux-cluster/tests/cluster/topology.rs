@@ -1,5 +1,7 @@
 //! Regions and borders that change while the world runs. Durations are in virtual time.
 
+mod restores;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -21,3 +21,6 @@ pub use report::{
 pub use result::{
     AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
 };
+
+/// The reason of the sink that replaces the initial units of a lost region.
+pub(crate) const LOST_REGION_REASON: &str = "lost_regions";

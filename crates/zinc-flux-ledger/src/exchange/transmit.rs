@@ -189,7 +189,7 @@ impl LinkSession {
         }
         if self.is_full_frame_due {
             write_index(state.quantities.len(), &mut sections.registry);
-            for entry in state.quantities.iter().zip(&link.bounds) {
+            for entry in state.list_registry() {
                 write_value(&entry, &mut sections.registry);
             }
         }

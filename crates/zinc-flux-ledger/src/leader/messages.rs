@@ -119,7 +119,9 @@ impl RegionLeader {
     /// Logs the `surpluses` that the audit at `epoch` found in the world's deliveries, unless that
     /// cut lacks an earlier reconciliation.
     pub fn reconcile_deliveries(&mut self, epoch: u64, surpluses: &[(QuantityId, i128)]) {
-        if epoch > self.logged.deliveries.reconciled_epoch {
+        let reconciled_epoch = self.logged.deliveries.reconciled_epoch;
+        // A restore of format 2 kept the old world's value, which this world has not reached.
+        if epoch > reconciled_epoch || reconciled_epoch > self.logged.marker.epoch {
             for &(quantity, surplus) in surpluses {
                 if self.check_quantity(quantity).is_ok() {
                     self.append_event(&Event::DeliverySurplus(quantity, surplus));

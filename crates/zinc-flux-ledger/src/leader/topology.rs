@@ -12,12 +12,12 @@ use super::{LeaderLink, RegionLeader};
 use crate::halo::HaloEncoder;
 use crate::record::Event;
 use crate::sign::Sign;
-use crate::state::TopologyEvent;
+use crate::state::{TopologyEvent, raise_versions};
 use crate::world::DEFAULT_ESCROW_BOUND;
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker,
     LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId, RecordError,
-    Refusal, RegionId, RegionPhase, StepPosition, WriteError,
+    Refusal, RegionId, RegionPhase, StepPosition,
 };
 
 /// What one region does in one phase of a topology change.
@@ -75,10 +75,10 @@ pub enum StepError {
     DeliveryPending(RegionId),
     #[error("the heir's cells cannot hold the units of quantity {0}")]
     CellsFull(QuantityId),
+    #[error("the heir is at topology version {version}, and has not inherited region {region}")]
+    NotInherited { region: RegionId, version: u64 },
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error(transparent)]
-    InvalidRegistry(#[from] WriteError),
     #[error(transparent)]
     InvalidLinks(#[from] RecordError),
 }
@@ -90,7 +90,7 @@ impl RegionLeader {
     }
 
     /// Appends `step` to the open record, unless the region has executed it or a later one. Returns
-    /// the accounts that it did not import, because they exist.
+    /// the accounts that it did not import, because they exist. A repetition returns them again.
     pub fn execute_step(&mut self, step: TopologyStep) -> Result<Vec<AccountId>, StepError> {
         if let RegionPhase::Staged {
             attempt: own_attempt,
@@ -101,13 +101,15 @@ impl RegionLeader {
         }
         let position = step.position;
         if position <= self.logged.topology.position {
-            return Ok(Vec::new());
+            return self.answer_repeated_step(&step);
         }
         let mut skipped_accounts = Vec::from_iter(self.list_imported_accounts(&step));
         skipped_accounts.retain(|&id| self.get_claim_status(id) != ClaimStatus::Claimed);
         self.append_marker(step.marker);
-        self.check_quantity_count(step.registry.len())?;
-        self.append_registry(&step.registry);
+        // A region or border that is being removed may be too large for the latest quantities.
+        if self.check_quantity_count(step.registry.len()).is_ok() {
+            self.append_registry(&step.registry);
+        }
         let event = match step.action {
             StepAction::AddLinks { mut links, .. } => {
                 for link in &mut links {
@@ -129,11 +131,17 @@ impl RegionLeader {
                 TopologyEvent::SetClosed(peers, is_closed)
             }
             StepAction::ImportAccounts { reason, accounts } => {
-                let accounts = self.select_claimed_accounts(accounts)?;
+                let mut accounts = self.select_claimed_accounts(accounts)?;
+                let min_version = self.registry_facts.min_creation_version;
+                // A closed account may have had the same ID and keys.
+                let last_version = min_version.max(self.logged.accounts.state_version);
+                for (_, account) in &mut accounts {
+                    raise_versions(&mut account.state, last_version);
+                }
                 TopologyEvent::ImportAccounts {
                     reason,
                     accounts,
-                    min_version: self.registry_facts.min_creation_version,
+                    min_version,
                 }
             }
             StepAction::Stop => {
@@ -146,6 +154,7 @@ impl RegionLeader {
             },
             StepAction::Inherit(mut payload) => {
                 self.credit_merge_payload_cells(&mut payload)?;
+                self.logged.raise_inherited_versions(&mut payload);
                 self.unrouted_accounts.extend(payload.list_addressees());
                 TopologyEvent::Inherit(payload)
             }
@@ -168,7 +177,29 @@ impl RegionLeader {
         if changes_links {
             self.halo_encoders = HaloEncoder::for_links(&self.logged.links).collect();
         }
+        if !skipped_accounts.is_empty() {
+            let event = TopologyEvent::SkipAccounts(skipped_accounts.clone());
+            self.append_event(&Event::Topology(position, event));
+        }
         Ok(skipped_accounts)
+    }
+
+    /// Answers `step`, which does not follow the latest one. The directory deletes a region once its
+    /// heir confirms `Inherit`, so the position alone is no proof of that step.
+    fn answer_repeated_step(&self, step: &TopologyStep) -> Result<Vec<AccountId>, StepError> {
+        let topology = &self.logged.topology;
+        match &step.action {
+            StepAction::Inherit(payload)
+                if topology.last_inherited_region != Some(payload.get_region()) =>
+            {
+                Err(StepError::NotInherited {
+                    region: payload.get_region(),
+                    version: topology.position.version,
+                })
+            }
+            _ if step.position == topology.position => Ok(topology.skipped_accounts.clone()),
+            _ => Ok(Vec::new()),
+        }
     }
 
     /// Iterates over the accounts that `step` would create, which must be claimed first.

@@ -260,11 +260,18 @@ impl RegionState {
                     .for_each(|link| link.add_quantity(bound));
                 (self.fields).push_field(self.cell_count as usize, Vec::new(), &self.links);
             }
+            Event::SetDefaultBound(quantity, bound) => {
+                check_bound(bound)?;
+                self.default_bounds.insert(quantity, bound);
+            }
             Event::ReleaseDeliveries(stream, sequence, receiver) => {
                 self.release_deliveries(stream, sequence, receiver)
             }
             Event::DeliverySurplus(quantity, surplus) => {
                 self.log_delivery_surplus(quantity, surplus)?
+            }
+            Event::LostInitialTotal(quantity, total) => {
+                self.log_lost_initial_total(quantity, total)?
             }
             Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch),
             Event::Format1Arrival { link, parcel } => {

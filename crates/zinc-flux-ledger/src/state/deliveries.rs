@@ -255,14 +255,21 @@ impl Deliveries {
 
     /// Prepares for a restored world, whose epochs start at 0.
     pub fn reset_epochs(&mut self) {
-        (self.settled_epoch, self.is_epoch_stale) = (0, false);
-        let deliveries = self
-            .outbox
-            .values_mut()
-            .flat_map(|queue| &mut queue.deliveries);
+        // The pattern is exhaustive, so that each new field needs a decision.
+        let Self {
+            outbox,
+            receipts,
+            settled_epoch,
+            is_epoch_stale,
+            reconciled_epoch,
+            sent_totals: _,
+            received_totals: _,
+        } = self;
+        (*settled_epoch, *is_epoch_stale, *reconciled_epoch) = (0, false, 0);
+        let deliveries = outbox.values_mut().flat_map(|queue| &mut queue.deliveries);
         for id in deliveries
             .map(|delivery| &mut delivery.id)
-            .chain(self.receipts.values_mut())
+            .chain(receipts.values_mut())
         {
             id.epoch = 0;
         }

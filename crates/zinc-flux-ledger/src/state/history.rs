@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RegionState, SkippedRange};
+use crate::{ApplicationState, RegionState, SkippedRange};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
 const MAX_SKIPPED_RANGE_COUNT: usize = 16;
@@ -63,7 +63,36 @@ pub(crate) struct History {
     pub skipped_ranges: Vec<SkippedRange>,
 }
 
+/// Gives each entry of `state` a version above `last_version`, the greatest that its key may have had
+/// at its destination.
+pub(crate) fn raise_versions(state: &mut ApplicationState, last_version: u64) {
+    for entry in state.values_mut() {
+        entry.version = entry.version.max(last_version.saturating_add(1));
+    }
+}
+
 impl RegionState {
+    /// Returns whether a restore or a lossy recovery has discarded a part of the region's history.
+    pub fn has_discarded_history(&self) -> bool {
+        self.history.is_restored || !self.history.skipped_ranges.is_empty()
+    }
+
+    /// Starts a new region above the numbers that its ID may have used in a discarded history.
+    pub fn skip_discarded_numbers(&mut self, context: HistoryContext) {
+        let last_version = context.choose_number(self.accounts.state_version);
+        self.skip_numbers(NumberSkip {
+            recovery_count: context.recovery_count,
+            last_sequence: context.choose_number(self.command_count),
+            state_version: last_version,
+        });
+        let mut entries = self.accounts.get_application_state().clone();
+        raise_versions(&mut entries, last_version);
+        for (key, entry) in entries {
+            (self.accounts.write_entry(None, key, Some(entry)))
+                .expect("a region's own entry needs no account");
+        }
+    }
+
     pub(super) fn skip_numbers(&mut self, skip: NumberSkip) {
         let history = &mut self.history;
         self.deliveries.is_epoch_stale |= skip.recovery_count > history.recovery_count;

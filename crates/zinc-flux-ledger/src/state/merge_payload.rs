@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::RegionState;
 use super::deliveries::Deliveries;
 use super::frozen_keys::FrozenKeys;
 use super::message::Message;
 use super::sizes::measure_state;
-use crate::audit::{ReasonTotal, RetiredTotals, add_totals};
-use crate::sign::Sign;
+use super::{RegionState, raise_versions};
+use crate::audit::{LOST_REGION_REASON, ReasonTotal, RetiredTotals, add_totals};
+use crate::sign::{Sign, adjust_total};
 use crate::{
     AccountId, AccountPointer, AccountTable, ApplicationState, QuantityId, Refusal, RegionId,
 };
@@ -100,6 +100,20 @@ impl RegionState {
         }
     }
 
+    /// Gives new versions to the entries of `payload` whose keys this region may have used: those of
+    /// the removed region itself, and those of accounts that both regions hold.
+    pub(crate) fn raise_inherited_versions(&self, payload: &mut MergePayload) {
+        let last_version = self.accounts.state_version;
+        raise_versions(&mut payload.application_state, last_version);
+        let mut duplicate_ids = Vec::from_iter(payload.list_accounts());
+        duplicate_ids.retain(|&id| self.accounts.holds_account(id));
+        for id in duplicate_ids {
+            let account = payload.accounts.get_mut(id).expect("the ID was listed");
+            raise_versions(&mut account.state, last_version);
+        }
+        payload.state_version = payload.state_version.max(last_version.saturating_add(1));
+    }
+
     /// Checks that the region can hold everything in `merge payload`, apart from the units in its cells.
     pub(crate) fn check_merge_payload(&self, payload: &MergePayload) -> Result<(), Refusal> {
         let column_count = payload.cells.len().max(payload.initial_totals.len());
@@ -143,6 +157,23 @@ impl RegionState {
                 self.fields.write_cell(quantity, cell, Sign::Credit, amount);
             }
         }
+        Ok(())
+    }
+
+    /// Takes the initial `total` of a region whose contents are lost, and logs it as a sink.
+    pub(super) fn log_lost_initial_total(
+        &mut self,
+        quantity: QuantityId,
+        total: u128,
+    ) -> Result<(), Refusal> {
+        self.check_quantity(quantity)?;
+        adjust_total(
+            &mut self.initial_totals[usize::from(quantity.0)],
+            Sign::Credit,
+            total,
+        );
+        self.reasons
+            .add_total(LOST_REGION_REASON, quantity, Sign::Debit, total);
         Ok(())
     }
 

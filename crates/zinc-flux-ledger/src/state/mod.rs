@@ -38,6 +38,8 @@ mod snapshot;
 mod topology;
 mod undo;
 
+use std::collections::BTreeMap;
+
 pub use account_table::AccountTable;
 pub use apply::{AppliedRecord, Arrival, RecordError};
 use bytes::Bytes;
@@ -49,7 +51,7 @@ pub use dispatch::{DeliveryBatch, DeliveryReceipt};
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
 pub(crate) use format_1_account::Format1Parcel;
 pub use history::HistoryContext;
-pub(crate) use history::NumberSkip;
+pub(crate) use history::{NumberSkip, raise_versions};
 pub(crate) use keys::KeyClock;
 pub(crate) use lanes::LaneTable;
 pub use lazy_snapshot::LazySnapshot;
@@ -64,6 +66,7 @@ pub use topology::{BorderState, RegionOutline, RegionPhase, StepPosition};
 pub(crate) use undo::Undo;
 
 use crate::fields::{LoggedColumn, LoggedFields};
+use crate::world::DEFAULT_ESCROW_BOUND;
 use crate::{
     ApplicationState, FeedPage, LinkId, QuantityDefinition, QuantityId, RegionId, TickRate,
 };
@@ -78,6 +81,8 @@ pub struct RegionState {
     pub(crate) cell_count: u32,
     pub(crate) host_parameters: Bytes,
     pub(crate) quantities: Vec<QuantityDefinition>,
+    /// The escrow bound with which each quantity was added to the running region, since format 3.
+    default_bounds: BTreeMap<QuantityId, u64>,
     pub(crate) applied_index: u64,
     pub(crate) tick: u64,
     pub(crate) tick_rate: TickRate,
@@ -127,6 +132,17 @@ impl RegionState {
     /// Returns the quantity registry, indexed by [`QuantityId`].
     pub fn get_quantities(&self) -> &[QuantityDefinition] {
         &self.quantities
+    }
+
+    /// Returns each quantity with the escrow bound for a region that lacks it. Unlike a link's bound,
+    /// that is independent of the host's changes.
+    pub fn list_registry(&self) -> Vec<(QuantityDefinition, u64)> {
+        let bounds = (0..self.quantities.len()).map(|index| {
+            let bound = self.default_bounds.get(&QuantityId(index as u16));
+            let bound = bound.or(self.links.first().map(|link| &link.bounds[index]));
+            bound.copied().unwrap_or(DEFAULT_ESCROW_BOUND)
+        });
+        self.quantities.iter().cloned().zip(bounds).collect()
     }
 
     /// Returns the ID of the quantity called `name`.

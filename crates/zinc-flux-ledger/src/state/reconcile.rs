@@ -85,18 +85,13 @@ impl RegionState {
     /// Panics if the region has no such link.
     pub fn get_receiver_state(&self, link: LinkId) -> ReceiverState {
         let link = &self.links[usize::from(link.0)];
-        let registry = self
-            .quantities
-            .iter()
-            .cloned()
-            .zip(link.bounds.iter().copied());
         ReceiverState {
             applied: DenseCounters::new(
                 &link.inbound.counters,
                 link.bounds.len(),
                 link.get_pair_count(),
             ),
-            registry: registry.collect(),
+            registry: self.list_registry(),
         }
     }
 

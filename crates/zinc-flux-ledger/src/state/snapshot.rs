@@ -78,6 +78,7 @@ impl RegionState {
             ),
             deliveries: Default::default(),
             held_messages: Default::default(),
+            default_bounds: Default::default(),
             reported_recovery_count: 0,
             initial_totals: vec![0; definition.quantities.len()],
             reasons: Default::default(),
@@ -173,6 +174,8 @@ impl RegionState {
         write_value(&self.topology, &mut snapshot);
         write_value(&self.deliveries, &mut snapshot);
         write_value(&self.held_messages, &mut snapshot);
+        write_value(&self.default_bounds, &mut snapshot);
+        write_value(&self.topology.skipped_accounts, &mut snapshot);
         snapshot
     }
 
@@ -207,9 +210,11 @@ impl RegionState {
             topology: read_format_2_value(&mut reader)?,
             deliveries: read_format_2_value(&mut reader)?,
             held_messages: read_format_2_value(&mut reader)?,
+            default_bounds: read_format_3_value(&mut reader)?,
             fields: LoggedFields::default(),
             cuts: Default::default(),
         };
+        state.topology.skipped_accounts = read_format_3_value(&mut reader)?;
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;
@@ -221,12 +226,38 @@ impl RegionState {
 
     /// Prepares the state at a backup's cut for a new world, whose log and epochs start at 0.
     pub fn reset_for_restore(&mut self) {
-        self.applied_index = 0;
-        self.marker = CutMarker::default();
-        self.cuts = Default::default();
-        self.history.is_restored = true;
-        self.deliveries.reset_epochs();
-        self.reported_recovery_count = 0;
+        // The pattern is exhaustive, so that each new field needs a decision.
+        let Self {
+            applied_index,
+            marker,
+            cuts,
+            history,
+            deliveries,
+            reported_recovery_count,
+            // `WorldTopology::from_cut` continues above its position.
+            topology: _,
+            // The first leader skips their versions and sequence numbers.
+            accounts: _,
+            command_count: _,
+            feed: _,
+            // These refer to no log, term or epoch.
+            id: _,
+            cell_count: _,
+            host_parameters: _,
+            quantities: _,
+            default_bounds: _,
+            tick: _,
+            tick_rate: _,
+            fields: _,
+            links: _,
+            held_messages: _,
+            initial_totals: _,
+            reasons: _,
+            keys: _,
+        } = self;
+        (*applied_index, *marker, *cuts, *reported_recovery_count) = Default::default();
+        history.is_restored = true;
+        deliveries.reset_epochs();
     }
 
     /// Checks that the region stays within the size limits with `quantity_count` quantities.
@@ -310,6 +341,16 @@ fn read_format_2_value<T: Default + serde::de::DeserializeOwned>(
 ) -> Result<T, DecodeError> {
     match reader.get_version() {
         1 => Ok(T::default()),
+        _ => reader.read_value(),
+    }
+}
+
+/// Reads a value that snapshots of formats 1 and 2 lack.
+fn read_format_3_value<T: Default + serde::de::DeserializeOwned>(
+    reader: &mut Reader,
+) -> Result<T, DecodeError> {
+    match reader.get_version() {
+        1 | 2 => Ok(T::default()),
         _ => reader.read_value(),
     }
 }

@@ -63,12 +63,18 @@ pub(crate) struct TopologyState {
     pub last_inherited_region: Option<RegionId>,
     /// Oldest first.
     pub frozen_keys: VecDeque<FrozenKeys>,
+    /// The accounts that the step at `position` did not import. Format 2 lacks them, so a snapshot
+    /// stores them separately.
+    #[serde(skip)]
+    pub skipped_accounts: Vec<AccountId>,
 }
 
 /// A region's references to other regions at a cut.
 pub struct RegionOutline {
     region: RegionId,
     shape: RegionShape,
+    /// The topology version of its latest step.
+    step_version: u64,
     /// The addressees of its unacknowledged deliveries.
     pending_receivers: Vec<RegionId>,
     /// The regions in whose name it holds receipts.
@@ -91,6 +97,8 @@ pub(crate) enum TopologyEvent {
     },
     SetPhase(RegionPhase),
     Inherit(Box<MergePayload>),
+    /// Follows the `ImportAccounts` at the same position that omitted these accounts.
+    SkipAccounts(Vec<AccountId>),
 }
 
 impl RegionState {
@@ -117,6 +125,7 @@ impl RegionState {
                 cell_count: self.cell_count,
                 borders: borders.collect(),
             },
+            step_version: self.topology.position.version,
             pending_receivers: self
                 .deliveries
                 .list_streams()
@@ -211,6 +220,7 @@ impl RegionState {
         event: TopologyEvent,
     ) -> Result<(), RecordError> {
         self.topology.position = position;
+        self.topology.skipped_accounts = Vec::new();
         match event {
             TopologyEvent::AddLinks(definitions) => {
                 let links = self.build_links(position.version, &definitions)?;
@@ -247,6 +257,7 @@ impl RegionState {
                     }
                 }
             }
+            TopologyEvent::SkipAccounts(accounts) => self.topology.skipped_accounts = accounts,
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
             TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,
         }
@@ -291,7 +302,12 @@ impl RegionState {
 impl WorldTopology {
     /// Returns the topology of the regions of a cut. A border that only one end has is being added or
     /// retired, holds no escrow and is dropped. One that only one end has closed is closed.
+    ///
+    /// The result's version is at least `version` and that of every executed step, because a region
+    /// ignores earlier steps. A lossy recovery of the directory can leave `version` below those.
     pub fn from_cut(version: u64, removed_regions: RegionSet, outlines: &[RegionOutline]) -> Self {
+        let step_versions = outlines.iter().map(|outline| outline.step_version);
+        let version = step_versions.fold(version, u64::max);
         let regions = outlines
             .iter()
             .map(|outline| (outline.region, outline.shape.clone()))

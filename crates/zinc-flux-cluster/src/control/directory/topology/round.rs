@@ -11,7 +11,7 @@ use zinc_flux_ledger::{
 };
 
 use super::phases::{Attempt, PendingChange, Phase};
-use super::staging::{build_state, choose_nodes, is_usable};
+use super::staging::{build_state, choose_nodes, continue_history, is_usable};
 use super::state::TopologyCommand;
 use crate::context::Context;
 use crate::control::observations::Observations;
@@ -221,6 +221,7 @@ impl Round {
         } else if let Some(new_region) = regions.iter().find(|new_region| new_region.id == region) {
             let mut state = build_state(input.view, new_region)?;
             state.stage_for_addition(reason, attempt.number);
+            continue_history(context, input.view, input.observations, &mut state)?;
             let request = PeerRequest::StageRegion(StagedRegion {
                 region,
                 boot_id: attempt.boot_id,

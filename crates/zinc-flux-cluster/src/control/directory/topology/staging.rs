@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
-use zinc_flux_ledger::{RegionContents, RegionDefinition, RegionState};
-use zinc_flux_replication::NodeId;
+use zinc_flux_ledger::{HistoryContext, RegionContents, RegionDefinition, RegionState};
+use zinc_flux_replication::{LogId, NodeId};
 
+use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::message::{
     ClusterView, MAX_TOPOLOGY_CHANGE_BYTES, MemberState, NewRegion, ReplicaNodes, TopologyChange,
+    get_group_id,
 };
 
 /// Returns the state of `region` without its accounts, which need claims, and without links.
@@ -30,6 +32,31 @@ pub(super) fn build_state(view: &ClusterView, region: &NewRegion) -> Result<Regi
     };
     RegionState::new(&definition, contents)
         .map_err(|error| format!("region {}: {error}", region.id))
+}
+
+/// Makes the new region `state` skip its numbers if a restore or a lossy recovery may have discarded
+/// an addition with the same ID. Each region of a restored world reports the restore.
+pub(super) fn continue_history(
+    context: &mut Context,
+    view: &ClusterView,
+    observations: &Observations,
+    state: &mut RegionState,
+) -> Result<(), String> {
+    let mut statuses = (view.iter_regions())
+        .filter_map(|(region, _)| observations.get_region_status(get_group_id(region)))
+        .peekable();
+    statuses.peek().ok_or("no other region has reported yet")?;
+    if LogId::count_lossy_recoveries(view.version.term) > 0
+        || statuses.any(|status| status.has_discarded_history)
+    {
+        state.skip_discarded_numbers(HistoryContext {
+            recovery_count: 0,
+            is_unreplicated: context.config.seed_peers.is_empty(),
+            unix_time: context.now.unix,
+            random_bits: context.random.u64(..),
+        });
+    }
+    Ok(())
 }
 
 /// Checks what does not depend on the topology: the size, the reason and the regions' contents.
