@@ -7,7 +7,8 @@ pub struct StorageConfig {
     pub world_id: u128,
     /// The node that the directory must belong to.
     pub node_id: u32,
-    /// Fail on corruption instead of truncating. Required when no other replica exists.
+    /// Fail on corruption instead of truncating, and sync the log's end position after each batch, so
+    /// that the loss of the last batches counts as corruption. Required when no other replica exists.
     pub refuse_corruption: bool,
     /// Live log size above which the groups with the oldest data are asked to checkpoint.
     pub wal_max_bytes: u64,

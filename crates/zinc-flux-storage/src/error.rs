@@ -71,6 +71,17 @@ pub enum Corruption {
         "the batch at log position {position} is missing or fails its checksum; the log ends at position {end_position}"
     )]
     MissingBatch { position: u64, end_position: u64 },
+    /// The last acknowledged batches are damaged, or their segment is missing or truncated.
+    #[error(
+        "the log ends at position {end_position}, but batches up to position {acknowledged_position} were acknowledged"
+    )]
+    MissingEnd {
+        end_position: u64,
+        acknowledged_position: u64,
+    },
+    /// The acknowledged position is unreadable.
+    #[error("both slots of {} fail their checksum", crate::end_file::END_FILE)]
+    EndFile,
     /// A batch has a valid checksum and invalid contents.
     #[error("the batch at log position {position} contains a malformed record")]
     MalformedRecord { position: u64 },

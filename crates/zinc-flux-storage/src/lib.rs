@@ -8,6 +8,7 @@
 
 mod batch;
 mod config;
+mod end_file;
 mod error;
 mod file_system;
 mod identity;

@@ -1,13 +1,14 @@
 //! Opens a data directory: locking, identity, scanning, replay and quarantine.
 //!
 //! Invariant: only one batch is ever in flight, so only the last batch can be torn. An unreadable
-//! batch before a valid one is therefore corruption. A damaged last batch is indistinguishable
-//! from a torn one, and has the same effect as an old disk.
+//! batch before a valid one is therefore corruption. Only the end file of a one-node world tells a
+//! damaged last batch from a torn one. Without it, the damage has the same effect as an old disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::batch::{BatchHeader, HEADER_BYTES, LogEnd};
+use crate::end_file::{END_FILE, EndSlots};
 use crate::error::{DATA_DIRECTORY, IoContext, read_stored_file};
 use crate::identity::{self, FORMAT_VERSION, IDENTITY_FILE, TEMPORARY_IDENTITY_FILE};
 use crate::replay::Replay;
@@ -45,8 +46,17 @@ pub fn open(
     )?;
     let mut replay = Replay::default();
     let result = index.replay_batches(&*file_system, &mut replay)?;
+    let end_slots = if names.iter().any(|name| name == END_FILE) {
+        let last_batch = index.batches.values().next_back();
+        let end_position = last_batch.map_or(0, |batch| batch.header.get_end().position);
+        EndSlots::read_and_check(&*file_system, index.checksum_seed, end_position)?
+    } else {
+        Ok(EndSlots::default())
+    };
     // An unreadable segment may hold the end of the log, so even a complete replay is truncated.
-    let corruption = (index.read_error.clone()).or(result.as_ref().err().cloned());
+    let corruption = (index.read_error.clone())
+        .or(result.as_ref().err().cloned())
+        .or(end_slots.clone().err());
     let (mut recovered, live) = replay.finish(corruption);
     if format_version.is_none() {
         recovered.corruption.get_or_insert(Corruption::Identity);
@@ -57,7 +67,7 @@ pub fn open(
         if format_version != Some(FORMAT_VERSION) {
             identity::write_identity(&*file_system, &config)?;
         }
-        let layout = index.into_layout(result.unwrap_or_default());
+        let layout = index.into_layout(result.unwrap_or_default(), end_slots.unwrap_or_default());
         let writer = WalWriter::new(file_system, config.clone(), layout, directory_lock)?;
         return Ok((Wal::new(config, live, &writer), writer, recovered));
     };
@@ -107,10 +117,12 @@ fn check_identity(
 
 fn quarantine_segments(file_system: &dyn FileSystem, names: &[String]) -> Result<(), IoError> {
     for name in names {
-        if name
-            .strip_prefix(QUARANTINE_PREFIX)
-            .and_then(parse_segment_name)
-            .is_some()
+        // The positions of the new log start at 0.
+        if name == END_FILE
+            || name
+                .strip_prefix(QUARANTINE_PREFIX)
+                .and_then(parse_segment_name)
+                .is_some()
         {
             file_system
                 .remove_file(name)
@@ -240,7 +252,7 @@ impl LogIndex {
         Ok(Ok(last_batch.to_vec()))
     }
 
-    fn into_layout(mut self, last_batch: Vec<u8>) -> SegmentLayout {
+    fn into_layout(mut self, last_batch: Vec<u8>, end_slots: EndSlots) -> SegmentLayout {
         self.segments.sort_by_key(|segment| segment.end_position);
         let (write_offset, end) =
             self.batches
@@ -256,6 +268,7 @@ impl LogIndex {
             write_offset,
             end,
             last_batch,
+            end_slots,
         }
     }
 }

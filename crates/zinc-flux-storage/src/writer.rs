@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 
 use crate::batch::LogEnd;
+use crate::end_file::{EndFile, EndSlots};
 use crate::error::{DATA_DIRECTORY, IoContext, is_out_of_descriptors};
 use crate::file_system::{AlignedBuffer, get_zeros, measure_sector_bytes};
 use crate::identity::compute_checksum_seed;
@@ -58,6 +59,8 @@ pub(crate) struct SegmentLayout {
     pub end: LogEnd,
     /// The last batch as recovery read it, until the writer has copied it.
     pub last_batch: Vec<u8>,
+    /// The end file as recovery read it.
+    pub end_slots: EndSlots,
 }
 
 /// The result of a background task: a new segment and its zero-filled bytes, or none after a removal.
@@ -72,6 +75,8 @@ pub struct WalWriter {
     layout: SegmentLayout,
     file: Box<dyn WritableFile>,
     file_name: String,
+    /// Present if `config.refuse_corruption` is set.
+    end_file: Option<EndFile>,
     free_segments: VecDeque<Segment>,
     next_segment_number: u64,
 
@@ -118,6 +123,17 @@ impl WalWriter {
             let (segment, _) = create_segment(&*file_system, 0, size, true)?;
             layout.used_segments.push_back(segment);
         }
+        let (checksum_seed, position) = (compute_checksum_seed(&config), layout.end.position);
+        let open_end_file = || {
+            EndFile::open(
+                &*file_system,
+                layout.end_slots,
+                checksum_seed,
+                sector_bytes,
+                position,
+            )
+        };
+        let end_file = config.refuse_corruption.then(open_end_file).transpose()?;
         let segments = &layout.used_segments;
         Ok(Self {
             next_segment_number: segments
@@ -125,13 +141,14 @@ impl WalWriter {
                 .map(|segment| segment.number + 1)
                 .max()
                 .unwrap_or(0),
-            checksum_seed: compute_checksum_seed(&config),
+            checksum_seed,
             sector_bytes,
             file_system,
             config,
             layout,
             file,
             file_name,
+            end_file,
             free_segments: VecDeque::new(),
             large_batch_excess_bytes: 0,
             background_task: None,
@@ -181,6 +198,9 @@ impl WalWriter {
             batch.header.get_end(),
             self.layout.write_offset + byte_count,
         );
+        if let Some(end_file) = &mut self.end_file {
+            end_file.write_position(end.position)?;
+        }
         (self.layout.end, self.layout.write_offset) = (end, write_offset);
         let segment = self.get_current_segment();
         segment.end_position = end.position;

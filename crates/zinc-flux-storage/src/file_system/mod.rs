@@ -17,7 +17,7 @@ pub(crate) use zeros::get_zeros;
 /// The smallest alignment of a write's offset, length and memory address.
 pub const SECTOR_BYTES: usize = 4096;
 /// The largest sector size that a device may require.
-const MAX_SECTOR_BYTES: usize = 64 << 10;
+pub(crate) const MAX_SECTOR_BYTES: usize = 64 << 10;
 
 /// A node's data directory.
 pub trait FileSystem: Send + Sync {

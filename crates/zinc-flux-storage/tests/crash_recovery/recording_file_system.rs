@@ -218,7 +218,7 @@ struct RecordingFile {
 impl WritableFile for RecordingFile {
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.file.write_at(offset, data)?;
-        let is_batch = data.iter().any(|&byte| byte != 0);
+        let is_batch = self.name.ends_with(".wal") && data.iter().any(|&byte| byte != 0);
         let had_batches = is_batch
             && !(self.file_system.get_recording().names_with_batches).insert(self.name.clone());
         self.file_system
