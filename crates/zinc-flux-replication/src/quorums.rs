@@ -34,6 +34,12 @@ impl Quorums {
         has_majorities(&self.voter_sets[0], |node| nodes.contains(node))
     }
 
+    /// Returns the node of the only voter from which the group is still growing, if any.
+    pub fn find_first_voter(&self) -> Option<NodeId> {
+        let oldest_set = self.voter_sets[1].last()?;
+        (oldest_set.len() == 1).then(|| oldest_set[0])
+    }
+
     /// Iterates over the nodes of all voters, with repetitions.
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.voter_sets.iter().flatten().flatten().copied()

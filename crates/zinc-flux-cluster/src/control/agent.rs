@@ -14,7 +14,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 use super::access::AccessMonitor;
 use super::executor::DirectiveExecutor;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, describe_group};
-use super::replica::{can_vote, summarize_replica};
+use super::replica::{can_vote, proves_existence, summarize_replica};
 use super::tick_meter::TickMeter;
 use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
@@ -359,14 +359,18 @@ impl Agent {
     }
 
     pub fn probe_replica(&self, context: &Context, group: GroupId) -> ReplicaProbe {
+        let replica = summarize_replica(context, group);
+        let route = context.replication.get_route(group);
         ReplicaProbe {
             boot_id: self.boot_id,
             has_world: self.has_world(context),
-            replica: summarize_replica(context, group),
+            has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
+            replica,
         }
     }
 
     pub fn has_world(&self, context: &Context) -> bool {
-        self.cache.view.world.is_some() || context.replication.iter_groups().next().is_some()
+        self.cache.view.world.is_some()
+            || (context.replication.iter_groups()).any(|group| proves_existence(context, group))
     }
 }

@@ -2,21 +2,22 @@
 //!
 //! Invariant: a group is created only on an operator's request, or a shard on the directory's, and only after every node that could
 //! hold an earlier group of that ID has answered that it holds none. An empty disk alone therefore
-//! never starts a second copy of a region or of a world.
+//! never starts a second copy of a region or of a world. A group whose first voter was lost before it
+//! had grown has served nothing, and is superseded.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, RegionState};
-use zinc_flux_replication::{GroupId, NodeId, encode_value};
+use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::Control;
 use super::directory::DirectoryState;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::placement::REPLICA_COUNT;
 use super::protocol::{DIRECTORY_LEADER, Outcome, format_nodes};
-use super::replica::{log_refusal, summarize_replica};
+use super::replica::{log_refusal, proves_existence};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
 use crate::message::peer::{Directive, PeerRequest, ShardPlan};
@@ -67,10 +68,11 @@ impl Control {
         input: WorldInput,
         broadcast: &BroadcastResult,
     ) -> Outcome {
-        if broadcast.iter_probes().any(|(_, probe)| probe.has_world) {
+        let has_world = broadcast.iter_probes().any(|(_, probe)| probe.has_world);
+        let Some(term) = find_creation_term(broadcast).filter(|_| !has_world) else {
             self.place_world(context, reply_to, input);
             return Ok(None);
-        }
+        };
         let Some((seed, probe)) = broadcast
             .iter_probes()
             .next()
@@ -80,6 +82,7 @@ impl Control {
         };
         let request = PeerRequest::CreateDirectory {
             boot_id: probe.boot_id,
+            term,
         };
         self.operations.start_request(
             context,
@@ -91,7 +94,12 @@ impl Control {
         Ok(None)
     }
 
-    pub(super) fn create_directory(&mut self, context: &mut Context, boot_id: u64) -> Outcome {
+    pub(super) fn create_directory(
+        &mut self,
+        context: &mut Context,
+        boot_id: u64,
+        term: u64,
+    ) -> Outcome {
         self.require_boot_id(context, &[boot_id])?;
         if !self.agent.has_world(context) {
             // The first entry names the other seeds. Otherwise a disk that is rolled back to the
@@ -99,7 +107,7 @@ impl Control {
             let mut nodes = get_seed_nodes(context);
             nodes.truncate(REPLICA_COUNT);
             let snapshot = encode_value(&DirectoryState::default());
-            create_group(context, GroupId::DIRECTORY, snapshot, &nodes)?;
+            create_group(context, GroupId::DIRECTORY, term, snapshot, &nodes)?;
         }
         Ok(Some(ControlResponse::Done))
     }
@@ -138,7 +146,7 @@ impl Control {
             )));
         }
         let nodes = view.get_group_nodes(group)?;
-        if view.is_running() || summarize_replica(context, group).is_some() {
+        if view.is_running() || proves_existence(context, group) {
             return Ok(Some(ControlResponse::Done));
         }
         if nodes[0] == node {
@@ -175,16 +183,14 @@ impl Control {
         broadcast: &BroadcastResult,
     ) -> Outcome {
         let (view, group) = (self.agent.get_view(), GroupId(region.0));
-        let exists = view.is_running()
-            || summarize_replica(context, group).is_some()
-            || broadcast
-                .iter_probes()
-                .any(|(_, probe)| probe.replica.is_some());
-        if !exists {
+        if !view.is_running()
+            && !proves_existence(context, group)
+            && let Some(term) = find_creation_term(broadcast)
+        {
             if !broadcast.silent_nodes.is_empty() {
                 return Err(build_unreachable_error(broadcast));
             }
-            create_group(context, group, snapshot, view.get_group_nodes(group)?)?;
+            create_group(context, group, term, snapshot, view.get_group_nodes(group)?)?;
         }
         Ok(Some(ControlResponse::Done))
     }
@@ -221,7 +227,7 @@ impl Control {
         for directive in directives {
             if let Directive::CreateShard(plan) = directive
                 && !plan.nodes.is_empty()
-                && summarize_replica(context, plan.shard.get_group()).is_none()
+                && !proves_existence(context, plan.shard.get_group())
             {
                 let request = PeerRequest::ProbeReplica(plan.shard.get_group());
                 let purpose = BroadcastPurpose::CreateShard(plan.clone());
@@ -244,14 +250,14 @@ impl Control {
     ) {
         let placement = self.agent.get_view().shards.get(plan.shard.0 as usize);
         if broadcast.silent_nodes.is_empty()
-            && broadcast
-                .iter_probes()
-                .all(|(_, probe)| probe.replica.is_none())
+            && !proves_existence(context, plan.shard.get_group())
             && placement.is_none_or(|placement| !placement.is_created)
+            && let Some(term) = find_creation_term(broadcast)
         {
             let snapshot = encode_empty_shard(plan.shard_count);
-            log_refusal((context.replication).create_group(
+            log_refusal((context.replication).supersede_group(
                 plan.shard.get_group(),
+                term,
                 snapshot,
                 &plan.nodes,
             ));
@@ -273,13 +279,33 @@ impl Control {
     }
 }
 
+/// Returns the first term of a new group, unless the probes show that the group exists.
+///
+/// A second replica holds the entry that ends a group's growth before that commits, so one faulty
+/// disk cannot hide it.
+fn find_creation_term(broadcast: &BroadcastResult) -> Option<u64> {
+    let is_vacant = |voter| {
+        (broadcast.iter_probes()).any(|(node, probe)| node == voter && probe.replica.is_none())
+    };
+    broadcast
+        .iter_probes()
+        .try_fold(0, |term, (_, probe)| match &probe.replica {
+            None => (!probe.has_left_group).then_some(term),
+            Some(replica) => (replica.quorums.find_first_voter().is_some_and(is_vacant))
+                .then(|| term.max(replica.term + LogId::RESUMED_TERM_INCREMENT)),
+        })
+}
+
 fn create_group(
     context: &mut Context,
     group: GroupId,
+    term: u64,
     snapshot: Bytes,
     nodes: &[NodeId],
 ) -> Result<(), ControlError> {
-    let result = context.replication.create_group(group, snapshot, nodes);
+    let result = context
+        .replication
+        .supersede_group(group, term, snapshot, nodes);
     result.map_err(|error| ControlError::Conflict(error.to_string()))
 }
 

@@ -260,8 +260,8 @@ impl Control {
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
             )),
-            Peer(PeerRequest::CreateDirectory { boot_id }) => {
-                self.create_directory(context, boot_id)
+            Peer(PeerRequest::CreateDirectory { boot_id, term }) => {
+                self.create_directory(context, boot_id, term)
             }
             Peer(PeerRequest::ExcludeFromRejoin {
                 group,

@@ -58,6 +58,14 @@ pub(super) fn can_vote(context: &Context, group: GroupId) -> bool {
     summarize_replica(context, group).is_some_and(|replica| replica.can_vote)
 }
 
+/// Whether this node's replica proves that `group` exists. A copy from a first voter does not,
+/// because it cannot lead if that voter is lost.
+pub(super) fn proves_existence(context: &Context, group: GroupId) -> bool {
+    (context.replication.get_group_status(group)).is_some_and(|status| {
+        (status.quorums.find_first_voter()).is_none_or(|node| node == context.config.node_id)
+    })
+}
+
 /// Logs the failure of a step that is optional, or that the directory repeats.
 pub(super) fn log_refusal<T>(result: Result<T, GroupError>) {
     if let Err(error) = result {

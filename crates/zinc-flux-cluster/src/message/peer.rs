@@ -36,7 +36,7 @@ pub(crate) enum PeerRequest {
     ProbeReplica(GroupId),
     /// Creates the directory's first replica. `boot_id` names the probed process, so that a delayed
     /// message cannot create a second directory on a disk that was emptied since.
-    CreateDirectory { boot_id: u64 },
+    CreateDirectory { boot_id: u64, term: u64 },
     /// Lets the local replica rejoin without `lost_nodes`. Returns `Probe`.
     ExcludeFromRejoin {
         group: GroupId,
@@ -130,8 +130,10 @@ pub struct ShardPlan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaProbe {
     pub(crate) boot_id: u64,
-    /// Whether the node has a replica of any group or a view of a world.
+    /// Whether the node has a view of a world, or a replica that does not depend on its creator.
     pub(crate) has_world: bool,
+    /// Whether the node's replica was removed by a configuration of several voters.
+    pub(crate) has_left_group: bool,
     pub(crate) replica: Option<ReplicaSummary>,
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::{ControlError, ControlRequest};
+use zinc_flux_cluster::{GroupId, NodeId, Request, ShardId};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_storage::SimulatedFileSystem;
 
@@ -112,6 +112,42 @@ fn resumes_an_interrupted_creation() {
     assert!(matches!(error, ControlError::Conflict(_)), "{error}");
     cluster.create_world(&plan, &snapshots);
     cluster.assert_balanced(0);
+}
+
+#[test]
+fn resumes_after_the_creator_of_a_group_loses_its_disk_in_any_step() {
+    let groups = [
+        GroupId(0),
+        ShardId(0).find_group().unwrap(),
+        GroupId::DIRECTORY,
+    ];
+    for (group, step_count) in groups
+        .into_iter()
+        .flat_map(|group| (0..16).map(move |count| (group, count)))
+    {
+        println!("group {group}, step_count {step_count}");
+        let mut cluster = TestCluster::new(3, |_| {});
+        let plan = build_plan(3, 1, 10.0);
+        let snapshots = build_snapshots(&plan);
+        let upload = ControlRequest::CreateRegion {
+            region: RegionId(0),
+            snapshot: snapshots[0].clone(),
+        };
+        cluster.wait_for(|cluster| {
+            if cluster.time.as_millis().is_multiple_of(200) {
+                for request in [ControlRequest::BeginWorld(plan.clone()), upload.clone()] {
+                    cluster.submit_request(0, Request::Control(request));
+                }
+            }
+            (cluster.get_core(0).get_replication()).get_group_status(group)
+        });
+        cluster.run_for(Duration::from_millis(step_count));
+        cluster.wipe_node(0);
+        cluster.start_node(0);
+        cluster.create_world(&plan, &snapshots);
+        cluster.wait_for_full_replication(0, 10);
+        cluster.assert_balanced(0);
+    }
 }
 
 #[test]
