@@ -53,7 +53,11 @@ impl Client {
     /// Appends `quantity` to the registry.
     pub async fn add_quantity(&self, quantity: &Quantity) -> Result<QuantityProgress, ClientError> {
         self.transport
-            .fetch_json(ApiRequest::new(Method::POST, "/v1/quantities").with_json(quantity))
+            .fetch_json(
+                ApiRequest::new(Method::POST, "/v1/quantities")
+                    .with_new_key()
+                    .with_json(quantity),
+            )
             .await
     }
 
@@ -63,7 +67,8 @@ impl Client {
         node: u32,
         state: NodeState,
     ) -> Result<NodeProgress, ClientError> {
-        let request = ApiRequest::new(Method::PUT, format!("/v1/nodes/{node}/state"));
+        let request =
+            ApiRequest::new(Method::PUT, format!("/v1/nodes/{node}/state")).with_new_key();
         self.transport
             .fetch_json(request.with_json(&NodeStateRequest { state }))
             .await
@@ -102,7 +107,7 @@ impl Client {
         region: u32,
         nodes: &[u32],
     ) -> Result<MoveProgress, ClientError> {
-        let request = ApiRequest::for_region(Method::PUT, region, "placement");
+        let request = ApiRequest::for_region(Method::PUT, region, "placement").with_new_key();
         self.transport
             .fetch_json(request.with_json(&MoveRequest {
                 nodes: nodes.to_vec(),
@@ -112,7 +117,7 @@ impl Client {
 
     /// Changes the tick rate of `region`.
     pub async fn set_tick_rate(&self, region: u32, tick_hz: f64) -> Result<(), ClientError> {
-        let request = ApiRequest::for_region(Method::PUT, region, "tick-rate");
+        let request = ApiRequest::for_region(Method::PUT, region, "tick-rate").with_new_key();
         self.transport
             .fetch_bytes(request.with_json(&TickRateRequest { tick_hz }))
             .await
@@ -122,7 +127,7 @@ impl Client {
     /// Lets `region` tick again after repeated physics failures paused it.
     pub async fn resume_region(&self, region: u32) -> Result<(), ClientError> {
         self.transport
-            .fetch_bytes(ApiRequest::for_region(Method::POST, region, "resume"))
+            .fetch_bytes(ApiRequest::for_region(Method::POST, region, "resume").with_new_key())
             .await
             .map(drop)
     }
@@ -233,7 +238,11 @@ impl Client {
             scopes: scopes.to_vec(),
         };
         self.transport
-            .fetch_bytes(ApiRequest::new(Method::POST, "/v1/tokens").with_json(&body))
+            .fetch_bytes(
+                ApiRequest::new(Method::POST, "/v1/tokens")
+                    .with_new_key()
+                    .with_json(&body),
+            )
             .await?;
         Ok(body.secret)
     }
@@ -250,7 +259,9 @@ impl Client {
 
     /// Deletes the token `name`, if it exists.
     pub async fn revoke_token(&self, name: &str) -> Result<(), ClientError> {
-        let request = ApiRequest::new(Method::DELETE, "/v1/tokens").with_query([("name", name)]);
+        let request = ApiRequest::new(Method::DELETE, "/v1/tokens")
+            .with_query([("name", name)])
+            .with_new_key();
         self.transport.fetch_bytes(request).await.map(drop)
     }
 }

@@ -19,8 +19,9 @@ impl Client {
         &self,
         change: &TopologyChange,
     ) -> Result<ChangeProgress, ClientError> {
-        let path = format!("/v1/topology/changes?key={}", uuid::Uuid::now_v7());
-        let request = ApiRequest::new(Method::POST, path).with_json(change);
+        let request = ApiRequest::new(Method::POST, "/v1/topology/changes")
+            .with_new_key()
+            .with_json(change);
         self.transport
             .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
             .await

@@ -1,6 +1,6 @@
 //! Sends requests and retries them on other nodes.
 //!
-//! Invariant: every request of the API is idempotent, so any of them may be sent again.
+//! Invariant: every request is idempotent or has an idempotency key, so any may be sent again.
 
 use std::error::Error;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use reqwest::{Certificate, Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
-use zinc_flux_api::LEADER_HEADER;
+use zinc_flux_api::{CommandKey, LEADER_HEADER};
 
 use crate::routes::{NodeUrl, Routes};
 use crate::{ClientConfig, ClientError};
@@ -44,6 +44,7 @@ pub(crate) struct ApiRequest {
     /// Whether `attempt_timeout` ends at the response headers.
     is_streamed: bool,
     upgrade_protocol: Option<&'static str>,
+    key: Option<CommandKey>,
 }
 
 impl ApiRequest {
@@ -56,6 +57,7 @@ impl ApiRequest {
             attempt_timeout: ATTEMPT_TIMEOUT,
             is_streamed: false,
             upgrade_protocol: None,
+            key: None,
         }
     }
 
@@ -94,9 +96,19 @@ impl ApiRequest {
     pub fn with_query(self, query: impl Serialize) -> Self {
         let query =
             serde_urlencoded::to_string(query).expect("query types have only scalar fields");
+        let separator = if self.path.contains('?') { '&' } else { '?' };
         Self {
-            path: format!("{}?{query}", self.path),
+            path: format!("{}{separator}{query}", self.path),
             ..self
+        }
+    }
+
+    /// Adds a new idempotency key, so that at most one attempt takes effect.
+    pub fn with_new_key(self) -> Self {
+        let key = crate::generate_command_key();
+        Self {
+            key: Some(key),
+            ..self.with_query([("key", key.to_string())])
         }
     }
 
@@ -283,10 +295,25 @@ impl Transport {
     /// Sends `request`, with retries, and returns the response body.
     pub async fn fetch_bytes(&self, request: ApiRequest) -> Result<Bytes, ClientError> {
         let mut backoff = Backoff::new(self.config.retry_timeout);
+        let mut may_have_executed = false;
         loop {
-            match self.fetch_bytes_once(&request).await {
-                Err(error) => backoff.wait_for_retry(error).await?,
+            let error = match self.fetch_bytes_once(&request).await {
+                Err(error) => error,
                 body => return body,
+            };
+            let status = error.get_status();
+            may_have_executed |= status.is_none_or(|status| status == 410 || status >= 500);
+            if let Err(error) = backoff.wait_for_retry(error).await {
+                // These refusals are not stored under the key, so they cover no earlier attempt.
+                let is_unknown =
+                    may_have_executed && matches!(status, Some(401 | 403 | 408 | 410 | 429));
+                return Err(match request.key.filter(|_| is_unknown) {
+                    Some(key) => ClientError::OutcomeUnknown {
+                        key,
+                        cause: error.into(),
+                    },
+                    None => error,
+                });
             }
         }
     }

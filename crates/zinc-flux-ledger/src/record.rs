@@ -16,8 +16,8 @@ use crate::state::{
     Format1Parcel, KeyClock, NumberSkip, Parcel, StepPosition, StreamId, TopologyEvent,
 };
 use crate::{
-    AccountId, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition, QuantityId,
-    ReceiverState, RegionState, TickRate,
+    AccountId, CommandKey, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition,
+    QuantityId, ReceiverState, RegionState, TickRate,
 };
 
 // A tag must be below 32, because a greater byte continues a section.
@@ -183,6 +183,11 @@ pub(crate) enum Event {
     SetDefaultBound(QuantityId, u64),
     /// Adds units that the world has lost to the initial total and to the sinks.
     LostInitialTotal(QuantityId, u128),
+    /// The idempotency key of an administrative request.
+    RequestKey {
+        key: CommandKey,
+        fingerprint: u64,
+    },
 }
 
 impl<'a> Entry<'a> {

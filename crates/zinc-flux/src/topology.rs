@@ -21,7 +21,7 @@ impl NodeHandle {
         change: TopologyChange,
         timeout: Duration,
     ) -> Result<ChangeProgress, RequestError> {
-        let (key, change) = (uuid::Uuid::new_v4().as_u128(), Arc::new(change));
+        let (key, change) = (uuid::Uuid::now_v7().as_u128(), Arc::new(change));
         let (mut request, start_time) = (
             ControlRequest::ChangeTopology { key, change },
             Instant::now(),

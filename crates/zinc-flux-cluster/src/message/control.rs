@@ -1,4 +1,4 @@
-//! Requests that concern the whole cluster. Every one is idempotent, so callers may retry.
+//! Requests that concern the whole cluster. Callers may retry each, a change with the same key.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, WorldDefinition, WorldTopology};
-use zinc_flux_ledger::{QuantityDefinition, QuantityId, RegionId};
+use zinc_flux_ledger::{CommandKey, QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
+use super::error::ControlError;
 use super::peer::{PeerRequest, PeerResponse};
 use super::status::{AuditRecord, ClusterStatus};
 use super::topology::{ChangeProgress, TopologyChange};
@@ -98,7 +99,7 @@ pub enum ControlRequest {
     BeginRestore(Arc<WorldPlan>, Arc<WorldTopology>),
     /// Begins a change, and then acts like `AwaitTopologyChange`.
     ChangeTopology {
-        /// A random number that a retry repeats. The keys of the latest 1,024 changes are retained.
+        /// A UUIDv7 that a retry repeats, as for `Keyed`.
         key: u128,
         /// The change.
         change: Arc<TopologyChange>,
@@ -109,6 +110,19 @@ pub enum ControlRequest {
     GetTopology,
     /// Returns `CutRegions` for one of the latest audits, by its epoch.
     GetCutRegions(u64),
+    /// Executes `SetMemberState`, `MoveRegion`, `AddQuantity`, `CreateToken` or `RevokeToken` at most
+    /// once per key, and stores a refusal too. A retry repeats the key, and a poll takes a new one.
+    /// A request without this wrapper gets a key of its own.
+    Keyed(CommandKey, Box<ControlRequest>),
+    /// Stores `error` as the result of `key`. If the key has a result, it acts like `ChangeTopology`.
+    RefuseTopologyChange {
+        /// The key of the change.
+        key: u128,
+        /// The change, unless it could not be decoded.
+        change: Option<Arc<TopologyChange>>,
+        /// Why the receiving node refuses the change.
+        error: ControlError,
+    },
 }
 
 /// Anything that the control plane serves.
@@ -146,6 +160,8 @@ impl ControlRequest {
                 | Self::ChangeTopology { .. }
                 | Self::AwaitTopologyChange(_)
                 | Self::GetTopology
+                | Self::Keyed(..)
+                | Self::RefuseTopologyChange { .. }
                 | Self::GetCutRegions(_)
                 | Self::Audit { .. }
                 | Self::ReconcileDeliveries
@@ -167,6 +183,7 @@ impl ControlRequest {
             | Self::BeginWorld(_)
             | Self::BeginRestore(..)
             | Self::ChangeTopology { .. }
+            | Self::RefuseTopologyChange { .. }
             | Self::CreateRegion { .. }
             | Self::RecoverGroup { .. } => Duration::from_secs(15),
             _ => Duration::from_secs(5),

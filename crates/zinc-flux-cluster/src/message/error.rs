@@ -1,8 +1,8 @@
 //! Why a request fails.
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::TopologyError;
+use zinc_flux_ledger::{CommandKey, RegionId};
 
 /// Why a request has no response.
 ///
@@ -59,7 +59,7 @@ impl RequestError {
     }
 }
 
-/// Why a control request had no effect.
+/// Why a control request had no effect. The directory stores it, so variants are only appended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ControlError {
     /// A parameter is invalid.
@@ -74,6 +74,9 @@ pub enum ControlError {
     /// The request may succeed later, for example when more nodes have started.
     #[error("{0}")]
     Unavailable(String),
+    /// The result for this key is no longer retained. An earlier attempt may have taken effect.
+    #[error("key {0} has expired; the outcome of an earlier request with it is unknown")]
+    KeyExpired(CommandKey),
 }
 
 impl From<TopologyError> for ControlError {

@@ -16,7 +16,7 @@ mod view;
 pub(crate) mod view_pages;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, RegionId};
+use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_replication::{GroupId, NodeId};
 
 pub use account::*;
@@ -65,6 +65,26 @@ pub enum Request {
         /// and finds no account until every region has answered.
         is_rebuild: bool,
     },
+}
+
+impl Request {
+    /// Wraps an administrative change in `Keyed`. Any other request is returned unchanged.
+    pub fn with_key(self, create_key: impl FnOnce() -> CommandKey) -> Self {
+        match self {
+            Self::Control(
+                request @ (ControlRequest::SetMemberState { .. }
+                | ControlRequest::MoveRegion { .. }
+                | ControlRequest::AddQuantity { .. }
+                | ControlRequest::CreateToken(_)
+                | ControlRequest::RevokeToken(_)),
+            ) => Self::Control(ControlRequest::Keyed(create_key(), request.into())),
+            Self::Region(
+                region,
+                request @ (RegionRequest::SetTickRate(_) | RegionRequest::ResumeTicks),
+            ) => Self::Region(region, RegionRequest::Keyed(create_key(), request.into())),
+            _ => self,
+        }
+    }
 }
 
 /// A [`Request`], or a request between nodes. Hosts cannot name this type, so they cannot bypass

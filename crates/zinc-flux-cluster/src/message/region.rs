@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::CutReport;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
-    CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount, MergePayload,
-    Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase, StateEntry, TickRate,
-    TopologyStep,
+    CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount,
+    MergePayload, Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase, StateEntry,
+    TickRate, TopologyStep,
 };
 
 use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
@@ -114,6 +114,9 @@ pub enum RegionRequest {
         /// The index of the first byte.
         offset: usize,
     },
+    /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats. The key is
+    /// retained like that of a command.
+    Keyed(CommandKey, Box<RegionRequest>),
 }
 
 /// A request that only the control plane or a coordinator may send to a region.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use zinc_flux_ledger::{Command, RegionId, RegionState};
+use zinc_flux_ledger::{Command, CommandKey, RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::NodeCore;
@@ -85,6 +85,9 @@ impl NodeCore {
     pub fn submit_request(&mut self, now: Now, request: Request) -> RequestId {
         let context = &mut self.context;
         context.set_time(now);
+        // A retransmission to the next leader must not execute the request again.
+        let request =
+            request.with_key(|| CommandKey::new(now.get_unix_time_ms(), context.random.u128(..)));
         let (destination, timeout) = match &request {
             Request::Region(region, _)
             | Request::LocateAccount {

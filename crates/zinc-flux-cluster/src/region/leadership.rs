@@ -383,6 +383,7 @@ impl Leadership {
                 | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks
+                | RegionRequest::Keyed(..)
                 | RegionRequest::ReconcileLink { .. },
             )
             | Peer(

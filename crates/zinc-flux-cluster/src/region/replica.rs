@@ -154,7 +154,10 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };
-        if let AnyRegionRequest::Public(RegionRequest::ResumeTicks) = request {
+        if let AnyRegionRequest::Public(RegionRequest::Keyed(key, change)) = &request
+            && matches!(**change, RegionRequest::ResumeTicks)
+            && self.state.is_new_key(*key)
+        {
             self.failures.clear_failures(context, region);
             leadership.schedule.pause_deadline = None;
         }

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    RegionLeader, RegionPhase, RegionState, StepAction, StepError, TopologyStep,
+    CommandError, CommandKey, RegionLeader, RegionPhase, RegionState, StepAction, StepError,
+    TopologyStep,
 };
 use zinc_flux_replication::Replication;
 
@@ -21,8 +22,8 @@ use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::message::AnyRegionRequest::{Peer, Public};
 use crate::message::{
-    AnyRegionRequest, MAX_BATCH_COMMAND_COUNT, RegionPeerRequest, RegionRequest, RegionResponse,
-    RequestError, RequestId, RequestResult,
+    AnyRegionRequest, ControlError, MAX_BATCH_COMMAND_COUNT, RegionPeerRequest, RegionRequest,
+    RegionResponse, RequestError, RequestId, RequestResult,
 };
 use crate::request::ReplyTo;
 
@@ -296,13 +297,42 @@ fn execute_write(
         Peer(RegionPeerRequest::ConfirmRecovery(count)) => {
             leader.set_reported_recovery_count(count)
         }
-        Public(RegionRequest::SetTickRate(tick_rate)) => leader.set_tick_rate(tick_rate),
+        Public(RegionRequest::Keyed(key, change)) => {
+            execute_keyed_change(leader, key, &change, unix_time_ms)?
+        }
         Peer(RegionPeerRequest::AddQuantities(registry)) => leader
             .add_quantities(&registry)
             .map_err(RequestError::from_invalid)?,
         _ => {}
     }
     Ok(DeferredResponse::Ready(RegionResponse::Committed))
+}
+
+fn execute_keyed_change(
+    leader: &mut RegionLeader,
+    key: CommandKey,
+    change: &RegionRequest,
+    unix_time_ms: u64,
+) -> Result<(), ControlError> {
+    let tick_rate = match *change {
+        RegionRequest::SetTickRate(tick_rate) => Some(tick_rate),
+        RegionRequest::ResumeTicks => None,
+        _ => {
+            let message = "the request inside `Keyed` takes no key";
+            return Err(ControlError::Invalid(message.to_owned()));
+        }
+    };
+    let is_new =
+        (leader.store_request_key(key, &tick_rate, unix_time_ms)).map_err(|error| match error {
+            CommandError::KeyExpired { .. } => ControlError::KeyExpired(key),
+            CommandError::KeyReused { .. } => ControlError::Conflict(error.to_string()),
+            // The error is not stored, so another copy of the request may still be executed.
+            _ => ControlError::Unavailable(error.to_string()),
+        })?;
+    if let Some(tick_rate) = tick_rate.filter(|_| is_new) {
+        leader.set_tick_rate(tick_rate);
+    }
+    Ok(())
 }
 
 fn execute_step(

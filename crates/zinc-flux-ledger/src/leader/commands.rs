@@ -2,14 +2,15 @@
 //!
 //! Invariant: a command's effects, key and result join one record, so they commit together.
 
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{IDLE_RECORD_BYTES, RegionLeader};
 use crate::codec::write_value;
 use crate::limits::MAX_RECORD_WRITE_BYTES;
-use crate::record::LoggedCommand;
+use crate::record::{Event, LoggedCommand};
 use crate::state::{Execution, LeaderParts, Undo};
-use crate::{Command, CommandError, CommandOutcome, CommandReply};
+use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply};
 
 /// The encoded parts of the command that is being executed.
 #[derive(Default)]
@@ -70,6 +71,40 @@ impl RegionLeader {
         result
     }
 
+    /// Logs `key` for the administrative `request`, and returns whether the key is new. Only then may
+    /// the caller execute the request, in the same record.
+    pub fn store_request_key(
+        &mut self,
+        key: CommandKey,
+        request: &impl Serialize,
+        unix_time_ms: u64,
+    ) -> Result<bool, CommandError> {
+        self.log_key_clock();
+        let mut encoded_request = Vec::new();
+        write_value(request, &mut encoded_request);
+        let fingerprint = xxh3_64(&encoded_request);
+        if self.logged.keys.find_reply(key, fingerprint)?.is_some() {
+            return Ok(false);
+        }
+        self.check_key_date(key, unix_time_ms)?;
+        self.append_event(&Event::RequestKey { key, fingerprint });
+        Ok(true)
+    }
+
+    fn check_key_date(&self, key: CommandKey, present_ms: u64) -> Result<(), CommandError> {
+        let ahead_ms = key.get_unix_time_ms().saturating_sub(present_ms);
+        let max_clock_skew_ms =
+            u64::try_from(self.config.max_clock_skew.as_millis()).unwrap_or(u64::MAX);
+        if ahead_ms > max_clock_skew_ms {
+            return Err(CommandError::KeyInFuture {
+                key,
+                ahead_ms,
+                max_clock_skew_ms,
+            });
+        }
+        Ok(())
+    }
+
     pub(super) fn begin_execution(&mut self, unix_time_ms: u64) -> Execution<'_> {
         let parts = LeaderParts {
             fields: &mut self.fields,
@@ -93,16 +128,7 @@ impl RegionLeader {
             return Ok(reply);
         }
         let present_ms = self.clock.map_or(unix_time_ms, |clock| clock.unix_time_ms);
-        let ahead_ms = key.get_unix_time_ms().saturating_sub(present_ms);
-        let max_clock_skew_ms =
-            u64::try_from(self.config.max_clock_skew.as_millis()).unwrap_or(u64::MAX);
-        if ahead_ms > max_clock_skew_ms {
-            return Err(CommandError::KeyInFuture {
-                key,
-                ahead_ms,
-                max_clock_skew_ms,
-            });
-        }
+        self.check_key_date(key, present_ms)?;
         self.logged.keys.check_capacity(command)?;
 
         let size = self.record.count_write_bytes();

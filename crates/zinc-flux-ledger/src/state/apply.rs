@@ -216,6 +216,7 @@ impl RegionState {
                 | Event::ReleaseDeliveries(..)
                 | Event::SettleEpoch(_)
                 | Event::KeyClock(_)
+                | Event::RequestKey { .. }
                 | Event::SkipNumbers(_)
                 | Event::DropDepartures(_)
                 | Event::SetReportedRecoveryCount(_)
@@ -231,6 +232,13 @@ impl RegionState {
             }
             Event::Topology(position, event) => {
                 self.apply_committed_step(position, event, summary)?
+            }
+            Event::RequestKey { key, fingerprint } => {
+                let outcome = crate::CommandOutcome::Applied {
+                    outputs: Vec::new(),
+                };
+                self.keys
+                    .apply_result(key, fingerprint, self.tick, &outcome);
             }
             Event::SkipNumbers(skip) => self.skip_numbers(skip),
             Event::DropDepartures(accounts) => {

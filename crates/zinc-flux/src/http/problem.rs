@@ -109,6 +109,7 @@ impl From<RequestError> for ApiError {
                 (StatusCode::NOT_FOUND, "not_found")
             }
             RequestError::Control(ControlError::Conflict(_)) => (StatusCode::CONFLICT, "conflict"),
+            RequestError::Control(ControlError::KeyExpired(_)) => (StatusCode::GONE, "key_expired"),
             RequestError::Control(ControlError::Unavailable(_)) => {
                 return Self::from_unavailable(error);
             }

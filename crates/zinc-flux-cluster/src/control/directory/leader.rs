@@ -337,7 +337,7 @@ impl DirectoryLeader {
     ) {
         self.observations.now = context.now.monotonic;
         let (mut notifies_all, mut starts_audit) = (false, false);
-        match &command {
+        match command.strip_key() {
             DirectoryCommand::SetPlacements { changes, .. } => {
                 for &(group, _) in changes {
                     self.scheduler
@@ -381,15 +381,7 @@ impl DirectoryLeader {
                 self.push_queue.remove(&reply_to.node);
                 self.push_view(context, view, reply_to.node);
             }
-            if let AnyControlRequest::Public(ControlRequest::ChangeTopology { key, change }) =
-                &request
-                && let Ok(Some(version)) = state.changes.find_version(*key, change)
-            {
-                return self.topology.add_waiter(context, reply_to, version);
-            }
-            let outcome = result
-                .and_then(|()| self.build_response(state, &request))
-                .map(Some);
+            let outcome = self.finish_request(context, state, reply_to, &request, result);
             send_outcome(context, reply_to, outcome);
         }
     }

@@ -7,7 +7,9 @@
 
 mod audit;
 mod leader;
+mod reads;
 mod region_meter;
+mod request_keys;
 mod scheduler;
 mod service;
 mod shards;
@@ -26,12 +28,14 @@ use crate::message::peer::PeerRequest;
 use crate::message::{AnyControlRequest, ControlError, RequestError, RequestId, RequestResult};
 use crate::request::ReplyTo;
 use leader::{DirectoryLeader, lacks_second_voter};
+use reads::{ReadKind, UnconfirmedReads};
 pub(super) use state::DirectoryState;
 
 #[derive(Default)]
 pub(super) struct Directory {
     state: DirectoryState,
     leader: Option<Box<DirectoryLeader>>,
+    reads: UnconfirmedReads,
 }
 
 impl Directory {
@@ -62,7 +66,9 @@ impl Directory {
             GroupEvent::LeadershipAcquired { .. } => {
                 self.leader = Some(Box::new(DirectoryLeader::new(context)))
             }
+            GroupEvent::ReadReady { token, .. } => self.reads.finish_read(context, token),
             GroupEvent::LeadershipLost { .. } => {
+                self.reads.redirect_callers(context);
                 if let Some(leader) = self.leader.take() {
                     leader.redirect_waiters(context);
                 }
@@ -92,8 +98,9 @@ impl Directory {
                 send_outcome(context, reply_to, Err(ControlError::Unavailable(message)));
             }
             Some(leader) => {
+                let kind = ReadKind::from_request(&request);
                 let outcome = leader.handle_request(context, &self.state, reply_to, request);
-                send_outcome(context, reply_to, outcome);
+                self.reads.send_outcome(context, reply_to, kind, outcome);
             }
             None => context.respond(reply_to, Err(RequestError::NotLeader)),
         }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
-use zinc_flux_ledger::{QuantityId, RegionId};
+use zinc_flux_ledger::{CommandKey, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::leader::{DirectoryLeader, propose_command};
+use super::request_keys::RequestKey;
 use super::state::{DirectoryCommand, DirectoryState};
 use super::topology::{TopologyCommand, validate_contents};
+use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
 use crate::control::overview::build_status;
@@ -23,6 +25,22 @@ use crate::message::{
     MemberState, ReplicaNodes, TopologyChange, WorldInput, is_region_group,
 };
 use crate::request::ReplyTo;
+
+/// Returns the version of the topology change of `request`, if it is accepted and recent.
+fn find_change_version(
+    state: &DirectoryState,
+    request: &ControlRequest,
+) -> Result<Option<u64>, ControlError> {
+    match request {
+        ControlRequest::ChangeTopology { key, change }
+        | ControlRequest::RefuseTopologyChange {
+            key,
+            change: Some(change),
+            ..
+        } => state.changes.find_version(*key, change),
+        _ => Ok(None),
+    }
+}
 
 impl DirectoryLeader {
     pub fn handle_request(
@@ -41,16 +59,21 @@ impl DirectoryLeader {
             Peer(PeerRequest::PlaceWorld(ref input)) if !state.check_plan(&input.plan)? => {
                 self.plan_world(context, view, input)?
             }
-            Public(ControlRequest::ChangeTopology { key, ref change }) => {
-                if let Some(version) = state.changes.find_version(key, change)? {
-                    self.topology.add_waiter(context, reply_to, version);
-                    return Ok(None);
-                }
-                self.check_change(view, change)?;
-                DirectoryCommand::Topology(TopologyCommand::Accept {
-                    key,
-                    change: change.clone(),
-                })
+            Public(ControlRequest::Keyed(key, request)) => {
+                let key = RequestKey::new(key, Some(&request));
+                return self.propose_change(context, state, reply_to, key, *request);
+            }
+            Public(ref request @ ControlRequest::ChangeTopology { key, ref change }) => {
+                let key = RequestKey::new(CommandKey(key), Some(change));
+                return self.propose_change(context, state, reply_to, key, request.clone());
+            }
+            Public(
+                ref request @ ControlRequest::RefuseTopologyChange {
+                    key, ref change, ..
+                },
+            ) => {
+                let key = RequestKey::new(CommandKey(key), change.as_ref());
+                return self.propose_change(context, state, reply_to, key, request.clone());
             }
             Public(ControlRequest::AwaitTopologyChange(version)) => {
                 if !(1..=state.changes.topology.version).contains(&version) {
@@ -74,29 +97,99 @@ impl DirectoryLeader {
                 self.audits.enqueue_caller(reply_to, retains_state);
                 return Ok(None);
             }
-            Public(ControlRequest::GetWorldDefinition) | Peer(PeerRequest::ListRegions) => {
-                DirectoryCommand::ConfirmLeadership
-            }
-            Public(ControlRequest::SetMemberState { node, state }) => {
-                self.plan_member_state(view, node, state)?
-            }
-            Public(ControlRequest::MoveRegion { region, ref nodes }) => {
-                self.plan_move(view, GroupId(region.0), nodes)?
-            }
-            Public(ControlRequest::AddQuantity {
-                ref definition,
-                escrow_bound,
-            }) => DirectoryCommand::AddQuantity(definition.clone(), escrow_bound),
-            Public(ControlRequest::CreateToken(ref token)) => {
-                DirectoryCommand::CreateToken(token.clone())
-            }
-            Public(ControlRequest::RevokeToken(ref name)) => {
-                DirectoryCommand::RevokeToken(name.clone())
-            }
             Peer(PeerRequest::GetStatus) => return self.report_status(context, state),
             _ => return self.build_response(state, &request).map(Some),
         };
         self.propose_for_request(context, reply_to, request, &command);
+        Ok(None)
+    }
+
+    /// Answers `request` from the result of `key`, or else proposes its command or its refusal.
+    fn propose_change(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        reply_to: ReplyTo,
+        key: RequestKey,
+        request: ControlRequest,
+    ) -> Outcome {
+        // A change that was accepted in format 2 has no result in `request_keys`.
+        let accepted_result = find_change_version(state, &request)?.map(|_| Ok(()));
+        if let Some(result) = accepted_result.or_else(|| state.request_keys.find_result(key)) {
+            return self.finish_request(context, state, reply_to, &Public(request), result);
+        }
+        let plan = match self.plan_change(&state.view, &request) {
+            Err(error @ ControlError::Unavailable(_)) => return Err(error),
+            plan => plan.map(Box::new),
+        };
+        let unix_time_ms = GroupClock::new(GroupId::DIRECTORY).compute_median_ms(
+            context.now,
+            &context.peer_clocks,
+            &context.replication,
+        );
+        let command = DirectoryCommand::Keyed {
+            key,
+            unix_time_ms,
+            plan,
+        };
+        self.propose_for_request(context, reply_to, Public(request), &command);
+        Ok(None)
+    }
+
+    fn plan_change(
+        &self,
+        view: &ClusterView,
+        request: &ControlRequest,
+    ) -> Result<DirectoryCommand, ControlError> {
+        match request.clone() {
+            ControlRequest::ChangeTopology { key, change } => {
+                self.check_change(view, &change)?;
+                Ok(DirectoryCommand::Topology(TopologyCommand::Accept {
+                    key,
+                    change,
+                }))
+            }
+            ControlRequest::RefuseTopologyChange { error, .. } => {
+                view.require_running().and(Err(error))
+            }
+            ControlRequest::SetMemberState { node, state } => {
+                self.plan_member_state(view, node, state)
+            }
+            ControlRequest::MoveRegion { region, nodes } => {
+                self.plan_move(view, GroupId(region.0), &nodes)
+            }
+            ControlRequest::AddQuantity {
+                definition,
+                escrow_bound,
+            } => Ok(DirectoryCommand::AddQuantity(definition, escrow_bound)),
+            ControlRequest::CreateToken(token) => Ok(DirectoryCommand::CreateToken(token)),
+            ControlRequest::RevokeToken(name) => Ok(DirectoryCommand::RevokeToken(name)),
+            _ => Err(ControlError::Invalid(
+                "the request inside `Keyed` takes no key".to_owned(),
+            )),
+        }
+    }
+
+    /// Answers `request`, whose command was applied with `result`.
+    pub fn finish_request(
+        &mut self,
+        context: &Context,
+        state: &DirectoryState,
+        reply_to: ReplyTo,
+        request: &AnyControlRequest,
+        result: Result<(), ControlError>,
+    ) -> Outcome {
+        result?;
+        let Public(
+            request @ (ControlRequest::ChangeTopology { key, .. }
+            | ControlRequest::RefuseTopologyChange { key, .. }),
+        ) = request
+        else {
+            return self.build_response(state, request).map(Some);
+        };
+        let version = find_change_version(state, request)?
+            .ok_or(ControlError::KeyExpired(CommandKey(*key)))?;
+        self.topology.add_waiter(context, reply_to, version);
         Ok(None)
     }
 

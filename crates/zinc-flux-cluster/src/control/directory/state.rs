@@ -1,7 +1,7 @@
 //! The directory's replicated state machine.
 //!
 //! Invariant: a command is validated when it is applied, against the same state on every replica,
-//! and a refused command changes nothing.
+//! and a refused command changes nothing but the result of its key.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use zinc_flux_ledger::{QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 use zinc_flux_storage::FORMAT_VERSION;
 
+use super::request_keys::{RequestKey, RequestKeys};
 use super::topology::{TopologyCommand, TopologyState};
 use crate::control::placement::{REPLICA_COUNT, Topology};
 use crate::message::view_pages::PageKey;
@@ -40,12 +41,14 @@ pub(in crate::control) struct DirectoryState {
     pub(super) audits: VecDeque<AuditRecord>,
     #[serde(skip)]
     pub(super) changes: TopologyState,
+    #[serde(skip)]
+    pub(super) request_keys: RequestKeys,
 }
 
 /// One entry of the directory's log.
 #[derive(Serialize, Deserialize)]
 pub(super) enum DirectoryCommand {
-    /// Changes nothing. Its commit proves that the leader's state is current.
+    /// Changes nothing. Only logs of formats 1 and 2 contain it.
     ConfirmLeadership,
     /// Raises the view's version above that of any view from an earlier term.
     BeginTerm,
@@ -71,6 +74,26 @@ pub(super) enum DirectoryCommand {
     ConfirmShard(ShardId),
     RestoreWorld(Arc<WorldPlan>, Vec<ReplicaNodes>, Arc<WorldTopology>),
     Topology(TopologyCommand),
+    /// Applies `plan` and stores its result, unless `key` has one.
+    Keyed {
+        key: RequestKey,
+        /// The median of the replicas' clocks.
+        unix_time_ms: u64,
+        /// The command for the request, or the leader's refusal.
+        plan: Result<Box<DirectoryCommand>, ControlError>,
+    },
+}
+
+impl DirectoryCommand {
+    /// Returns the command inside a `Keyed` one, and otherwise `self`.
+    pub(super) fn strip_key(&self) -> &Self {
+        match self {
+            Self::Keyed {
+                plan: Ok(command), ..
+            } => command,
+            _ => self,
+        }
+    }
 }
 
 impl DirectoryState {
@@ -82,16 +105,21 @@ impl DirectoryState {
             &view.regions,
             &view.removals,
             &self.changes,
+            // The fields of format 3.
+            (&self.request_keys,),
         ))
     }
 
-    /// Decodes a snapshot. One of format 1 ends before the shards.
+    /// Decodes a snapshot. One of format 1 ends before the shards, and one of format 2 after `changes`.
     pub(super) fn decode_snapshot(snapshot: &[u8]) -> postcard::Result<Self> {
         let (mut state, remainder) = postcard::take_from_bytes::<Self>(snapshot)?;
         let view = &mut state.view;
         if !remainder.is_empty() {
-            (view.shards, view.regions, view.removals, state.changes) =
-                postcard::from_bytes(remainder)?;
+            let (format_2_fields, remainder) = postcard::take_from_bytes(remainder)?;
+            (view.shards, view.regions, view.removals, state.changes) = format_2_fields;
+            if !remainder.is_empty() {
+                (state.request_keys,) = postcard::from_bytes(remainder)?;
+            }
         } else if let Some(plan) = &state.plan {
             view.regions = (0..)
                 .map(RegionId)
@@ -109,6 +137,18 @@ impl DirectoryState {
         command: DirectoryCommand,
     ) -> Result<(), ControlError> {
         match command {
+            DirectoryCommand::Keyed {
+                key,
+                unix_time_ms,
+                plan,
+            } => {
+                if let Some(result) = self.request_keys.find_result(key) {
+                    return result;
+                }
+                self.request_keys.check_capacity(key, unix_time_ms)?;
+                let result = plan.and_then(|command| self.apply_command(version, *command));
+                self.request_keys.store_result(key, result)?
+            }
             DirectoryCommand::ConfirmLeadership => {}
             DirectoryCommand::BeginTerm => self.view.mark_changed(PageKey::Header, version),
             DirectoryCommand::RegisterNode(node, descriptor) => {

@@ -20,7 +20,9 @@ use crate::limits::{
     KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_KEY_TABLE_BYTES, MAX_OUTCOME_BYTES, MAX_READ_RESULT_BYTES,
     MIN_KEY_COUNT, MIN_KEY_RETENTION_MS,
 };
-use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply, Operation};
+use crate::{
+    Command, CommandError, CommandKey, CommandOutcome, CommandReply, Operation, RegionState,
+};
 
 /// The promised retention, with slack for the drift of monotonic clocks and the transit of a retry.
 const MIN_AGE_MS: u64 = MIN_KEY_RETENTION_MS + 2000;
@@ -66,6 +68,13 @@ pub(crate) struct KeyTable {
 /// Returns whether a table retains keys only for `MIN_AGE_MS`.
 fn is_above_target(usage: Usage) -> bool {
     usage.key_count > MAX_KEY_COUNT || usage.byte_count > MAX_OUTCOME_BYTES
+}
+
+impl RegionState {
+    /// Returns whether `key` is neither stored nor expired.
+    pub fn is_new_key(&mut self, key: CommandKey) -> bool {
+        matches!(self.keys.find_reply(key, 0), Ok(None))
+    }
 }
 
 impl KeyTable {

@@ -1,6 +1,6 @@
 //! Changes to nodes, regions and links.
 
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{
@@ -15,16 +15,19 @@ use zinc_flux_ledger::{RegionId, TickRate};
 
 use super::status::encode_node_state;
 use super::{
-    ApiError, ApiResult, JsonBody, JsonResult, NodeId, Session, encode_nodes, expect_response,
+    ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, NodeId, Session, encode_nodes,
+    expect_response,
 };
 use crate::config_monitor::check_config_files;
 
-/// Drains, removes or reactivates a node. Repeat the request to follow its progress.
+/// Drains, removes or reactivates a node. Repeat the request with new keys to follow its progress.
 #[utoipa::path(put, path = "/v1/nodes/{node}/state", request_body = NodeStateRequest,
+    params(KeyQuery),
     responses((status = OK, body = NodeProgress)))]
 pub async fn set_node_state(
     Extension(session): Extension<Session>,
     Path(node): Path<u32>,
+    Query(query): Query<KeyQuery>,
     JsonBody(body): JsonBody<NodeStateRequest>,
 ) -> JsonResult<NodeProgress> {
     let state = match body.state {
@@ -32,11 +35,14 @@ pub async fn set_node_state(
         NodeState::Draining => MemberState::Draining,
         NodeState::Removed => MemberState::Removed,
     };
-    let response = session
-        .call_control(ControlRequest::SetMemberState {
-            node: NodeId(node),
-            state,
-        })
+    let response = query
+        .change_directory(
+            &session,
+            ControlRequest::SetMemberState {
+                node: NodeId(node),
+                state,
+            },
+        )
         .await?;
     expect_response!(
         ControlResponse::Member {
@@ -72,12 +78,14 @@ pub async fn check_restart(
     }))
 }
 
-/// Moves a region and pins it there. Repeat the request to follow its progress.
+/// Moves a region and pins it there. Repeat the request with new keys to follow its progress.
 #[utoipa::path(put, path = "/v1/regions/{region}/placement", request_body = MoveRequest,
+    params(KeyQuery),
     responses((status = OK, body = MoveProgress)))]
 pub async fn move_region(
     Extension(session): Extension<Session>,
     Path(region): Path<u32>,
+    Query(query): Query<KeyQuery>,
     JsonBody(body): JsonBody<MoveRequest>,
 ) -> JsonResult<MoveProgress> {
     let request = ControlRequest::MoveRegion {
@@ -85,7 +93,8 @@ pub async fn move_region(
         nodes: body.nodes.into_iter().map(NodeId).collect(),
     };
     expect_response!(
-        ControlResponse::Move { nodes, is_complete } = session.call_control(request).await?
+        ControlResponse::Move { nodes, is_complete } =
+            query.change_directory(&session, request).await?
     );
     Ok(Json(MoveProgress {
         nodes: encode_nodes(&nodes),
@@ -95,27 +104,31 @@ pub async fn move_region(
 
 /// Changes a region's tick rate.
 #[utoipa::path(put, path = "/v1/regions/{region}/tick-rate", request_body = TickRateRequest,
+    params(KeyQuery),
     responses((status = NO_CONTENT)))]
 pub async fn set_tick_rate(
     Extension(session): Extension<Session>,
     Path(region): Path<u32>,
+    Query(query): Query<KeyQuery>,
     JsonBody(body): JsonBody<TickRateRequest>,
 ) -> ApiResult<NoContent> {
     let tick_rate = TickRate::from_hz(body.tick_hz).map_err(ApiError::from_invalid)?;
-    session
-        .call_region(region, RegionRequest::SetTickRate(tick_rate))
+    query
+        .change_region(&session, region, RegionRequest::SetTickRate(tick_rate))
         .await
         .map(|_| NoContent)
 }
 
 /// Lets a region tick again after repeated physics failures paused it.
-#[utoipa::path(post, path = "/v1/regions/{region}/resume", responses((status = NO_CONTENT)))]
+#[utoipa::path(post, path = "/v1/regions/{region}/resume", params(KeyQuery),
+    responses((status = NO_CONTENT)))]
 pub async fn resume_region(
     Extension(session): Extension<Session>,
     Path(region): Path<u32>,
+    Query(query): Query<KeyQuery>,
 ) -> ApiResult<NoContent> {
-    session
-        .call_region(region, RegionRequest::ResumeTicks)
+    query
+        .change_region(&session, region, RegionRequest::ResumeTicks)
         .await
         .map(|_| NoContent)
 }

@@ -5,6 +5,7 @@ pub(super) mod audits;
 pub(super) mod changes;
 pub(super) mod commands;
 pub(super) mod health;
+mod keyed;
 pub(super) mod map;
 pub(super) mod metrics;
 pub(super) mod reads;
@@ -18,6 +19,7 @@ use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::session::Session;
 use crate::NodeId;
+use keyed::KeyQuery;
 
 type JsonResult<T> = ApiResult<axum::Json<T>>;
 

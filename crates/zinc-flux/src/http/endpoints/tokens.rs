@@ -8,10 +8,10 @@ use axum::response::NoContent;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use zinc_flux_api::{Token, TokenList, TokenRequest};
+use zinc_flux_api::{CommandKey, Token, TokenList, TokenRequest};
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, TokenRecord};
 
-use super::{ApiError, ApiResult, JsonBody, Session, expect_response};
+use super::{ApiError, ApiResult, JsonBody, KeyQuery, Session, expect_response};
 use crate::http::session::{BOOTSTRAP_TOKEN_NAME, parse_scopes};
 use crate::token_hash::hash_secret;
 
@@ -21,10 +21,11 @@ const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
 const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Creates a token. The response waits until every reachable node accepts it.
-#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest,
+#[utoipa::path(post, path = "/v1/tokens", request_body = TokenRequest, params(KeyQuery),
     responses((status = NO_CONTENT)))]
 pub async fn create_token(
     Extension(session): Extension<Session>,
+    Query(query): Query<KeyQuery>,
     JsonBody(token): JsonBody<TokenRequest>,
 ) -> ApiResult<NoContent> {
     check_name(&token.name)?;
@@ -50,7 +51,7 @@ pub async fn create_token(
             .map(|scope| scope.as_str().to_owned())
             .collect(),
     };
-    change_tokens(&session, ControlRequest::CreateToken(record)).await
+    change_tokens(&session, query, ControlRequest::CreateToken(record)).await
 }
 
 /// Lists the tokens that this node accepts, except its bootstrap token.
@@ -70,6 +71,9 @@ pub async fn list_tokens(Extension(session): Extension<Session>) -> Json<TokenLi
 pub struct TokenQuery {
     /// The token's name.
     name: String,
+    /// A UUIDv7 that every attempt repeats. At most one of them takes effect.
+    #[param(value_type = Option<String>)]
+    key: Option<CommandKey>,
 }
 
 /// Deletes a token, if it exists. The response waits until every reachable node refuses it.
@@ -79,11 +83,20 @@ pub async fn revoke_token(
     Query(query): Query<TokenQuery>,
 ) -> ApiResult<NoContent> {
     check_name(&query.name)?;
-    change_tokens(&session, ControlRequest::RevokeToken(query.name)).await
+    change_tokens(
+        &session,
+        KeyQuery { key: query.key },
+        ControlRequest::RevokeToken(query.name),
+    )
+    .await
 }
 
-async fn change_tokens(session: &Session, request: ControlRequest) -> ApiResult<NoContent> {
-    session.call_control(request).await?;
+async fn change_tokens(
+    session: &Session,
+    query: KeyQuery,
+    request: ControlRequest,
+) -> ApiResult<NoContent> {
+    query.change_directory(session, request).await?;
     // The change is committed, so a node or directory that fails from here on is not an error.
     let _ = tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_propagation(session)).await;
     Ok(NoContent)

@@ -4,21 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query};
-use axum::http::StatusCode;
 use axum::{Extension, Json};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::Deserialize;
-use utoipa::IntoParams;
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use zinc_flux_api::{
-    ChangeProgress, CommandKey, NewRegion, StateValue, Topology, TopologyChange, TopologyRegion,
+    ChangeProgress, NewRegion, StateValue, Topology, TopologyChange, TopologyRegion,
 };
-use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{self, ControlError, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{Request, Response};
 use zinc_flux_ledger::{
     Account, AccountId, ApplicationState, RegionContents, RegionId, StateEntry, TickRate,
 };
 
-use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
+use super::{
+    ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, Registry, Session, expect_response,
+};
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
 
@@ -43,27 +42,36 @@ pub async fn get_topology(Extension(session): Extension<Session>) -> JsonResult<
     }))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-pub struct ChangeQuery {
-    /// A UUIDv7. A request that repeats it returns the progress of the first one.
-    #[param(value_type = Option<String>)]
-    key: Option<CommandKey>,
-}
-
 /// Begins a change, and waits up to 3 s for its completion.
 #[utoipa::path(post, path = "/v1/topology/changes", request_body = TopologyChange,
-    params(ChangeQuery),
+    params(KeyQuery),
     responses((status = OK, body = ChangeProgress)))]
 pub async fn change_topology(
     Extension(session): Extension<Session>,
-    Query(query): Query<ChangeQuery>,
+    Query(query): Query<KeyQuery>,
     JsonBody(change): JsonBody<TopologyChange>,
 ) -> JsonResult<ChangeProgress> {
-    let key = query
-        .key
-        .map_or_else(|| uuid::Uuid::new_v4().as_u128(), |key| key.0);
-    let change = Arc::new(match change {
+    let checked_change = match decode_change(session.get_registry(), change).map(Arc::new) {
+        Ok(change) => match find_account_conflict(&session, &change).await? {
+            Some(error) => Err((Some(change), error)),
+            None => Ok(change),
+        },
+        Err(error) => Err((None, ControlError::Invalid(error.0.detail))),
+    };
+    let key = query.resolve_directory_key(&session).await?.0;
+    let request = match checked_change {
+        Ok(change) => ControlRequest::ChangeTopology { key, change },
+        // Only the directory knows whether another attempt was accepted, and can exclude a later one.
+        Err((change, error)) => ControlRequest::RefuseTopologyChange { key, change, error },
+    };
+    fetch_progress(&session, request).await
+}
+
+fn decode_change(
+    registry: Registry<'_>,
+    change: TopologyChange,
+) -> ApiResult<control::TopologyChange> {
+    Ok(match change {
         TopologyChange::Add {
             reason,
             regions,
@@ -71,9 +79,8 @@ pub async fn change_topology(
         } => {
             let regions = regions
                 .into_iter()
-                .map(|region| decode_region(session.get_registry(), region));
+                .map(|region| decode_region(registry, region));
             let regions = regions.collect::<ApiResult<Vec<_>>>()?;
-            check_accounts(&session, &regions).await?;
             let borders = borders.into_iter().map(|border| control::NewBorder {
                 regions: border.regions.map(RegionId),
                 cell_pairs: border.cell_pairs,
@@ -93,8 +100,7 @@ pub async fn change_topology(
         TopologyChange::RemoveBorder(ids) => {
             control::TopologyChange::RemoveBorder(ids.map(RegionId))
         }
-    });
-    fetch_progress(&session, ControlRequest::ChangeTopology { key, change }).await
+    })
 }
 
 /// Returns the progress of a change once it is complete, or after 3 s.
@@ -126,15 +132,22 @@ pub(super) fn encode_change(progress: &control::ChangeProgress) -> ChangeProgres
     }
 }
 
-/// Refuses accounts that exist. A known region belongs to a retry, or the directory refuses it.
-async fn check_accounts(session: &Session, regions: &[control::NewRegion]) -> ApiResult<()> {
+/// Returns the refusal for an account that exists. A known region belongs to a retry, or the directory
+/// refuses it.
+async fn find_account_conflict(
+    session: &Session,
+    change: &control::TopologyChange,
+) -> ApiResult<Option<ControlError>> {
+    let control::TopologyChange::Add { regions, .. } = change else {
+        return Ok(None);
+    };
     let new_regions = regions
         .iter()
         .filter(|region| !session.view.regions.contains_key(&region.id));
     let accounts: Vec<AccountId> = new_regions
         .flat_map(|region| region.contents.accounts.keys().copied())
         .collect();
-    let check_account = async |account| {
+    let check_account = |account| async move {
         let request = Request::LocateAccount {
             account,
             region_hint: None,
@@ -142,21 +155,18 @@ async fn check_accounts(session: &Session, regions: &[control::NewRegion]) -> Ap
         let Response::AccountLocation(Some(location)) =
             session.server.node.send_request(request).await?
         else {
-            return Ok(());
+            return ApiResult::Ok(None);
         };
-        // The view may predate an earlier attempt of this change.
-        if regions.iter().any(|region| region.id == location.region) {
-            return Ok(());
-        }
-        let detail = format!(
+        Ok(Some(ControlError::Conflict(format!(
             "account {account} already exists, in region {}",
             location.region
-        );
-        Err(ApiError::new(StatusCode::CONFLICT, "conflict", detail))
+        ))))
     };
     stream::iter(accounts)
-        .map(Ok)
-        .try_for_each_concurrent(MAX_CONCURRENT_LOOKUP_COUNT, check_account)
+        .map(check_account)
+        .buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT)
+        .try_filter_map(future::ok)
+        .try_next()
         .await
 }
 

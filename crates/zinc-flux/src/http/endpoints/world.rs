@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::response::NoContent;
 use axum::{Extension, Json};
 use zinc_flux_api::{CreationProgress, Quantity, QuantityProgress, RestorePlan, World, WorldPlan};
@@ -11,7 +11,9 @@ use zinc_flux_cluster::control::{self, ControlRequest, ControlResponse, WorldSum
 use zinc_flux_ledger::world::WorldDefinition;
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
 
-use super::{ApiError, ApiResult, JsonBody, JsonResult, NodeId, Session, expect_response};
+use super::{
+    ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, NodeId, Session, expect_response,
+};
 use crate::http::admission::take_buffer;
 
 /// Returns the world's settings and quantities. They may lag.
@@ -134,10 +136,11 @@ pub async fn create_region(
 }
 
 /// Appends a quantity to the registry.
-#[utoipa::path(post, path = "/v1/quantities", request_body = Quantity,
+#[utoipa::path(post, path = "/v1/quantities", request_body = Quantity, params(KeyQuery),
     responses((status = OK, body = QuantityProgress)))]
 pub async fn add_quantity(
     Extension(session): Extension<Session>,
+    Query(query): Query<KeyQuery>,
     JsonBody(quantity): JsonBody<Quantity>,
 ) -> JsonResult<QuantityProgress> {
     let request = ControlRequest::AddQuantity {
@@ -153,7 +156,7 @@ pub async fn add_quantity(
         ControlResponse::Quantity {
             id,
             pending_region_count
-        } = session.call_control(request).await?
+        } = query.change_directory(&session, request).await?
     );
     Ok(Json(QuantityProgress {
         id: id.0,
