@@ -14,6 +14,7 @@ mod leader;
 mod operations;
 mod rejoin;
 mod reporter;
+mod single_voter;
 mod snapshot;
 mod startup;
 mod writer;

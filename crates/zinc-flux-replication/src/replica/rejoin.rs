@@ -7,6 +7,9 @@
 //!
 //! An empty disk is the oldest one, so a voter that its node has lost can rejoin in the same way.
 //!
+//! The only voter of a new group has no other voter to read. Its learners may hold entries that it
+//! has forgotten, so it discards them and grows again, in a term above all of theirs.
+//!
 //! The only voter of a recovery has no peer to read, and any two other nodes may have continued the
 //! group since its disk was written. It is stranded: it finishes no rejoin as the only voter.
 
@@ -14,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::consensus::Consensus;
+use super::single_voter::restart_as_single_voter;
 use crate::context::Context;
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, ReplicaReport};
@@ -150,12 +154,16 @@ impl Rejoin {
     fn find_newest_report(&self, consensus: &Consensus, probe: Option<&Probe>) -> ReplicaReport {
         let own_report = consensus.build_report();
         let replies = probe.into_iter().flat_map(|probe| probe.replies.values());
+        // A recovery that has not grown may have been abandoned, so its term orders nothing. It does
+        // prove to the only voter of a new group that the group has grown.
+        let own_membership = &own_report.latest_membership;
         let is_foreign = |report: &ReplicaReport| {
-            let mut memberships = [&own_report, report]
-                .into_iter()
-                .map(|report| &report.latest_membership);
-            // A recovery that has not grown may have been abandoned, so its term orders nothing.
-            memberships.any(Membership::has_unplanned_growth)
+            let membership = if own_membership.has_single_voter() {
+                own_membership
+            } else {
+                &report.latest_membership
+            };
+            membership.has_unplanned_growth()
                 && !report.latest_membership.contains(own_report.replica)
                 && !report.committed_membership.contains(own_report.replica)
         };
@@ -201,7 +209,13 @@ impl Rejoin {
         let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
         let is_sufficient = !voters.is_empty() || !is_only_voter_of_recovery(context, consensus);
         let queried_nodes = if is_sufficient {
-            collect_nodes(&latest.learners)
+            let mut nodes = collect_nodes(&latest.learners);
+            nodes.extend(
+                latest
+                    .find_demoted_node()
+                    .filter(|node| !nodes.contains(node)),
+            );
+            nodes
         } else {
             context.peers.history.keys().copied().collect()
         };
@@ -257,16 +271,34 @@ impl Rejoin {
         probe: &Probe,
         required: &RequiredPeers,
     ) -> bool {
+        let latest = (self.find_newest_report(consensus, Some(probe))).latest_membership;
+        if latest.outgoing_voters.len() == 1 {
+            // A single voter sends only committed entries. Learners cannot campaign until they know.
+            for voter in &required.voters {
+                let message = GroupMessage::CommittedMembership(latest.clone());
+                context.send(voter.node, consensus.group, message);
+            }
+        }
         let reports = (required.floor_voters.iter()).filter_map(|voter| probe.find_report(voter));
         let log_floor = (reports.map(|report| report.last_log_id).max()).unwrap_or_default();
         if self.log_floor.replace(log_floor).is_some() {
             return false;
         }
-        let reports = (required.voters.iter()).filter_map(|voter| probe.find_report(voter));
+        let is_growing = latest.has_single_voter()
+            && latest.is_voter(consensus.get_id())
+            && latest.planned_nodes.len() > 1;
+        let reports = (probe.replies.values().flat_map(|(_, reports)| reports)).filter(|report| {
+            is_growing || (required.voters.iter()).any(|voter| voter.replica == report.replica)
+        });
         let term = (reports.map(|report| report.term)).fold(consensus.raft.term, u64::max);
         consensus.raft.become_follower(term, raft::INVALID_ID);
         consensus.raft.vote = consensus.raft.id;
         context.counters.lagging_rejoin_count += u64::from(log_floor > consensus.get_last_log_id());
+        if is_growing {
+            // The ID stays, because a disk from before this restart would otherwise delete itself.
+            let (id, nodes) = (consensus.get_id(), &latest.planned_nodes);
+            *consensus = restart_as_single_voter(context, consensus, id, 1, nodes);
+        }
         true
     }
 }

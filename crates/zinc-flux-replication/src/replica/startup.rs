@@ -7,12 +7,13 @@ use zinc_flux_storage::{GroupSnapshot, LogEntry};
 
 use super::consensus::{Consensus, deliver_entry};
 use super::rejoin::Rejoin;
+use super::single_voter::{build_initial_vote, create_single_voter, restart_as_single_voter};
 use super::writer::{LogWriter, install_snapshot};
 use crate::context::Context;
 use crate::disk::Vote;
 use crate::log::MemoryLog;
-use crate::membership::{Member, Membership};
-use crate::message::{build_entry, decode_membership, encode_value, is_membership_entry};
+use crate::membership::Membership;
+use crate::message::{build_entry, decode_membership, is_membership_entry};
 use crate::{GroupEvent, GroupId, LogId, MessageError, NodeId, ReplicaId};
 
 /// The position of a group's initial snapshot.
@@ -25,14 +26,6 @@ pub(crate) struct InitialState {
     pub(super) rejoin: Rejoin,
 }
 
-fn build_initial_vote(replica: ReplicaId, term: u64) -> Vote {
-    Vote {
-        replica,
-        term,
-        candidate: raft::INVALID_ID,
-    }
-}
-
 fn build_empty_consensus(group: GroupId, replica: ReplicaId, base_id: LogId) -> Consensus {
     let membership = Membership {
         id: base_id,
@@ -40,16 +33,6 @@ fn build_empty_consensus(group: GroupId, replica: ReplicaId, base_id: LogId) -> 
     };
     let vote = build_initial_vote(replica, 0);
     Consensus::new(group, vote, MemoryLog::default(), membership, 0)
-}
-
-/// Returns the vote of a new replica, and the configuration `id` in which it is the only voter.
-fn create_single_voter(context: &mut Context, id: LogId, nodes: &[NodeId]) -> (Vote, Membership) {
-    let vote = build_initial_vote(context.allocate_replica_id(), id.term);
-    let voter = Member {
-        replica: vote.replica,
-        node: context.config.node_id,
-    };
-    (vote, Membership::with_single_voter(id, voter, nodes))
 }
 
 impl InitialState {
@@ -76,7 +59,8 @@ impl InitialState {
             term: min_term.max(INITIAL_LOG_ID.term),
             ..INITIAL_LOG_ID
         };
-        let (vote, membership) = create_single_voter(context, id, nodes);
+        let replica = context.allocate_replica_id();
+        let (vote, membership) = create_single_voter(context, replica, id, nodes);
         let log = MemoryLog::new(id, data.len());
         let mut consensus = Consensus::new(group, vote, log, membership, id.index);
         install_snapshot(context, &mut consensus, id, data);
@@ -148,22 +132,8 @@ impl InitialState {
         previous: &mut Consensus,
         term_increment: u64,
     ) -> Self {
-        let (group, raft) = (previous.group, &mut previous.raft);
-        let mut log = std::mem::take(raft.mut_store());
-        for entry in log.iter_after(raft.raft_log.applied) {
-            deliver_entry(context, group, entry);
-        }
-        let id = LogId {
-            term: raft.term + term_increment,
-            index: log.get_last_id().index + 1,
-        };
-        let (vote, membership) = create_single_voter(context, id, &[context.config.node_id]);
-        let entry = build_entry(id, true, encode_value(&membership));
-        context.disk.write_entry(group, &entry);
-        log.append(entry);
-        Self::write_new(
-            context,
-            Consensus::new(group, vote, log, membership, id.index),
-        )
+        let (replica, nodes) = (context.allocate_replica_id(), [context.config.node_id]);
+        let consensus = restart_as_single_voter(context, previous, replica, term_increment, &nodes);
+        Self::write_new(context, consensus)
     }
 }

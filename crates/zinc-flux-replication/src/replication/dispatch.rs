@@ -175,7 +175,11 @@ impl Replication {
                     replica,
                 },
                 _,
-            ) => self.restore_replica(group, replica, &membership),
+            ) => {
+                // An old disk may hold a removed replica instead of none.
+                self.learn_membership(node, group, &membership);
+                self.restore_replica(group, replica, &membership);
+            }
             (GroupMessage::MembershipQuery { known_id }, _) => {
                 self.send_committed_membership(node, group, known_id)
             }

@@ -3,6 +3,7 @@
 mod cluster;
 mod demotion;
 mod node;
+mod old_disks;
 mod operator;
 mod outages;
 mod random_schedules;

@@ -126,6 +126,26 @@ fn a_disk_from_the_time_of_a_recovery_catches_up() {
 }
 
 #[test]
+fn a_recovered_group_survives_a_rollback_in_every_step_of_its_growth() {
+    for (image_age_ms, rollback_ms) in (2..12).flat_map(|age| (0..12).map(move |ms| (age, ms))) {
+        println!("image_age_ms {image_age_ms}, rollback_ms {rollback_ms}");
+        let mut cluster = start_funded_world(3);
+        stop_in_turn(&mut cluster, &[2, 1]);
+        swap_nodes(&mut cluster, &[], &[2]);
+        recover_all(&mut cluster, 0, false).unwrap();
+        cluster.run_for(Duration::from_millis(image_age_ms));
+        let old_disk = cluster.nodes[0].disk.capture_image();
+        cluster.run_for(Duration::from_millis(rollback_ms));
+        cluster.kill_process(0);
+        cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+        swap_nodes(&mut cluster, &[], &[0, 1]);
+        // A group that has a quorum refuses.
+        drop(recover_all(&mut cluster, 0, false));
+        assert_one_history(&mut cluster, 1);
+    }
+}
+
+#[test]
 fn the_only_voter_of_a_recovery_needs_another_after_a_restart() {
     for accepts_loss in [false, true] {
         let mut cluster = start_recovered_world(3);

@@ -1,0 +1,144 @@
+//! Disks from before a group's growth or a replica's removal.
+
+use std::time::Duration;
+
+use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_storage::SimulatedFileSystem;
+
+use crate::cluster::Cluster;
+
+const GROUP: GroupId = GroupId(0);
+const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
+
+/// The learners hold entries of the only voter, in a term that it has forgotten.
+#[test]
+fn only_voter_of_a_growing_group_restarts_on_an_old_disk() {
+    let ages_ms = (3..24).flat_map(|image| (0..20).map(move |rollback| (image, rollback)));
+    for (image_age_ms, rollback_ms) in ages_ms {
+        let mut cluster = Cluster::start_creation(rollback_ms, 3, 1, Duration::ZERO);
+        // A node proposes nothing to a group that commits to one disk.
+        cluster.proposal_probability = 0.0;
+        cluster.run_for(image_age_ms);
+        let image = cluster.get_machine(NODES[0]).disk.capture_image();
+        cluster.run_for(rollback_ms);
+        for _ in 0..2 {
+            cluster.stop_node(NODES[0], true);
+            cluster.get_machine(NODES[0]).disk = SimulatedFileSystem::from_image(image.clone());
+            cluster.start_node(NODES[0]);
+            // A term of which no other replica holds an entry may recur.
+            cluster.checker = Default::default();
+            cluster.run_for(image_age_ms + rollback_ms);
+        }
+        cluster.wait_until(Cluster::is_healthy);
+        cluster.proposal_probability = 0.5;
+        cluster.stop_node(NODES[0], true);
+        cluster.wait_for_commits(10);
+    }
+}
+
+/// The old disk is from the replacement of the demoted replica, so it may list no learner.
+#[test]
+fn obsolete_voter_of_two_learns_of_its_removal_from_the_demoted_node() {
+    for delay_ms in 0..12 {
+        let mut cluster = start_demoted_cluster(delay_ms, 5);
+        let move_group = |cluster: &mut Cluster, nodes: [u32; 3]| {
+            (cluster
+                .get_replication(NODES[0])
+                .set_target_nodes(GROUP, &nodes.map(NodeId)))
+            .unwrap()
+        };
+        move_group(&mut cluster, [0, 1, 3]);
+        cluster.run_for(delay_ms);
+        let old_disk = cluster.get_machine(NODES[0]).disk.capture_image();
+        cluster.isolate_nodes(0);
+        cluster.wait_until(Cluster::is_healthy);
+        move_group(&mut cluster, [2, 3, 4]);
+        cluster.wait_until(Cluster::is_healthy);
+        restart_with_disk(&mut cluster, NODES[1], SimulatedFileSystem::new());
+        restart_with_disk(
+            &mut cluster,
+            NODES[0],
+            SimulatedFileSystem::from_image(old_disk),
+        );
+        cluster.wait_until(Cluster::is_healthy);
+    }
+}
+
+/// No partner of the obsolete replica remembers the group, so only the survivor can have it deleted.
+#[test]
+fn survivor_of_two_voters_restores_the_other_over_an_obsolete_replica() {
+    let mut cluster = Cluster::start(1, 5, 1, Duration::from_millis(100));
+    let old_disk = cluster.get_machine(NODES[0]).disk.capture_image();
+    for nodes in [[2, 3, 4], [0, 3, 4]] {
+        let (leader, _) = cluster.find_leader(GROUP).unwrap();
+        (cluster
+            .get_replication(leader)
+            .set_target_nodes(GROUP, &nodes.map(NodeId)))
+        .unwrap();
+        cluster.wait_until(Cluster::is_healthy);
+    }
+    for &node in &NODES[1..3] {
+        restart_with_disk(&mut cluster, node, SimulatedFileSystem::new());
+    }
+    cluster.stop_node(NodeId(4), true);
+    cluster.wait_until(|cluster| has_voters(cluster, &[NODES[0], NODES[3]]));
+    cluster.wait_for_commits(3);
+    restart_with_disk(
+        &mut cluster,
+        NODES[0],
+        SimulatedFileSystem::from_image(old_disk),
+    );
+    cluster.wait_for_commits(3);
+}
+
+fn has_voters(cluster: &Cluster, nodes: &[NodeId]) -> bool {
+    (cluster.find_leader(GROUP)).is_some_and(|(_, status)| status.voter_sets == [nodes])
+}
+
+/// Starts a group on nodes 0 to 2, isolates node 2 and waits until it is demoted.
+fn start_demoted_cluster(seed: u64, node_count: u32) -> Cluster {
+    let mut cluster = Cluster::start(seed, node_count, 1, Duration::from_millis(100));
+    cluster.isolate_nodes(1 << 2);
+    cluster.wait_until(|cluster| has_voters(cluster, &NODES[..2]));
+    cluster.wait_for_commits(3);
+    cluster
+}
+
+fn restart_with_disk(cluster: &mut Cluster, node: NodeId, disk: SimulatedFileSystem) {
+    cluster.stop_node(node, true);
+    cluster.get_machine(node).disk = disk;
+    cluster.start_node(node);
+}
+
+#[test]
+fn disk_from_the_creation_does_not_replace_the_only_voter_of_a_recovery() {
+    let mut cluster = Cluster::start_creation(1, 3, 1, Duration::ZERO);
+    cluster.run_for(3);
+    let old_disk = cluster.get_machine(NODES[0]).disk.capture_image();
+    cluster.wait_until(Cluster::is_healthy);
+    cluster.wait_for_commits(10);
+    cluster.proposal_probability = 0.0;
+    cluster.run_for(100);
+    cluster.stop_node(NODES[0], true);
+    cluster.stop_node(NODES[2], true);
+    (cluster
+        .get_replication(NODES[1])
+        .force_group(GROUP, &NODES[1..2]))
+    .unwrap();
+    cluster.run_for(100);
+    let disk = cluster.get_machine(NODES[1]).disk.clone();
+    restart_with_disk(&mut cluster, NODES[1], disk);
+    restart_with_disk(
+        &mut cluster,
+        NODES[0],
+        SimulatedFileSystem::from_image(old_disk),
+    );
+    restart_with_disk(&mut cluster, NODES[2], SimulatedFileSystem::new());
+    cluster.run_for(5000);
+    assert!(cluster.find_leader(GROUP).is_none());
+    (cluster
+        .get_replication(NODES[1])
+        .resume_group(GROUP, &[], &NODES[..3]))
+    .unwrap();
+    cluster.wait_until(Cluster::is_healthy);
+}
