@@ -47,6 +47,9 @@ pub struct Quantity {
 /// The state of the cluster, as one node observes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
+    /// The world ID of the nodes' configuration, which precedes the world's creation.
+    #[serde(default)]
+    pub world_id: String,
     /// The world, once its creation has begun.
     pub world: Option<World>,
     /// The directory's replica group.

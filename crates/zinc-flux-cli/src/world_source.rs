@@ -74,6 +74,15 @@ impl WorldSource {
         }
     }
 
+    /// Returns the ID of the world that a backup or an export was taken from.
+    pub fn get_old_world_id(&self) -> Option<&str> {
+        match &self.contents {
+            Contents::Generated(_) => None,
+            Contents::Imported(world) => world.exported_from.as_deref(),
+            Contents::Restored(backup) => Some(&backup.header.world_id),
+        }
+    }
+
     pub fn build_topology(&self) -> WorldTopology {
         match &self.contents {
             Contents::Restored(backup) => backup.topology.clone(),

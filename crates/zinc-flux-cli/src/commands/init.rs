@@ -5,12 +5,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
 use zinc_flux::RegionId;
 use zinc_flux::audit::audit_cut;
+use zinc_flux::world::WorldTopology;
 use zinc_flux_api::{RestorePlan, WorldPlan};
 use zinc_flux_client::Client;
 
@@ -67,6 +68,12 @@ pub async fn create_world(
     node_count: u32,
     timeout: Duration,
 ) -> Result<()> {
+    if let Some(old_world_id) = source.get_old_world_id() {
+        ensure!(
+            client.get_status().await?.world_id != old_world_id,
+            "the nodes have world ID {old_world_id}, which is that of the saved world, so its other nodes could join them; create nodes with a new world ID with `zinc-flux configure`"
+        );
+    }
     let plan = WorldPlan {
         definition: source.get_definition().clone(),
         node_count,
@@ -77,13 +84,12 @@ pub async fn create_world(
     let topology = source.build_topology();
     let region_count = topology.regions.len();
     let bar = start_progress_bar("Creating regions", Some(region_count));
-    let mut progress = match topology.version {
-        0 => client.begin_world(&plan).await?,
-        _ => {
-            client
-                .begin_restore(&RestorePlan { plan, topology })
-                .await?
-        }
+    let mut progress = if topology == WorldTopology::from_definition(&plan.definition) {
+        client.begin_world(&plan).await?
+    } else {
+        client
+            .begin_restore(&RestorePlan { plan, topology })
+            .await?
     };
     let mut timer = ProgressTimer::new(timeout);
     let mut upload_time: Option<Instant> = None;

@@ -5,17 +5,18 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use zinc_flux_api::{AccountKey, Drift, FeedEntry, Location, Operation, ReasonTotal};
-use zinc_flux_client::Client;
+use zinc_flux_api::{AccountKey, Drift, FeedEntry, Location, Operation, ReasonTotal, RegionCut};
+use zinc_flux_client::{Client, ClientError};
 
 use super::audit::{require_all_regions, take_cut};
 use crate::arguments::{Grouping, SourcesArguments};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
+use crate::failure::Failure;
 use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
 
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -54,16 +55,6 @@ pub async fn print_sources(arguments: &SourcesArguments) -> Result<()> {
             format_list(names)
         );
     }
-    let regions = match arguments.region {
-        Some(region) => vec![region],
-        None => client
-            .get_status()
-            .await?
-            .regions
-            .iter()
-            .map(|region| region.id)
-            .collect(),
-    };
     let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
     let start_time_ms = arguments
         .since
@@ -77,16 +68,25 @@ pub async fn print_sources(arguments: &SourcesArguments) -> Result<()> {
         (Grouping::Reason, _) if arguments.region.is_none() => {
             summary.add_world_cuts(&client, start_time_ms).await?
         }
-        (Grouping::Reason | Grouping::Region, None) => {
-            summary.add_region_cuts(&client, regions).await?
-        }
+        (Grouping::Reason | Grouping::Region, None) => summary.add_region_cuts(&client).await?,
         _ => {
             summary
-                .add_feeds(&client, regions, start_time_ms.unwrap_or(0))
+                .add_feeds(&client, start_time_ms.unwrap_or(0))
                 .await?
         }
     }
     summary.print_rows()
+}
+
+async fn read_region_cuts(
+    client: &Client,
+    regions: Vec<u32>,
+    epoch: u64,
+) -> Result<Vec<RegionCut>, ClientError> {
+    let bar = start_progress_bar("Reading cuts", Some(regions.len()));
+    let requests = stream::iter(regions).map(|region| client.get_region_cut(region, epoch));
+    let cuts = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT);
+    cuts.inspect(|_| bar.inc(1)).try_collect().await
 }
 
 impl Summary<'_> {
@@ -129,12 +129,9 @@ impl Summary<'_> {
         let mut start_description = "the world's creation".to_owned();
         if let Some(start_time_ms) = start_time_ms {
             let audits = client.list_audits(u32::MAX).await?;
-            let is_world_newer = audits
-                .first()
-                .is_none_or(|audit| audit.epoch == 1 && audit.unix_time_ms > start_time_ms);
             let candidates = audits
                 .into_iter()
-                .filter(|audit| !is_world_newer && audit.missing_regions.is_empty());
+                .filter(|audit| audit.missing_regions.is_empty());
             if let Some(base) =
                 candidates.min_by_key(|audit| audit.unix_time_ms.abs_diff(start_time_ms))
             {
@@ -152,26 +149,49 @@ impl Summary<'_> {
         Ok(())
     }
 
-    async fn add_region_cuts(&mut self, client: &Client, regions: Vec<u32>) -> Result<()> {
-        let epoch = take_cut(client, false).await?.epoch;
-        let bar = start_progress_bar("Reading cuts", Some(regions.len()));
-        let requests = stream::iter(regions).map(|region| client.get_region_cut(region, epoch));
-        let mut cuts = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        while let Some(cut) = cuts.try_next().await? {
+    /// Takes a new cut whenever a region's removal or move loses the previous one.
+    async fn add_region_cuts(&mut self, client: &Client) -> Result<()> {
+        let (start_time, timeout) = (Instant::now(), self.arguments.report.connection.timeout);
+        let cuts = loop {
+            let audit = take_cut(client, false).await?;
+            let mut regions = Vec::from_iter(audit.list_regions());
+            if let Some(region) = self.arguments.region {
+                ensure!(
+                    regions.contains(&region),
+                    "--region {region} does not exist"
+                );
+                regions = vec![region];
+            } else {
+                require_all_regions(&audit)?;
+            }
+            match read_region_cuts(client, regions, audit.epoch).await {
+                Err(error) if matches!(error.get_status(), Some(404 | 410)) => ensure!(
+                    start_time.elapsed() < timeout,
+                    Failure::Incomplete(format!("the cut is incomplete: {error}"))
+                ),
+                cuts => break cuts?,
+            }
+        };
+        for cut in cuts {
             self.add_reason_totals(Some(cut.region), cut.reasons, 1);
-            bar.inc(1);
         }
         self.notes
             .push("The totals count from the world's creation.".to_owned());
         Ok(())
     }
 
-    async fn add_feeds(
-        &mut self,
-        client: &Client,
-        regions: Vec<u32>,
-        start_time_ms: u64,
-    ) -> Result<()> {
+    async fn add_feeds(&mut self, client: &Client, start_time_ms: u64) -> Result<()> {
+        let regions = match self.arguments.region {
+            Some(region) => vec![region],
+            None => Vec::from_iter(
+                client
+                    .get_status()
+                    .await?
+                    .regions
+                    .iter()
+                    .map(|region| region.id),
+            ),
+        };
         let bar = start_progress_bar("Reading feeds", Some(regions.len()));
         let mut truncated_regions = Vec::new();
         for region in bar.wrap_iter(regions.into_iter()) {
@@ -187,6 +207,23 @@ impl Summary<'_> {
             self.notes.push(format!(
                 "Regions {regions} may have evicted the earliest commands of the period."
             ));
+        }
+        if self.arguments.region.is_none() {
+            let removed_regions = client.get_topology().await?.removed_regions;
+            let ranges = Vec::from(removed_regions).into_iter();
+            let ranges = Vec::from_iter(ranges.map(|[first, last]| {
+                if first == last {
+                    first.to_string()
+                } else {
+                    format!("{first} to {last}")
+                }
+            }));
+            if !ranges.is_empty() {
+                self.notes.push(format!(
+                    "The totals omit the commands of removed regions {}, which `--by reason` includes.",
+                    format_list(ranges)
+                ));
+            }
         }
         Ok(())
     }

@@ -169,7 +169,7 @@ impl WorldBuilder {
         self.world.definition.host_parameters = parameters.unwrap_or_default().into();
         self.world.grid = record.grid;
         self.world.removed_regions = record.removed_regions;
-        self.world.is_export = record.exported_from.is_some();
+        self.world.exported_from = record.exported_from;
         Ok(self.world.definition.validate_metadata()?)
     }
 

@@ -17,7 +17,8 @@ pub struct ImportedWorld {
     pub(super) region_indexes: BTreeMap<RegionId, usize>,
     pub(super) grid: Option<GridLayout>,
     pub(super) removed_regions: Option<RegionSet>,
-    pub(super) is_export: bool,
+    /// The ID of the exported world, if the file is an export.
+    pub exported_from: Option<String>,
     pub(super) closed_borders: Vec<[RegionId; 2]>,
     /// The bounds that differ from the quantity's, by sender and receiver.
     pub(super) link_bounds: BTreeMap<[RegionId; 2], BTreeMap<QuantityId, u64>>,
@@ -125,7 +126,7 @@ impl ImportedWorld {
             state.import_message(message.clone());
         }
         state.restore_topology(&self.topology);
-        if self.is_export {
+        if self.exported_from.is_some() {
             state.reset_for_restore();
         }
         Ok(state)

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::json;
 use uuid::Uuid;
 
@@ -17,6 +18,36 @@ const DUNGEON: &str = r#"{"quantity": {"name": "gold", "expected_total": 15}}
 {"account": {"id": 42, "region": 700, "balances": {"gold": 5}}}
 {"state": {"region": 700, "key": "boss", "value": "alive"}}
 "#;
+
+#[test]
+fn restore_and_import_refuse_the_world_id_of_their_input() {
+    let mut cluster = Cluster::start("world.toml --nodes 1");
+    cluster.workspace.run_command("backup world.backup");
+    cluster.workspace.run_command("export world.jsonl");
+    cluster.stop_nodes(&[0], Signal::KILL);
+    fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    cluster.restart_nodes(&[0]);
+    for command in ["restore world.backup", "init --import world.jsonl"] {
+        cluster
+            .workspace
+            .assert_failure(command, 2, "that of the saved world");
+    }
+}
+
+#[test]
+fn sources_name_a_removed_region_whose_commands_they_omit() {
+    let cluster = Cluster::start("world.toml --nodes 1");
+    let (workspace, api) = (&cluster.workspace, cluster.connect_api());
+    api.apply_command(2, json!([build_source(1, "gold", 5, "quest")]));
+    workspace.run_command("region remove 2 --into 1");
+    let report = workspace.run_command("sources --by account");
+    assert!(
+        report.contains("omit the commands of removed regions 2,"),
+        "{report}"
+    );
+    let report = workspace.run_json_command("sources --by region --quantity gold");
+    assert_eq!(report["rows"][0]["region"], 1);
+}
 
 #[test]
 fn regions_and_borders_change_under_load_and_survive_a_restore() {

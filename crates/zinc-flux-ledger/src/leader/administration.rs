@@ -99,7 +99,9 @@ impl RegionLeader {
 
     fn append_quantity(&mut self, definition: QuantityDefinition, bound: u64) {
         self.fields.add_quantity(&definition);
+        let quantity = QuantityId(self.logged.quantities.len() as u16);
         self.append_event(&Event::AddQuantity { definition, bound });
+        self.append_event(&Event::SetDefaultBound(quantity, bound));
     }
 
     /// Appends `marker`, unless the region has already reached its epoch.

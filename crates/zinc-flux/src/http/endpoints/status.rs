@@ -35,6 +35,7 @@ pub(super) async fn fetch_status(session: &Session) -> ApiResult<ClusterStatus> 
     expect_response!(ControlResponse::Status(status) = response);
     let registry = Registry(status.world.as_ref().map_or(&[], |world| &world.quantities));
     let mut encoded_status = ClusterStatus {
+        world_id: session.server.node.get_config().world_id.to_string(),
         world: status
             .world
             .as_ref()
