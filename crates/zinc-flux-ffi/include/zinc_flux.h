@@ -872,7 +872,7 @@ ZfStatus zf_tick_apply_sinks(struct ZfTick *tick,
                              size_t amount_count);
 
 // Like `zf_tick_apply_sources`, for a field such as sunlight. The sum is logged with this tick,
-// but a failover may move the units to other cells of the region.
+// and the cells with the next checkpoint.
 ZfStatus zf_tick_apply_deferred_sources(struct ZfTick *tick,
                                         uint16_t quantity,
                                         const char *reason,
@@ -881,7 +881,7 @@ ZfStatus zf_tick_apply_deferred_sources(struct ZfTick *tick,
                                         size_t amount_count);
 
 // Like `zf_tick_apply_sinks`, for a field such as radiation. The sum is logged with this tick,
-// but a failover may take the units from other cells of the region.
+// and the cells with the next checkpoint.
 ZfStatus zf_tick_apply_deferred_sinks(struct ZfTick *tick,
                                       uint16_t quantity,
                                       const char *reason,

@@ -209,7 +209,7 @@ pub unsafe extern "C" fn zf_tick_apply_sinks(
 }
 
 /// Like `zf_tick_apply_sources`, for a field such as sunlight. The sum is logged with this tick,
-/// but a failover may move the units to other cells of the region.
+/// and the cells with the next checkpoint.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn zf_tick_apply_deferred_sources(
     tick: Option<&mut ZfTick>,
@@ -225,7 +225,7 @@ pub unsafe extern "C" fn zf_tick_apply_deferred_sources(
 }
 
 /// Like `zf_tick_apply_sinks`, for a field such as radiation. The sum is logged with this tick,
-/// but a failover may take the units from other cells of the region.
+/// and the cells with the next checkpoint.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn zf_tick_apply_deferred_sinks(
     tick: Option<&mut ZfTick>,

@@ -1,11 +1,11 @@
-//! Random fault schedules on worlds whose logged cells are overdrawn.
+//! Random fault schedules on worlds whose writes would overdraw logged cells without a checkpoint.
 
 use rayon::prelude::*;
 use zinc_flux_sim::{Action, CellChecker, Scenario};
 
 const SEED_COUNT: u64 = 120;
 
-/// Returns a scenario whose differences are too large for exact checkpoints.
+/// Returns a scenario in which many cells change between two checkpoints.
 fn generate_scenario(seed: u64) -> Scenario {
     let mut scenario = Scenario::generate(seed);
     let workload = &mut scenario.workload;
@@ -44,5 +44,5 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
     }
     assert!(messages.is_empty(), "{}", messages.join("\n"));
     assert!(read_count > 5 * SEED_COUNT, "read_count is {read_count}");
-    assert!(repair_count > SEED_COUNT, "repair_count is {repair_count}");
+    assert_eq!(repair_count, 0, "a new leader needed a repair");
 }

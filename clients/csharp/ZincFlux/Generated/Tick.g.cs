@@ -385,7 +385,7 @@ unsafe partial struct Tick
     }
 
     /// <summary>Like <c>zf_tick_apply_sources</c>, for a field such as sunlight. The sum is logged with this tick,
-    /// but a failover may move the units to other cells of the region.</summary>
+    /// and the cells with the next checkpoint.</summary>
     public void ApplyDeferredSources(ushort quantity, string reason, uint firstCell, scoped ReadOnlySpan<ulong> amounts)
     {
         TryApplyDeferredSources(quantity, reason, firstCell, amounts).ThrowIfFailed();
@@ -403,7 +403,7 @@ unsafe partial struct Tick
     }
 
     /// <summary>Like <c>zf_tick_apply_sinks</c>, for a field such as radiation. The sum is logged with this tick,
-    /// but a failover may take the units from other cells of the region.</summary>
+    /// and the cells with the next checkpoint.</summary>
     public void ApplyDeferredSinks(ushort quantity, string reason, uint firstCell, scoped ReadOnlySpan<ulong> amounts)
     {
         TryApplyDeferredSinks(quantity, reason, firstCell, amounts).ThrowIfFailed();

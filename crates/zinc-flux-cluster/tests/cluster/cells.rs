@@ -1,4 +1,4 @@
-//! What reads, cuts and new leaders show while logged cells are overdrawn.
+//! What reads, cuts and new leaders show after a tick has sent units of unlogged flow.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,7 +85,7 @@ fn read_shows_the_live_values_and_a_failover_keeps_them() {
 }
 
 #[test]
-fn waiting_reads_share_one_checkpoint() {
+fn reads_show_the_live_values_without_a_record() {
     let mut cluster = start_idle_world();
     let get_log_index = |cluster: &mut TestCluster| {
         let request = RegionRequest::ReadChanges {
@@ -107,7 +107,7 @@ fn waiting_reads_share_one_checkpoint() {
     for id in ids {
         assert!(wait_for_cells(&mut cluster, id) == expected);
     }
-    assert_eq!(get_log_index(&mut cluster), first_index + 1);
+    assert_eq!(get_log_index(&mut cluster), first_index);
 }
 
 #[test]
@@ -127,11 +127,6 @@ fn change_stream_never_returns_to_an_older_checkpoint() {
     cluster.execute_operation(REGION_0, mine_ore(5));
     assert_eq!(read_changes(&mut cluster)[9], (9, INITIAL_CELL_VALUE - 5));
     let expected = overdraw_border(&mut cluster);
-    assert!(
-        read_changes(&mut cluster).is_empty(),
-        "the stream showed an older checkpoint"
-    );
-    read_cells(&mut cluster);
     assert!(read_changes(&mut cluster) == Vec::from_iter((0..).zip(expected)));
 }
 
@@ -151,16 +146,14 @@ fn export_shows_the_live_values() {
 }
 
 #[test]
-fn new_leader_logs_a_repair_that_keeps_the_total() {
+fn new_leaders_start_from_the_live_values() {
     let mut cluster = start_idle_world();
-    let total: u64 = overdraw_border(&mut cluster).iter().sum();
+    let expected = overdraw_border(&mut cluster);
     cluster.kill_node(0);
-    let repaired = read_cells(&mut cluster);
     assert!(
-        repaired.iter().all(|&value| value <= INITIAL_CELL_VALUE),
-        "a cell wrapped"
+        read_cells(&mut cluster) == expected,
+        "the failover changed a cell"
     );
-    assert_eq!(repaired.iter().sum::<u64>(), total);
     cluster.start_node(0);
     cluster.run_for(Duration::from_secs(5));
     let leader = cluster.wait_for_leader(REGION_0);
@@ -168,7 +161,7 @@ fn new_leader_logs_a_repair_that_keeps_the_total() {
     let response = cluster
         .execute_region_request(REGION_0, READ_ALL_CELLS)
         .unwrap();
-    assert!(expect_variant!(response, RegionResponse::Cells).columns[0].1 == repaired);
+    assert!(expect_variant!(response, RegionResponse::Cells).columns[0].1 == expected);
     cluster.is_ticking = true;
     cluster.assert_balanced(cluster.get_gateway());
 }

@@ -27,8 +27,23 @@ impl Flux {
     }
 
     pub(super) fn invert(self) -> Self {
-        let amount = self.amount.wrapping_neg();
-        Self { amount, ..self }
+        let Self { from, to, amount } = self;
+        match from {
+            NO_CELL => Self::from_addition(to, amount.wrapping_neg()),
+            _ => Self {
+                from: to,
+                to: from,
+                amount,
+            },
+        }
+    }
+
+    /// Returns the units by which it changes a cell. The amount of an addition is signed.
+    pub(super) fn count_units(self) -> u64 {
+        match self.from {
+            NO_CELL => self.amount.cast_signed().unsigned_abs(),
+            _ => self.amount,
+        }
     }
 
     /// Calls `add(cell, amount)` for each wrapping addition of which the flux consists.

@@ -67,6 +67,14 @@ pub(super) fn sum_values(values: &[u64]) -> u128 {
     sum.to_i128().cast_unsigned()
 }
 
+/// Returns the least and the greatest of `values`.
+#[multiversion(targets("x86_64+avx2"))]
+pub(super) fn find_extremes(values: &[u64]) -> (u64, u64) {
+    (values.iter()).fold((u64::MAX, 0), |(min, max), &value| {
+        (min.min(value), max.max(value))
+    })
+}
+
 /// Adds `amounts` to `values`, and returns the exact change of their sum.
 #[multiversion(targets("x86_64+avx2"))]
 pub(super) fn add_values(values: &mut [u64], amounts: &[u64]) -> i128 {

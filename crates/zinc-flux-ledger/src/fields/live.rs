@@ -28,10 +28,15 @@ const MAX_CELLS_PER_DENSE_FLUX: usize = 32;
 /// A larger column would leave the cache before its fluxes are applied.
 const MAX_LOADED_CELL_COUNT: usize = 1 << 16;
 
+/// Beyond this many logged units, a field is checkpointed. Replicas read the writes since a
+/// checkpoint as signed 64-bit values.
+const MAX_UNSETTLED_UNITS: u64 = 1 << 61;
+
 pub(crate) struct LiveField {
     pub(super) values: Column,
-    /// The lowest balance that a logged debit has left in the open record.
-    pub(super) min_debited_balance: u64,
+    /// The lowest balance that a logged debit, or free capacity that a logged credit, has left in the
+    /// open record. It is `u64::MAX` if there was neither.
+    pub(super) min_margin: u64,
     /// The units that logged writes have moved since the checkpoint, saturating.
     pub(super) logged_units: u64,
     pub(super) pending: Pending,
@@ -48,7 +53,7 @@ impl LiveField {
     pub(super) fn new(quantity: usize, values: Column, logged_units: u64) -> Self {
         Self {
             values,
-            min_debited_balance: u64::MAX,
+            min_margin: u64::MAX,
             logged_units,
             pending: Pending::default(),
             deferred_units: 0,
@@ -125,9 +130,11 @@ impl LiveField {
     pub fn write_transfer(&mut self, cell: u32, sign: Sign, amount: u64) -> u64 {
         let delta = sign.apply(0, amount).0;
         let balance = self.values.add_amount(cell, delta);
-        if sign == Sign::Debit {
-            self.min_debited_balance = self.min_debited_balance.min(balance.wrapping_add(delta));
-        }
+        let margin = match sign {
+            Sign::Debit => balance.wrapping_add(delta),
+            Sign::Credit => !balance.wrapping_add(delta),
+        };
+        self.min_margin = self.min_margin.min(margin);
         balance
     }
 
@@ -243,6 +250,7 @@ impl LiveField {
         match (target.logging, &mut self.pending) {
             (Logging::Exact, Pending::Moves(_)) => {}
             (Logging::Exact, Pending::Baseline(baseline)) => {
+                (baseline.debited_cells).push(first_cell..first_cell + amounts.len());
                 let values = &mut baseline.values.make_dense()[first_cell..];
                 for (value, &amount) in values.iter_mut().zip(amounts) {
                     *value = value.wrapping_add(to_change(amount).delta);
@@ -283,13 +291,29 @@ impl LiveField {
 
     fn use_baseline(&mut self, links: &[Link]) -> &mut Baseline {
         if let Pending::Moves(list) = &self.pending {
-            let baseline = Baseline::new(&self.values, &list.moves, links, self.quantity);
+            let baseline = Baseline::new(&self.values, list, links, self.quantity);
             self.pending = Pending::Baseline(baseline);
         }
         match &mut self.pending {
             Pending::Baseline(baseline) => baseline,
             Pending::Moves(_) => unreachable!("the field has a baseline"),
         }
+    }
+
+    /// Returns whether the logged cells may be invalid without a checkpoint: one is out of range, or
+    /// deferred units have no cell. The caller must then write that checkpoint.
+    pub(super) fn poll_required_checkpoint(&mut self, links: &[Link]) -> bool {
+        let min_margin = std::mem::replace(&mut self.min_margin, u64::MAX);
+        if self.deferred_units != 0 || self.logged_units > MAX_UNSETTLED_UNITS {
+            return true;
+        }
+        min_margin < u64::MAX
+            && match &mut self.pending {
+                Pending::Moves(list) => list.may_have_invalid_cell(&self.values, min_margin),
+                Pending::Baseline(baseline) => {
+                    baseline.may_have_invalid_cell(self.logged_units, links, self.quantity)
+                }
+            }
     }
 
     /// Appends a checkpoint to `record`.

@@ -2,9 +2,9 @@
 //!
 //! Invariant: totals are logged with every record, and positions once per interval. Sends, credits,
 //! commands and exact sources are logged with their cells. Interior moves and deferred sources
-//! reach the log as the differences of the next *checkpoint*. A logged cell may therefore be
-//! *overdrawn*, but the logged total of a field always equals its live total, so a new leader can
-//! always *repair* the field.
+//! reach the log as the differences of the next *checkpoint*. The leader writes one whenever a record
+//! would otherwise leave a logged cell *overdrawn*, or deferred units without a cell. Format 2 permits
+//! both, so a new leader *repairs* such a state.
 //!
 //! | Type | Held by | Job |
 //! |---|---|---|

@@ -4,14 +4,19 @@
 //! keeps a copy of its logged values instead, which costs nothing per move.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use super::Flux;
 use super::border::for_each_net_flow;
 use super::column::Column;
 use super::encoding::{encode_dense_cells, encode_sparse_cells};
-use super::kernels::{compute_differences, has_few_values};
+use super::kernels::{compute_differences, find_extremes, has_few_values};
 use crate::sign::Sign;
 use crate::state::Link;
+
+/// Logged writes move at most 2^61 units between checkpoints. A cell that starts below this value
+/// therefore cannot overflow, and is overdrawn exactly if it is negative as a signed value.
+const MIN_LARGE_VALUE: u64 = 1 << 62;
 
 /// Returns the most changed cells of a small difference.
 fn get_max_small_count(cell_count: usize) -> usize {
@@ -29,8 +34,6 @@ pub(super) struct MoveList {
     pub moves: Vec<Flux>,
     /// No cell has changed by more units than this.
     moved_units: u64,
-    /// Whether the difference has been found not to be small.
-    is_large: bool,
 }
 
 thread_local! {
@@ -44,8 +47,7 @@ impl MoveList {
         let max_count = get_max_move_count(cell_count);
         let previous_count = self.moves.len();
         for &flux in fluxes.iter().filter(|flux| flux.amount != 0) {
-            let units = flux.amount.cast_signed().unsigned_abs();
-            self.moved_units = self.moved_units.saturating_add(units);
+            self.moved_units = self.moved_units.saturating_add(flux.count_units());
             self.moves.push(flux);
         }
         self.moves.len() <= max_count
@@ -85,19 +87,24 @@ impl MoveList {
         let differences = self.sum_moves(cell_count).into_iter();
         self.moves.clear();
         (self.moves).extend(differences.map(|(cell, amount)| Flux::from_addition(cell, amount)));
-        self.is_large = self.moves.len() > get_max_small_count(cell_count);
-        !self.is_large
+        self.moves.len() <= get_max_small_count(cell_count)
     }
 
-    /// Returns whether the difference is small and a logged cell is overdrawn. The latest logged
-    /// debits left at least `min_balance` in each live cell.
-    pub fn has_small_overdraft(&mut self, values: &Column, min_balance: u64) -> bool {
-        let is_overdrawn =
-            |flux: &Flux| flux.amount.cast_signed() > 0 && flux.amount > values.get_value(flux.to);
-        !self.is_large
-            && min_balance < self.moved_units
-            && self.merge_moves(values.get_cell_count())
-            && self.moves.iter().any(is_overdrawn)
+    /// Returns whether a logged cell may be out of range. The latest logged writes left each of the
+    /// `live` cells at least `min_margin` units from the limit towards which they moved it.
+    pub fn may_have_invalid_cell(&mut self, live: &Column, min_margin: u64) -> bool {
+        if min_margin >= self.moved_units {
+            return false;
+        }
+        self.merge_moves(live.get_cell_count());
+        let is_invalid = |flux: &Flux| {
+            let difference = flux.amount.cast_signed();
+            live.get_value(flux.to)
+                .checked_sub_signed(difference)
+                .is_none()
+        };
+        // Beyond the signed range, the sign of a difference is unknown.
+        i64::try_from(self.moved_units).is_err() || self.moves.iter().any(is_invalid)
     }
 
     /// Appends the differences, and returns their sum modulo 2^64.
@@ -105,7 +112,7 @@ impl MoveList {
         let differences = self.sum_moves(cell_count);
         encode_sparse_cells(&differences, record);
         self.moves.clear();
-        (self.moved_units, self.is_large) = (0, false);
+        self.moved_units = 0;
         (differences.iter()).fold(0, |sum, &(_, amount)| sum.wrapping_add(amount))
     }
 }
@@ -119,20 +126,58 @@ pub(super) struct Baseline {
     write_count: usize,
     /// Whether a checkpoint of this interval had a difference that was not small.
     has_large_checkpoint: bool,
+    /// A lower and an upper bound of the logged values at the baseline's creation or checkpoint.
+    extremes: (u64, u64),
+    /// The cells that commands and exact sinks of the open record have debited.
+    pub debited_cells: Vec<Range<usize>>,
 }
 
 impl Baseline {
-    /// Starts from the `live` values of `quantity`, of which `moves` are not logged.
-    pub fn new(live: &Column, moves: &[Flux], links: &[Link], quantity: usize) -> Self {
-        let mut values = Column::Dense(live.to_vec());
+    /// Starts from the `live` values of `quantity`, of which the moves of `list` are not logged.
+    pub fn new(live: &Column, list: &MoveList, links: &[Link], quantity: usize) -> Self {
+        let (mut values, moves) = (Column::Dense(live.to_vec()), &list.moves);
+        let (_, max_live_value) = find_extremes(values.make_dense());
         values.add_moves(moves.iter().map(|flux| flux.invert()));
+        // A cell that the open record has overdrawn is large. One that it has overflowed is not.
+        let mut extremes = find_extremes(values.make_dense());
+        if max_live_value.checked_add(list.moved_units).is_none() || list.moved_units == u64::MAX {
+            extremes.1 = u64::MAX;
+        }
         add_border_flow(&mut values, links, quantity, Sign::Debit);
         Self {
             values,
             has_changes: !moves.is_empty(),
             write_count: moves.len(),
             has_large_checkpoint: false,
+            extremes,
+            debited_cells: Vec::new(),
         }
+    }
+
+    /// Returns whether a logged cell may be out of range, after logged writes of `logged_units` since
+    /// the checkpoint.
+    pub fn may_have_invalid_cell(
+        &mut self,
+        logged_units: u64,
+        links: &[Link],
+        quantity: usize,
+    ) -> bool {
+        let (min_value, max_value) = self.extremes;
+        let mut debited_cells = self.debited_cells.drain(..);
+        if !self.has_changes || max_value >= MIN_LARGE_VALUE {
+            return self.has_changes;
+        }
+        if logged_units <= min_value {
+            return false;
+        }
+        add_border_flow(&mut self.values, links, quantity, Sign::Credit);
+        let values = &*self.values.make_dense();
+        let is_overdrawn = |value: &u64| value.cast_signed() < 0;
+        let mut border_cells = links.iter().flat_map(|link| &link.local_cells);
+        let has_overdraft = border_cells.any(|&cell| is_overdrawn(&values[cell as usize]))
+            || debited_cells.any(|cells| values[cells].iter().any(is_overdrawn));
+        add_border_flow(&mut self.values, links, quantity, Sign::Debit);
+        has_overdraft
     }
 
     pub fn count_writes(&mut self, write_count: usize) {
@@ -161,6 +206,8 @@ impl Baseline {
         self.has_large_checkpoint |= !has_few_values(values, get_max_small_count(live.len()));
         encode_dense_cells(values, record);
         values.copy_from_slice(live);
+        self.extremes = find_extremes(live);
+        self.debited_cells.clear();
         add_border_flow(&mut self.values, links, quantity, Sign::Debit);
         self.has_changes = false;
         sum
@@ -189,6 +236,9 @@ impl Pending {
     pub fn track_logged_moves(&mut self, moves: &[Flux]) {
         if let Self::Baseline(baseline) = self {
             baseline.values.add_moves(moves.iter().copied());
+            let debits = moves.iter().filter(|flux| flux.amount.cast_signed() < 0);
+            (baseline.debited_cells)
+                .extend(debits.map(|flux| flux.to as usize..flux.to as usize + 1));
         }
     }
 

@@ -1,4 +1,4 @@
-//! Estimates the live values that were lost with a leader.
+//! Estimates the live values that were lost with a leader that wrote format 2.
 //!
 //! Invariant: the result has the logged total, and every cell is in range. Overdrawn cells are
 //! raised to zero, and the units are debited where they most likely came from:

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use zinc_flux_prefetch::{CACHE_LINE_BYTES, load_values, prefetch_item};
 
@@ -21,9 +22,6 @@ use crate::sign::Sign;
 use crate::state::Link;
 use crate::{QuantityDefinition, QuantityId, Refusal, WriteError};
 
-/// Beyond this many logged units, a field is checkpointed. Replicas read the writes since a
-/// checkpoint as signed 64-bit values, and a repair moves fewer than 2^63 units.
-const MAX_UNSETTLED_UNITS: u64 = 1 << 61;
 /// The columns that one tick loads whole fit a level 2 cache.
 const MAX_LOADED_BYTES: usize = 256 << 10;
 const MAX_PREFETCHED_LINE_COUNT: usize = 4096;
@@ -34,6 +32,10 @@ pub(crate) struct FieldStore {
     fields: Vec<LiveField>,
     /// The quantities of each checkpoint group.
     groups: BTreeMap<u16, Vec<usize>>,
+    /// The checkpoint group of each quantity.
+    group_ids: Vec<u16>,
+    /// The start time of the tick with which each group's previous interval ended.
+    interval_end_times: BTreeMap<u16, Duration>,
     /// The quantities that may need a checkpoint before the open record ends.
     written_quantities: Vec<usize>,
     undo_log: UndoLog,
@@ -62,6 +64,8 @@ impl FieldStore {
             cell_count,
             fields: Vec::with_capacity(quantities.len()),
             groups: BTreeMap::new(),
+            group_ids: Vec::new(),
+            interval_end_times: BTreeMap::new(),
             written_quantities: Vec::new(),
             undo_log: UndoLog::default(),
             zeros: OnceLock::new(),
@@ -95,6 +99,7 @@ impl FieldStore {
             .push(LiveField::new(quantity, values, logged_units));
         let group = self.groups.entry(definition.checkpoint_group);
         group.or_default().push(quantity);
+        self.group_ids.push(definition.checkpoint_group);
     }
 
     #[inline]
@@ -131,12 +136,7 @@ impl FieldStore {
         let field = &mut self.fields[quantity];
         let units = u64::try_from(units).unwrap_or(u64::MAX);
         field.logged_units = field.logged_units.saturating_add(units);
-        let may_be_small = matches!(field.pending, Pending::Moves(_));
-        if field.logged_units > MAX_UNSETTLED_UNITS
-            || (may_be_small && field.min_debited_balance < u64::MAX)
-        {
-            self.written_quantities.push(quantity);
-        }
+        self.written_quantities.push(quantity);
     }
 
     /// Writes a command's `amount` to `cell`. The opposite write reverts it.
@@ -242,8 +242,8 @@ impl FieldStore {
             let result = (first_cell..).zip(changes).try_for_each(check_change);
             return Err(result.expect_err("a value wrapped"));
         }
-        if logging == Logging::Exact && sum < 0 {
-            field.min_debited_balance = 0;
+        if logging == Logging::Exact && sum != 0 {
+            field.min_margin = 0;
         }
         self.count_logged_units(quantity, sum.unsigned_abs());
         Ok(sum)
@@ -279,18 +279,13 @@ impl FieldStore {
         self.fields[quantity].pending.has_changes()
     }
 
-    /// Appends the checkpoints without which the open record must not end.
+    /// Appends the checkpoints without which the logged cells would not be a valid state.
     pub fn checkpoint_written_fields(&mut self, links: &[Link], record: &mut Vec<u8>) {
         while let Some(quantity) = self.written_quantities.pop() {
-            let field = &mut self.fields[quantity];
-            let min_balance = std::mem::replace(&mut field.min_debited_balance, u64::MAX);
-            // Discrete things, such as ore on a conveyor, are then never moved by a repair.
-            let has_small_overdraft = match &mut field.pending {
-                Pending::Moves(list) => list.has_small_overdraft(&field.values, min_balance),
-                Pending::Baseline(_) => false,
-            };
-            if has_small_overdraft || field.logged_units > MAX_UNSETTLED_UNITS {
+            let (field, group) = (&mut self.fields[quantity], self.group_ids[quantity]);
+            if field.poll_required_checkpoint(links) {
                 field.write_checkpoint(links, record);
+                self.checkpoint_groups(|id| id == group, links, record);
             }
         }
     }
@@ -309,14 +304,24 @@ impl FieldStore {
         }
     }
 
-    /// Like [`checkpoint_groups`](Self::checkpoint_groups), for the groups whose interval ends. Their
+    /// Like [`checkpoint_groups`](Self::checkpoint_groups), for the groups whose interval ends: those
+    /// that `is_due`, and those whose interval has lasted `max_duration` at `now`. Their
     /// fields also take the form that suited that interval.
     pub fn end_interval(
         &mut self,
-        is_selected: impl Fn(u16) -> bool,
+        is_due: impl Fn(u16) -> bool,
+        (now, max_duration): (Duration, Duration),
         links: &[Link],
         record: &mut Vec<u8>,
     ) {
+        let is_selected = |group| {
+            let end_time = self.interval_end_times.entry(group).or_insert(now);
+            let has_ended = is_due(group) || now.saturating_sub(*end_time) >= max_duration;
+            if has_ended {
+                *end_time = now;
+            }
+            has_ended
+        };
         let mut has_new_form = false;
         for quantity in select_quantities(&self.groups, is_selected) {
             let field = &mut self.fields[quantity];
@@ -345,7 +350,7 @@ impl FieldStore {
 
 fn select_quantities(
     groups: &BTreeMap<u16, Vec<usize>>,
-    is_selected: impl Fn(u16) -> bool,
+    mut is_selected: impl FnMut(u16) -> bool,
 ) -> impl Iterator<Item = usize> {
     let groups = groups.iter().filter(move |(group, _)| is_selected(**group));
     groups.flat_map(|(_, quantities)| quantities).copied()

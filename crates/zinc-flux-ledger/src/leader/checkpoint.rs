@@ -1,9 +1,10 @@
 //! When the leader checkpoints its fields.
 //!
 //! Invariant: the quantities of one checkpoint group are checkpointed together, so that a failover
-//! rewinds them to the same tick. Only the checkpoints that a single write forces are exempt.
+//! rewinds them to the same tick.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::RegionLeader;
 use crate::QuantityId;
@@ -31,8 +32,9 @@ impl RegionLeader {
     }
 
     /// Checkpoints the groups whose interval ends with the open tick. Each region and group has its
-    /// own phase, so that the large records of a node do not coincide.
-    pub(crate) fn checkpoint_due_fields(&mut self) {
+    /// own phase, so that the large records of a node do not coincide. The tick's `start_time` limits
+    /// the interval of a region that ticks below its rate.
+    pub(crate) fn checkpoint_due_fields(&mut self, start_time: Duration) {
         let interval_s = self.config.field_checkpoint_interval.as_secs_f64();
         // A checkpoint in every n-th tick leaves at most n - 1 ticks unlogged.
         let interval_ticks = match (interval_s * self.logged.tick_rate.get_hz()) as u64 {
@@ -44,6 +46,7 @@ impl RegionLeader {
             self.logged.tick % interval_ticks,
         );
         let is_due = |group| mix_bits(region << 16 | u64::from(group)) % interval_ticks == phase;
-        (self.fields).end_interval(is_due, &self.logged.links, &mut self.record);
+        let time_limit = (start_time, self.config.field_checkpoint_interval);
+        (self.fields).end_interval(is_due, time_limit, &self.logged.links, &mut self.record);
     }
 }

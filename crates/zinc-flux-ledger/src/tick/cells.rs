@@ -81,8 +81,8 @@ impl OpenTick {
         self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
-    /// Like [`apply_sources`](Self::apply_sources), for a field such as sunlight. The sum is logged
-    /// with this tick, but a failover may move the units to other cells of the region.
+    /// Like [`apply_sources`](Self::apply_sources), for a field such as sunlight. The call logs only
+    /// the sum. Unless the tick's deferred sums cancel, a checkpoint at its end logs the cells.
     pub fn apply_deferred_sources(
         &mut self,
         quantity: QuantityId,
@@ -94,8 +94,8 @@ impl OpenTick {
         self.run_write(|tick| tick.write_with_reason(kind, quantity, reason, first_cell, amounts))
     }
 
-    /// Like [`apply_sinks`](Self::apply_sinks), for a field such as radiation. The sum is logged
-    /// with this tick, but a failover may take the units from other cells of the region.
+    /// Like [`apply_sinks`](Self::apply_sinks), for a field such as radiation. It is logged like
+    /// [`apply_deferred_sources`](Self::apply_deferred_sources).
     pub fn apply_deferred_sinks(
         &mut self,
         quantity: QuantityId,

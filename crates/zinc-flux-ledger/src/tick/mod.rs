@@ -151,7 +151,7 @@ impl OpenTick {
         let mut leader = self.leader;
         leader.fields.commit_tick();
         leader.set_tick_rate(self.tick_rate);
-        leader.checkpoint_due_fields();
+        leader.checkpoint_due_fields(self.start_time);
         let deferrable_record = leader.get_deferrable_record();
         let record = leader.seal_record();
         self.buffers.release(&mut leader);

@@ -110,13 +110,13 @@ fn spending_a_credit_does_not_checkpoint_other_quantities() {
 }
 
 #[test]
-fn overdraft_checkpoints_only_its_quantity_if_the_difference_is_small() {
+fn overdraft_checkpoints_only_its_group() {
     let mut world = defer_flow();
     world.regions[0]
         .commit_tick(|tick| tick.send(LINK, WATER, &[1200, 0, 0, 0], &mut [0; 4]))
         .unwrap();
     assert_eq!(world.regions[0].state.get_cells(WATER).unwrap()[0], 300);
-    assert_eq!(get_logged_sources(&world), [1000, 500, 1000]);
+    assert_eq!(get_logged_sources(&world), [1000, 500, 500]);
     world.assert_balanced();
 }
 

@@ -189,7 +189,7 @@ fn run_schedule(seed: u64) -> usize {
 #[test]
 fn fields_match_a_plain_array() {
     let repair_count: usize = (0..9).map(run_schedule).sum();
-    assert!(repair_count > 20, "repair_count is {repair_count}");
+    assert_eq!(repair_count, 0);
 }
 
 #[test]

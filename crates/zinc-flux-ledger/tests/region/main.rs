@@ -6,6 +6,7 @@ mod commands;
 mod cuts;
 mod decoders;
 mod deferred_records;
+mod field_failover;
 mod field_model;
 mod harness;
 mod history;

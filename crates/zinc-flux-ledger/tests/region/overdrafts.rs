@@ -1,4 +1,4 @@
-//! Overdrawn cells, deferred sources, and the repair by a new leader.
+//! The overdrawn cells and deferred units of format 2, and their repair by a new leader.
 
 use std::time::Duration;
 
@@ -72,6 +72,22 @@ fn repair_ore(world: &mut World) -> Vec<u64> {
     ore
 }
 
+/// Commits a tick without the checkpoint that ends its record, as format 2 permits.
+fn commit_format_2_tick<T>(region: &mut Region, physics: impl FnOnce(&mut OpenTick) -> T) -> T {
+    let result = region.run_tick(physics);
+    let count_checkpoints =
+        |state: &RegionState| state.get_column(ORE).unwrap().get_checkpoint_count();
+    let record = &mut region.uncommitted_records[0];
+    let lacks_checkpoint = |&length: &usize| {
+        let mut state = region.state.clone();
+        state.apply_record(0, &record[..length]).is_ok()
+            && count_checkpoints(&state) == count_checkpoints(&region.state)
+    };
+    record.truncate((1..=record.len()).rfind(lacks_checkpoint).unwrap());
+    region.commit_all();
+    result
+}
+
 fn build_outlet_fluxes() -> Vec<Flux> {
     let (to, amount) = (OUTLET as u32, 2);
     (0..1000).map(|from| Flux { from, to, amount }).collect()
@@ -83,7 +99,7 @@ fn overdraw_outlet() -> World {
     ROWS.for_each(|y| ore[y * SIDE + SIDE - 1] = 0);
     let mut world = create_square_world(ore);
     let fluxes = build_outlet_fluxes();
-    world.regions[0].commit_tick(|tick| {
+    commit_format_2_tick(&mut world.regions[0], |tick| {
         tick.apply_fluxes(ORE, &fluxes).unwrap();
         assert_eq!(send_from_ends(tick, 0, u64::MAX), 2000);
     });
@@ -91,7 +107,7 @@ fn overdraw_outlet() -> World {
 }
 
 #[test]
-fn overdraft_costs_no_checkpoint_and_reads_show_the_previous_one() {
+fn overdrawn_field_shows_its_previous_checkpoint() {
     let mut world = overdraw_outlet();
     let region = &world.regions[0];
     assert!(!is_current(region));
@@ -102,7 +118,14 @@ fn overdraft_costs_no_checkpoint_and_reads_show_the_previous_one() {
 
 #[test]
 fn backup_cut_and_cell_read_show_the_live_values() {
-    let mut world = overdraw_outlet();
+    let defer_flow = || {
+        let mut world = create_square_world(vec![10; AREA]);
+        (world.regions[0].commit_tick(|tick| tick.apply_fluxes(ORE, &build_outlet_fluxes())))
+            .unwrap();
+        assert_eq!(world.regions[0].get_ore(), [10; AREA]);
+        world
+    };
+    let mut world = defer_flow();
     let (marker, region) = (world.create_marker(true), &mut world.regions[0]);
     let expected = get_live_ore(region);
     region.get_leader().append_marker(marker);
@@ -120,7 +143,7 @@ fn backup_cut_and_cell_read_show_the_live_values() {
     let state = RegionState::decode_snapshot(snapshot).unwrap();
     assert_eq!(state.get_cut_contents().cells[0], expected);
 
-    let region = &mut overdraw_outlet().regions[0];
+    let region = &mut defer_flow().regions[0];
     assert_eq!(
         region.get_leader().checkpoint_and_read(ORE, 999..1001),
         [8, 10]
@@ -151,7 +174,7 @@ fn repair_is_logged_and_spares_placed_units() {
 fn repair_takes_placed_units_when_nothing_else_is_left() {
     let mut world = create_square_world(vec![0; AREA]);
     let fluxes = build_outlet_fluxes();
-    world.regions[0].commit_tick(|tick| {
+    commit_format_2_tick(&mut world.regions[0], |tick| {
         tick.apply_sources(ORE, "meteor", 0, &[3; 1000]).unwrap();
         tick.apply_fluxes(ORE, &fluxes).unwrap();
         send_from_ends(tick, 0, u64::MAX);
@@ -170,7 +193,7 @@ fn repair_debits_a_new_inflow_before_any_other_cell() {
     let mut deltas = vec![0; AREA];
     deltas[AREA - 1000..].fill(1);
     (deltas[INLET], deltas[OUTLET]) = (-3000, 2000);
-    world.regions[0].commit_tick(|tick| {
+    commit_format_2_tick(&mut world.regions[0], |tick| {
         tick.apply_deltas(ORE, 0, &deltas).unwrap();
         send_from_ends(tick, 0, u64::MAX);
     });
@@ -207,7 +230,7 @@ fn conveyor_is_checkpointed_exactly_when_it_overdraws() {
 }
 
 #[test]
-fn deferred_sources_log_only_their_total_and_a_repair_places_it() {
+fn repair_places_the_total_of_deferred_sources() {
     let mut world = create_square_world(vec![100; AREA]);
     let region = &mut world.regions[0];
     let shine = |tick: &mut OpenTick| {
@@ -216,10 +239,8 @@ fn deferred_sources_log_only_their_total_and_a_repair_places_it() {
         tick.apply_deferred_sinks(ORE, "radiation", 0, &[2; AREA / 2])
             .unwrap();
     };
-    region.run_tick(shine);
-    assert!(region.uncommitted_records[0].len() < 40);
-    region.get_leader().checkpoint_fields();
     region.commit_tick(shine);
+    commit_format_2_tick(region, shine);
     let expected = get_live_ore(region);
     assert!(!is_current(region));
     // The previous checkpoint shows where the sun shines.
@@ -240,9 +261,10 @@ fn repair_fills_an_empty_column_and_overflows_no_cell() {
         ore[..full_count].fill(u64::MAX);
         let mut world = create_square_world(ore);
         let first_cell = AREA as u32 - 1000;
-        (world.regions[0])
-            .commit_tick(|tick| tick.apply_deferred_sources(ORE, "rain", first_cell, &[4096; 1000]))
-            .unwrap();
+        commit_format_2_tick(&mut world.regions[0], |tick| {
+            tick.apply_deferred_sources(ORE, "rain", first_cell, &[4096; 1000])
+        })
+        .unwrap();
         let share = 4096 * 1000 / (AREA - full_count) as u64;
         assert_eq!(
             repair_ore(&mut world)[full_count..],
@@ -266,7 +288,7 @@ fn repair_lowers_a_logged_cell_that_overflows() {
         .unwrap();
     world.regions[1].commit_tick(|tick| send_from_ends(tick, 200, 0));
     world.exchange_until_idle();
-    world.regions[0].commit_tick(|_| ());
+    commit_format_2_tick(&mut world.regions[0], |_| ());
     assert!(!is_current(&world.regions[0]));
     assert_eq!(repair_ore(&mut world)[INLET], u64::MAX);
 }
@@ -346,7 +368,6 @@ fn measure_failover(scene: &Scene) -> [f64; 2] {
     sums
 }
 
-/// `--nocapture` prints the figures of `docs/host-integration.md`.
 #[test]
 fn failover_misplaces_less_than_the_outflow_of_one_interval() {
     let mut pond = vec![0; AREA];
@@ -385,6 +406,6 @@ fn failover_misplaces_less_than_the_outflow_of_one_interval() {
     ] {
         let [misplaced, from_pond] = measure_failover(&scene);
         println!("{name}: {misplaced:.1} ticks of outflow misplaced, {from_pond:.1} from the pond");
-        assert!(misplaced < max_tick_count && from_pond < 1.0, "{name}");
+        assert!(misplaced < max_tick_count && from_pond == 0.0, "{name}");
     }
 }
