@@ -35,6 +35,7 @@ pub enum CreateWorldError {
 impl NodeHandle {
     /// Creates the world of `plan`, and blocks until it runs. `build_contents` returns a region's
     /// initial contents, and may be called more than once for it. An account ID may occur in one region only.
+    /// The contents of all regions are checked before any is created, also on a resumption.
     ///
     /// It returns at once if the same plan already runs. Call it only on an operator's request:
     /// a host that calls it on every start would replace a world whose disks are all missing.
@@ -60,6 +61,12 @@ impl NodeHandle {
                     return Ok(());
                 }
                 Ok(Response::Control(ControlResponse::Creation(progress))) => {
+                    if submit_time.is_none() {
+                        for definition in plan.definition.iter_region_definitions() {
+                            let contents = build_contents(&definition);
+                            build_region(&definition, contents, &mut account_regions)?;
+                        }
+                    }
                     if submit_time.is_none_or(|time| time.elapsed() >= RESUBMIT_INTERVAL) {
                         self.submit_regions(
                             &plan,
@@ -102,23 +109,9 @@ impl NodeHandle {
             {
                 return require_retryable(error).map(drop);
             }
-            let region = definition.id;
-            let contents = build_contents(&definition);
-            for &account in contents.accounts.keys() {
-                let other_region = *account_regions.entry(account).or_insert(region);
-                if other_region != region {
-                    let cause = format!("account {account} is also in region {other_region}");
-                    return Err(CreateWorldError::InvalidContents { region, cause });
-                }
-            }
-            let state = RegionState::new(&definition, contents).map_err(|error| {
-                CreateWorldError::InvalidContents {
-                    region,
-                    cause: error.to_string(),
-                }
-            })?;
+            let state = build_region(&definition, build_contents(&definition), account_regions)?;
             let request = ControlRequest::CreateRegion {
-                region,
+                region: definition.id,
                 snapshot: state.encode_snapshot().into(),
             };
             let sender = sender.clone();
@@ -132,6 +125,26 @@ impl NodeHandle {
             .flatten()
             .try_for_each(|error| require_retryable(error).map(drop))
     }
+}
+
+/// Validates `contents`, and adds its accounts to `account_regions`.
+fn build_region(
+    definition: &RegionDefinition,
+    contents: RegionContents,
+    account_regions: &mut BTreeMap<AccountId, RegionId>,
+) -> Result<RegionState, CreateWorldError> {
+    let region = definition.id;
+    let describe_error = |cause| CreateWorldError::InvalidContents { region, cause };
+    (contents.validate(definition.cell_count, definition.quantities.len()))
+        .map_err(describe_error)?;
+    for &account in contents.accounts.keys() {
+        let other_region = *account_regions.entry(account).or_insert(region);
+        if other_region != region {
+            let cause = format!("account {account} is also in region {other_region}");
+            return Err(describe_error(cause));
+        }
+    }
+    RegionState::new(definition, contents).map_err(|error| describe_error(error.to_string()))
 }
 
 fn require_retryable(error: RequestError) -> Result<RequestError, CreateWorldError> {

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod configuration;
+mod creation;
 mod failures;
 mod host_loop;
 mod http;
