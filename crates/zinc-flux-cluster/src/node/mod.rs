@@ -105,8 +105,11 @@ impl NodeCore {
         if self.is_removed(from) {
             return Ok(());
         }
-        self.handle_peer_activity(now, from);
         let context = &mut self.context;
+        context.set_time(now);
+        context
+            .replication
+            .handle_peer_activity(now.monotonic, from);
         context.replication.prefetch_receivers(&packet);
         self.regions
             .prefetch_frame_receivers(context, list_frames(&packet));
@@ -174,7 +177,7 @@ impl NodeCore {
         self.context.set_time(now);
         self.context
             .replication
-            .handle_peer_activity(now.monotonic, from);
+            .handle_partial_packet(now.monotonic, from);
     }
 
     /// Records that the connection to `peer` was closed or refused.

@@ -47,6 +47,9 @@ impl Peer {
     }
 }
 
+/// A packet that takes this long to arrive is slow.
+const MIN_SLOW_PACKET_TIME: Duration = Duration::from_millis(100);
+
 impl Peers {
     pub fn is_reachable(&self, node: NodeId) -> bool {
         (self.peers.get(&node)).is_some_and(|peer| peer.is_confirmed && peer.detector.is_alive())
@@ -114,11 +117,28 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&node) else {
             return;
         };
+        peer.packet_start_time = None;
         peer.is_disconnected = false;
         if peer.detector.record_packet(now) && peer.is_confirmed {
             peer.return_time = Some(now);
             self.changes.push_back((node, PeerChange::Reachable));
         }
+    }
+
+    pub fn record_partial_packet(&mut self, now: Duration, node: NodeId) {
+        let start_time = (self.peers.get(&node)).and_then(|peer| peer.packet_start_time);
+        self.record_activity(now, node);
+        if let Some(peer) = self.peers.get_mut(&node)
+            && now
+                >= *peer.packet_start_time.insert(start_time.unwrap_or(now)) + MIN_SLOW_PACKET_TIME
+        {
+            peer.slow_packet_time = Some(now);
+        }
+    }
+
+    /// Whether a slow packet from `node`, which delays its later messages, has progressed since `time`.
+    pub fn has_slow_packet_since(&self, node: NodeId, time: Duration) -> bool {
+        (self.peers.get(&node)).is_some_and(|peer| peer.slow_packet_time >= Some(time))
     }
 
     pub fn mark_disconnected(&mut self, now: Duration, node: NodeId) {

@@ -46,6 +46,10 @@ struct Peer {
     /// The state in the peer's latest heartbeat, and when that arrived.
     condition: Option<(Duration, NodeCondition)>,
     next_hello_at: Duration,
+    /// When the first part of the packet that is still arriving did.
+    packet_start_time: Option<Duration>,
+    /// When a part of a slow packet last arrived.
+    slow_packet_time: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -88,6 +92,8 @@ impl Peers {
             is_disconnected: false,
             condition: None,
             next_hello_at: Duration::ZERO,
+            packet_start_time: None,
+            slow_packet_time: None,
         })
     }
 

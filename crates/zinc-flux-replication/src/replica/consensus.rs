@@ -132,6 +132,10 @@ impl Consensus {
         }
     }
 
+    pub fn iter_unlisted_senders(&self) -> impl Iterator<Item = &Member> {
+        self.unlisted_senders.iter()
+    }
+
     pub fn get_progress(&self, replica: ReplicaId) -> &Progress {
         (self.raft.prs().get(replica.0)).expect("raft tracks every member")
     }

@@ -1,5 +1,7 @@
 //! Passes the node's queries and requests to the part of a replica that they concern.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::handover::Handover;
@@ -202,14 +204,17 @@ impl Replica {
         self.advance_demotion(context, None);
     }
 
-    /// Returns whether no message arrived since the last call. An idle follower then asks its
-    /// leader to confirm both their roles, because the last message about them may have been lost.
-    pub fn check_idle(&mut self, context: &mut Context) -> bool {
+    /// Returns whether no message arrived since the last call, at `start_time`, or may be arriving. An
+    /// idle follower asks its leader to confirm both their roles, because the last message about them
+    /// may have been lost.
+    pub fn check_idle(&mut self, context: &mut Context, start_time: Duration) -> bool {
         let is_idle = !std::mem::take(&mut self.has_received_message);
         if is_idle && let Some(leader) = self.consensus.find_leader() {
             self.send_follower_status(context, leader);
         }
         is_idle
+            && !(self.consensus.iter_unlisted_senders())
+                .any(|sender| context.peers.has_slow_packet_since(sender.node, start_time))
     }
 
     /// Whether the entry of `check` is not durable on both this leader and its eager follower.

@@ -194,6 +194,14 @@ impl Replication {
         self.context.peers.record_activity(self.context.now, peer);
     }
 
+    /// Like [`handle_peer_activity`](Self::handle_peer_activity), for a part of a packet.
+    pub fn handle_partial_packet(&mut self, now: Duration, peer: NodeId) {
+        self.set_time(now);
+        self.context
+            .peers
+            .record_partial_packet(self.context.now, peer);
+    }
+
     /// Records that the connection to `peer` was closed or refused. Its groups start elections.
     pub fn handle_peer_disconnected(&mut self, now: Duration, peer: NodeId) {
         self.set_time(now);

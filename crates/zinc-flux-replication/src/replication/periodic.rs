@@ -78,8 +78,10 @@ impl Replication {
         if now >= self.periodic_checks.next_idle_check_at {
             self.periodic_checks.next_idle_check_at = now + IDLE_CHECK_INTERVAL;
             shrink_queue(&mut context.events);
-            (self.groups.replicas)
-                .retain(|_, replica| !replica.check_idle(context) || replica.is_initialized());
+            let start_time = now.saturating_sub(IDLE_CHECK_INTERVAL);
+            (self.groups.replicas).retain(|_, replica| {
+                !replica.check_idle(context, start_time) || replica.is_initialized()
+            });
             if !context.peers.stall_allowance.is_zero() {
                 (context.peers).exchange_conditions(now, &context.disk.sync_meter);
             }

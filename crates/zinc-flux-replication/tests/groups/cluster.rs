@@ -22,6 +22,10 @@ pub struct Machine {
     pub max_sync_ms: u32,
     /// A bit mask of the machines that this one cannot send to.
     pub blocked_receivers: u32,
+    /// The rate at which each other machine's messages arrive, if it is limited.
+    pub inbound_bytes_per_ms: Option<usize>,
+    /// By sender, when the last queued message will have arrived at that rate.
+    inbound_end_times: BTreeMap<NodeId, Duration>,
 }
 
 pub struct Cluster {
@@ -34,6 +38,7 @@ pub struct Cluster {
     pub message_fault_probability: f64,
     /// The probability of a proposal per group and millisecond.
     pub proposal_probability: f64,
+    pub max_sent_message_bytes: usize,
     /// The settings of every node, apart from its ID and seed.
     config: ReplicationConfig,
     messages: BTreeMap<Duration, Vec<(NodeId, NodeId, Bytes)>>,
@@ -96,6 +101,7 @@ impl Cluster {
             checker: Checker::default(),
             message_fault_probability: 0.0,
             proposal_probability: 0.05,
+            max_sent_message_bytes: 0,
             config,
             messages: BTreeMap::new(),
         };
@@ -282,6 +288,11 @@ impl Cluster {
     }
 
     fn run_process(&mut self, node: NodeId, process: &mut Process) {
+        for (&sender, &end_time) in &self.machines[node.0 as usize].inbound_end_times {
+            if self.now < end_time {
+                process.replication.handle_partial_packet(self.now, sender);
+            }
+        }
         if let Some((_, mut batch)) = process.sync.take_if(|(end, _)| *end <= self.now) {
             process.writer.write_batch(&mut batch).unwrap();
             process.replication.handle_batch_synced(self.now, batch);
@@ -321,6 +332,13 @@ impl Cluster {
     }
 
     fn send_message(&mut self, sender: NodeId, receiver: NodeId, payload: Bytes) {
+        self.max_sent_message_bytes = self.max_sent_message_bytes.max(payload.len());
+        let (mut end_time, machine) = (self.now, &mut self.machines[receiver.0 as usize]);
+        if let Some(bytes_per_ms) = machine.inbound_bytes_per_ms {
+            let queue_end_time = machine.inbound_end_times.entry(sender).or_default();
+            end_time = end_time.max(*queue_end_time) + STEP * (payload.len() / bytes_per_ms) as u32;
+            *queue_end_time = end_time;
+        }
         let is_faulty = self.random.f64() < self.message_fault_probability;
         for _ in 0..if is_faulty { self.random.u8(..3) } else { 1 } {
             let delay_ms = if is_faulty {
@@ -329,7 +347,7 @@ impl Cluster {
                 0
             };
             self.messages
-                .entry(self.now + STEP * (1 + delay_ms))
+                .entry(end_time + STEP * (1 + delay_ms))
                 .or_default()
                 .push((sender, receiver, payload.clone()));
         }

@@ -14,6 +14,8 @@ pub struct Checker {
     hashes: BTreeMap<GroupId, BTreeMap<u64, u64>>,
     leaders: BTreeMap<(GroupId, u64), NodeId>,
     pub read_count: u64,
+    /// What each snapshot holds after the state.
+    pub snapshot_padding: Vec<u8>,
 }
 
 impl Checker {
@@ -99,12 +101,13 @@ impl Process {
 
     fn handle_event(&mut self, event: GroupEvent, checker: &mut Checker) {
         match event {
-            GroupEvent::StateLoaded { group, data, .. } => {
+            GroupEvent::StateLoaded { group, index, data } => {
+                assert!(index == 1 || data[16..] == checker.snapshot_padding);
                 self.states.insert(
                     group,
                     State {
                         index: decode_integer(&data[..8]),
-                        hash: decode_integer(&data[8..]),
+                        hash: decode_integer(&data[8..16]),
                     },
                 );
                 checker.check_state(group, self.states[&group]);
@@ -151,7 +154,10 @@ impl Process {
             }
             GroupEvent::SnapshotRequested { request } => {
                 let State { index, hash } = self.states[&request.group];
-                let data = [index.to_le_bytes(), hash.to_le_bytes()].concat().into();
+                let state = [index.to_le_bytes(), hash.to_le_bytes()];
+                let data = [state.as_flattened(), &checker.snapshot_padding]
+                    .concat()
+                    .into();
                 self.replication.provide_snapshot(request, data);
             }
             GroupEvent::ReplicaRemoved { group } => assert!(self.states.remove(&group).is_some()),
