@@ -116,4 +116,6 @@ pub struct RegionCut {
 pub struct DeliveryReconciliation {
     /// By quantity name, the duplicated units, or as a negative number the lost ones.
     pub surpluses: BTreeMap<String, Drift>,
+    /// By quantity, the initial units of lost regions. They are logged as a sink.
+    pub lost_initial_totals: BTreeMap<String, Total>,
 }

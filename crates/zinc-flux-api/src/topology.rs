@@ -119,7 +119,7 @@ pub struct ChangeProgress {
     pub is_complete: bool,
     /// What an incomplete change does and waits for.
     pub pending_work: Option<String>,
-    /// The first 64 new accounts that were not created, because their ID came into use meanwhile.
+    /// The new accounts that were not created, because their ID came into use meanwhile.
     pub skipped_accounts: Vec<AccountKey>,
 }
 

@@ -204,9 +204,15 @@ pub async fn run_link_command(
 }
 
 async fn reconcile_deliveries(client: &Client) -> Result<()> {
-    let surpluses = client.reconcile_deliveries().await?.surpluses;
-    if surpluses.is_empty() {
+    let reconciliation = client.reconcile_deliveries().await?;
+    let (surpluses, lost_totals) = (reconciliation.surpluses, reconciliation.lost_initial_totals);
+    if surpluses.is_empty() && lost_totals.is_empty() {
         return print_line("No delivery was duplicated or lost.");
+    }
+    for (quantity, total) in lost_totals {
+        print_line(format!(
+            "Logging a sink of {total} {quantity} for lost regions."
+        ))?;
     }
     for (quantity, surplus) in surpluses {
         let kind = if surplus.0 > 0 { "source" } else { "sink" };

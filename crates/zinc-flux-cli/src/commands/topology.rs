@@ -100,7 +100,7 @@ async fn apply_change(client: &Client, change: &TopologyChange, timeout: Duratio
     }
     ensure!(
         progress.skipped_accounts.is_empty(),
-        "the regions were added without accounts {}, whose IDs came into use meanwhile",
+        "the regions were added without accounts {}, whose IDs came into use meanwhile; GET /v1/topology/changes/{version} lists them all",
         format_list(&progress.skipped_accounts)
     );
     Ok(())

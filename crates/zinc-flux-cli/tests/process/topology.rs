@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
+use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
 use crate::harness::{
@@ -124,4 +125,33 @@ fn regions_and_borders_change_under_load_and_survive_a_restore() {
         (&totals["initial"], parse_amount(&totals["sources"]["ore"])),
         (&initial_totals, 5)
     );
+}
+
+/// A world's first change can overlap a backup, whose topology then has removed IDs at version 0.
+#[test]
+fn restore_at_topology_version_0_keeps_the_topology_of_the_backup() {
+    let cluster = Cluster::start("world.toml --nodes 1");
+    cluster.workspace.run_command("backup world.backup");
+    let bytes = fs::read(cluster.workspace.get_path("world.backup")).unwrap();
+    let contents = &bytes[..bytes.len() - Sha256::output_size()];
+    let (magic, sections) = contents.split_at("zinc-flux backup 1\n".len());
+    let (length, sections) = sections.split_first_chunk().unwrap();
+    let (header, snapshots) = sections.split_at(u64::from_le_bytes(*length) as usize);
+    let mut header: serde_json::Value = serde_json::from_slice(header).unwrap();
+    header["removed_regions"] = json!([[700, 700]]);
+    let header = serde_json::to_vec(&header).unwrap();
+    let mut bytes = [
+        magic,
+        &(header.len() as u64).to_le_bytes(),
+        &header,
+        snapshots,
+    ]
+    .concat();
+    bytes.extend(Sha256::digest(&bytes));
+
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("world.backup"), bytes).unwrap();
+    let restored = Cluster::start_in(workspace, "--restore world.backup --nodes 1");
+    let (_, topology) = restored.connect_api().get_resource("/v1/topology");
+    assert_eq!(topology["removed_regions"], json!([[700, 700]]));
 }

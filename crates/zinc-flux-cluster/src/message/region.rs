@@ -138,8 +138,12 @@ pub(crate) enum RegionPeerRequest {
     TakeCut(CutMarker, u64),
     /// Returns `Receipt`.
     Deliver(DeliveryBatch),
-    /// Logs the delivery surpluses of the audit at an epoch. Returns `Committed`.
-    ReconcileDeliveries(u64, Vec<(QuantityId, i128)>),
+    /// Logs the delivery surpluses and lost initial totals of the audit at an epoch. Returns `Committed`.
+    ReconcileDeliveries(u64, Vec<(QuantityId, i128)>, Vec<(QuantityId, u128)>),
+    /// Returns `Cut` for the current state. These form a cut only before the world runs.
+    ReadInitialCut,
+    /// Returns `Quantities`.
+    ReadQuantities,
     /// A step of `ReconcileLink` that reads the border with the given region. Returns
     /// `ReconcileReply`.
     InspectBorder(RegionId, ReconcileStep),
@@ -296,6 +300,9 @@ pub enum RegionResponse {
     /// The imported accounts whose ID was in use.
     #[doc(hidden)]
     SkippedAccounts(Vec<AccountId>),
+    /// The region's quantities, each with its default escrow bound.
+    #[doc(hidden)]
+    Quantities(Vec<(QuantityDefinition, u64)>),
     /// What a sealed region gives to its heir.
     #[doc(hidden)]
     MergePayload(Box<MergePayload>),

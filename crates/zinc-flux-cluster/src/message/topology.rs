@@ -90,7 +90,7 @@ pub struct ChangeProgress {
     pub version: u64,
     /// What the change does and waits for, or `None` once it is complete.
     pub pending_work: Option<String>,
-    /// The first of the added accounts that were not created, because their ID was in use.
+    /// The added accounts that were not created, because their ID was in use.
     pub skipped_accounts: Vec<AccountId>,
 }
 

@@ -312,6 +312,9 @@ impl Leadership {
             self.writes.settled_epoch = Some(settled_epoch);
         }
         let result = match request {
+            Peer(RegionPeerRequest::ReadInitialCut | RegionPeerRequest::ReadQuantities) => {
+                unreachable!("the replica answers these without its leadership")
+            }
             Peer(RegionPeerRequest::Deliver(ref batch)) => {
                 self.writes.marker_gate.observe_marker(batch.marker);
                 self.writes.queue.push(reply_to, request)

@@ -23,7 +23,9 @@ use super::tick_outcomes::TickOutcomes;
 use crate::context::Context;
 use crate::error::FatalError;
 use crate::event::{CommitOutcome, HostEventKind};
-use crate::message::{AnyRegionRequest, RegionRequest, get_group_id};
+use crate::message::{
+    AnyRegionRequest, RegionPeerRequest, RegionRequest, RegionResponse, Response, get_group_id,
+};
 use crate::request::ReplyTo;
 
 /// A tick is expected to commit within this time after it is due.
@@ -150,6 +152,9 @@ impl Replica {
         request: AnyRegionRequest,
     ) {
         let region = self.state.get_id();
+        if let Some(response) = self.read_without_leadership(&request) {
+            return context.respond(reply_to, Ok(Response::Region(response)));
+        }
         let is_served = request.is_served_in(self.state.get_phase());
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
@@ -168,6 +173,19 @@ impl Replica {
             reply_to,
             request,
         );
+    }
+
+    /// Answers the directory's requests that any committed state satisfies.
+    fn read_without_leadership(&self, request: &AnyRegionRequest) -> Option<RegionResponse> {
+        match request {
+            AnyRegionRequest::Peer(RegionPeerRequest::ReadInitialCut) => {
+                Some(RegionResponse::Cut(self.state.build_cut_report().into()))
+            }
+            AnyRegionRequest::Peer(RegionPeerRequest::ReadQuantities) => {
+                Some(RegionResponse::Quantities(self.state.list_registry()))
+            }
+            _ => None,
+        }
     }
 
     pub fn record_tick_failure(&mut self, context: &mut Context, tick: u64, failure: TickFailure) {

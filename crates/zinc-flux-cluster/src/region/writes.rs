@@ -270,8 +270,8 @@ fn execute_write(
                 results.collect(),
             )));
         }
-        Peer(RegionPeerRequest::ReconcileDeliveries(epoch, surpluses)) => {
-            leader.reconcile_deliveries(epoch, &surpluses)
+        Peer(RegionPeerRequest::ReconcileDeliveries(epoch, surpluses, lost_totals)) => {
+            leader.reconcile_deliveries(epoch, &surpluses, &lost_totals)
         }
         Peer(RegionPeerRequest::Deliver(batch)) => {
             let receipt = leader.receive_deliveries(&batch);

@@ -90,7 +90,7 @@ fn scheduled_audits_are_bounded_and_survive_a_failover() {
     else {
         panic!("the directory returned no audits");
     };
-    assert_eq!((records.len(), records[0].result.epoch), (65, 1));
+    assert_eq!((records.len(), records[0].result.epoch), (65, 0));
     assert!(records.is_sorted_by(|first, second| first.result.epoch < second.result.epoch));
     assert!(
         records

@@ -1,5 +1,7 @@
 //! Regions and borders that change while the world runs. Durations are in virtual time.
 
+mod quantities;
+mod recoveries;
 mod restores;
 
 use std::sync::Arc;
@@ -60,6 +62,22 @@ fn add_dungeon(id: RegionId) -> TopologyChange {
 
 fn build_removal(region: RegionId, heir: RegionId) -> TopologyChange {
     TopologyChange::RemoveRegion { region, heir }
+}
+
+fn build_source(quantity: zinc_flux_ledger::QuantityId, amount: u64) -> Operation {
+    Operation::Source {
+        to: zinc_flux_ledger::Location::Cell(0),
+        quantity,
+        amount,
+        reason: "reward".to_owned(),
+    }
+}
+
+fn build_quantity_request(name: &str) -> ControlRequest {
+    ControlRequest::AddQuantity {
+        definition: QuantityDefinition::new(name),
+        escrow_bound: 77,
+    }
 }
 
 fn carry_player(to_region: RegionId) -> Operation {

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::report::{add_total, get_total};
 use super::{
-    AuditResult, AuditVerdict, CutReport, InboundCut, MAX_LISTED_VIOLATION_COUNT, OutboundCut,
-    QuantityBalance, ReasonTotal, Violation,
+    AuditResult, AuditVerdict, CutReport, InboundCut, LOST_REGION_REASON,
+    MAX_LISTED_VIOLATION_COUNT, OutboundCut, QuantityBalance, ReasonTotal, Violation,
 };
 use crate::{QuantityId, RegionId};
 
@@ -56,6 +56,8 @@ pub struct CutAuditor {
     /// By quantity, the units of deliveries that were sent and not received, and those unacknowledged.
     delivery_totals: Vec<(u128, u128)>,
     settled_epoch: u64,
+    expected_initial_totals: Option<Vec<u128>>,
+    previous_result: Option<AuditResult>,
 }
 
 impl CutAuditor {
@@ -80,7 +82,19 @@ impl CutAuditor {
             violation_count: 0,
             delivery_totals: Vec::new(),
             settled_epoch: epoch,
+            expected_initial_totals: None,
+            previous_result: None,
         }
+    }
+
+    /// Requires the world to have `initial_totals`, and at least the sources and sinks of the complete
+    /// audit `previous_result`. No check of one region detects the loss of a whole region.
+    pub fn set_baseline(
+        &mut self,
+        initial_totals: Option<Vec<u128>>,
+        previous_result: Option<AuditResult>,
+    ) {
+        (self.expected_initial_totals, self.previous_result) = (initial_totals, previous_result);
     }
 
     /// Checks the report of one region; call it at most once per region. Cumulative counters must
@@ -168,6 +182,8 @@ impl CutAuditor {
         if missing_regions.is_empty() {
             self.check_deliveries();
             self.check_world_totals();
+            self.check_initial_totals();
+            self.check_previous_result();
         }
         let verdict = match (self.violation_count, missing_regions.len()) {
             (0, 0) => AuditVerdict::Balanced,
@@ -357,6 +373,41 @@ impl CutAuditor {
         }
     }
 
+    fn check_initial_totals(&mut self) {
+        let Some(expected_totals) = self.expected_initial_totals.take() else {
+            return;
+        };
+        for index in 0..expected_totals.len().max(self.quantities.len()) {
+            let expected_total = get_total(&expected_totals, index);
+            let actual_total = self
+                .quantities
+                .get(index)
+                .map_or(0, |world| world.initial_total);
+            if actual_total != expected_total {
+                self.record_violation(Violation::InitialTotalMismatch {
+                    quantity: QuantityId(index as u16),
+                    expected_total,
+                    actual_total,
+                });
+            }
+        }
+    }
+
+    fn check_previous_result(&mut self) {
+        let Some(previous) = self.previous_result.take() else {
+            return;
+        };
+        for (index, old) in previous.quantities.iter().enumerate() {
+            let new = self.quantities.get(index).cloned().unwrap_or_default();
+            if new.source_total < old.source_total || new.sink_total < old.sink_total {
+                self.record_violation(Violation::WorldRegression {
+                    quantity: QuantityId(index as u16),
+                    previous_epoch: previous.epoch,
+                });
+            }
+        }
+    }
+
     fn check_world_totals(&mut self) {
         for index in 0..self.quantities.len() {
             let world = &mut self.quantities[index];
@@ -406,6 +457,10 @@ fn has_decreased(previous_totals: &[u128], totals: &[u128]) -> bool {
         .any(|(index, &previous)| get_total(totals, index) < previous)
 }
 
+fn list_lost_totals(report: &CutReport) -> impl Iterator<Item = &ReasonTotal> {
+    (report.reason_totals.iter()).filter(|total| total.reason == LOST_REGION_REASON)
+}
+
 /// Returns the name of a cumulative counter that is lower in `report` than in `previous`.
 fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<String> {
     let quantity_count = previous.count_quantities();
@@ -420,6 +475,7 @@ fn find_regressed_counter(previous: &CutReport, report: &CutReport) -> Option<St
         (
             "an initial total",
             has_decreased(&report.initial_totals, &previous.initial_totals)
+                && list_lost_totals(report).eq(list_lost_totals(previous))
                 && report.topology.last_inherited_region == previous.topology.last_inherited_region,
         ),
         ("a source total", has_decreased(&previous_sources, &sources)),

@@ -54,6 +54,19 @@ impl AuditResult {
         surpluses.collect()
     }
 
+    /// Returns the units of the world's initial totals that no region accounts for.
+    pub fn list_lost_initial_totals(&self) -> Vec<(QuantityId, u128)> {
+        let find_loss = |violation: &Violation| match *violation {
+            Violation::InitialTotalMismatch {
+                quantity,
+                expected_total,
+                actual_total,
+            } => Some((quantity, expected_total.checked_sub(actual_total)?)),
+            _ => None,
+        };
+        self.violations.iter().filter_map(find_loss).collect()
+    }
+
     /// Appends zero totals up to `quantity_count`, for quantities that no region has added yet.
     pub fn extend_quantities(&mut self, quantity_count: usize) {
         let drift = self.missing_regions.is_empty().then_some(0);
@@ -142,4 +155,19 @@ pub enum Violation {
         "quantity {quantity}: deliveries are {surplus} units above what was sent; `zinc-flux link reconcile-deliveries` logs that"
     )]
     DeliveryMismatch { quantity: QuantityId, surplus: i128 },
+    #[error(
+        "quantity {quantity}: the regions' initial totals sum to {actual_total}, but the world started with {expected_total}; `zinc-flux link reconcile-deliveries` logs lost units"
+    )]
+    InitialTotalMismatch {
+        quantity: QuantityId,
+        expected_total: u128,
+        actual_total: u128,
+    },
+    #[error(
+        "quantity {quantity}: the world's source or sink total decreased after epoch {previous_epoch}"
+    )]
+    WorldRegression {
+        quantity: QuantityId,
+        previous_epoch: u64,
+    },
 }

@@ -116,15 +116,24 @@ impl RegionLeader {
         }
     }
 
-    /// Logs the `surpluses` that the audit at `epoch` found in the world's deliveries, unless that
-    /// cut lacks an earlier reconciliation.
-    pub fn reconcile_deliveries(&mut self, epoch: u64, surpluses: &[(QuantityId, i128)]) {
+    /// Logs the `surpluses` that the audit at `epoch` found in the world's deliveries, and its
+    /// `lost_initial_totals`, unless that cut lacks an earlier reconciliation.
+    pub fn reconcile_deliveries(
+        &mut self,
+        epoch: u64,
+        surpluses: &[(QuantityId, i128)],
+        lost_initial_totals: &[(QuantityId, u128)],
+    ) {
         let reconciled_epoch = self.logged.deliveries.reconciled_epoch;
         // A restore of format 2 kept the old world's value, which this world has not reached.
         if epoch > reconciled_epoch || reconciled_epoch > self.logged.marker.epoch {
-            for &(quantity, surplus) in surpluses {
+            let surpluses =
+                (surpluses.iter()).map(|&(id, surplus)| (id, Event::DeliverySurplus(id, surplus)));
+            let losses = (lost_initial_totals.iter())
+                .map(|&(id, total)| (id, Event::LostInitialTotal(id, total)));
+            for (quantity, event) in surpluses.chain(losses) {
                 if self.check_quantity(quantity).is_ok() {
-                    self.append_event(&Event::DeliverySurplus(quantity, surplus));
+                    self.append_event(&event);
                 }
             }
         }

@@ -174,6 +174,7 @@ impl RegionState {
         );
         self.reasons
             .add_total(LOST_REGION_REASON, quantity, Sign::Debit, total);
+        self.deliveries.reconciled_epoch = self.marker.epoch;
         Ok(())
     }
 

@@ -1,7 +1,8 @@
 //! Collects and checks cuts on the directory's leader.
 //!
 //! Invariant: a caller's cut has an epoch that was allocated after its request arrived, so the cut
-//! includes everything that was acknowledged before. Concurrent callers share the next cut.
+//! includes everything that was acknowledged before. Concurrent callers share the next cut. A cut that
+//! retains state has all of an addition or none of it, because a restore could not complete a part.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
 use zinc_flux_replication::{GroupId, encode_value};
 
+use super::state::DirectoryState;
 use crate::config::Now;
 use crate::context::Context;
 use crate::control::observations::Observations;
@@ -35,6 +37,11 @@ const MIN_FAULT_AUDIT_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of violations and of missing regions that a stored record lists.
 const STORED_DETAIL_COUNT: usize = 16;
 
+/// The epoch of the audit that precedes the world's start. Allocated epochs begin at 1.
+const INITIAL_EPOCH: u64 = 0;
+/// How long a caller waits for the additions in progress. It is below the request's timeout.
+const ADDITION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The number of cuts whose regions callers can ask for.
 const RECENT_CUT_COUNT: usize = 64;
 /// A removed region remains for this long after an export or a backup that includes it.
@@ -44,8 +51,20 @@ const DOWNLOAD_DURATION: Duration = Duration::from_secs(60);
 #[derive(Default)]
 struct Callers {
     reply_addresses: Vec<ReplyTo>,
-    retains_state: bool,
+    /// The other callers, which need the regions' state, each with its deadline for additions.
+    retaining_callers: Vec<(ReplyTo, Duration)>,
     reconciles_deliveries: bool,
+}
+
+impl Callers {
+    fn retains_state(&self) -> bool {
+        !self.retaining_callers.is_empty()
+    }
+
+    fn into_addresses(self) -> impl Iterator<Item = ReplyTo> {
+        let retaining_addresses = self.retaining_callers.into_iter().map(|caller| caller.0);
+        self.reply_addresses.into_iter().chain(retaining_addresses)
+    }
 }
 
 struct Collection {
@@ -75,6 +94,8 @@ pub(super) struct AuditCoordinator {
     recent_cuts: VecDeque<RecentCut>,
     /// The regions of the cuts that may be downloading, each with the end of that time.
     downloads: VecDeque<(RegionSet, Duration)>,
+    /// The callers that need the regions' state, until no addition is partly executed.
+    postponed_callers: Vec<(ReplyTo, Duration)>,
     queued_callers: Option<Callers>,
     /// The callers of the cut whose epoch is being allocated or whose reports are being collected.
     active_callers: Option<Callers>,
@@ -100,6 +121,7 @@ impl AuditCoordinator {
             obsolete_heirs: None,
             recent_cuts: VecDeque::new(),
             downloads: VecDeque::new(),
+            postponed_callers: Vec::new(),
             queued_callers: None,
             active_callers: None,
             collection: None,
@@ -146,14 +168,54 @@ impl AuditCoordinator {
         }
     }
 
-    pub fn enqueue_caller(&mut self, reply_to: ReplyTo, retains_state: bool) {
+    pub fn enqueue_caller(&mut self, reply_to: ReplyTo) {
         let callers = self.queued_callers.get_or_insert_default();
         callers.reply_addresses.push(reply_to);
-        callers.retains_state |= retains_state;
+    }
+
+    pub fn enqueue_retaining_caller(&mut self, now: Duration, reply_to: ReplyTo) {
+        self.postponed_callers
+            .push((reply_to, now + ADDITION_TIMEOUT));
+    }
+
+    /// Returns whether a cut waits for additions, so that no further one may leave its staging.
+    pub fn awaits_additions(&self) -> bool {
+        !self.postponed_callers.is_empty()
+    }
+
+    /// Queues the postponed callers once no addition is partly executed, or else refuses the late ones.
+    pub fn release_postponed_callers(&mut self, context: &mut Context, state: &DirectoryState) {
+        if !self.awaits_additions() {
+            return;
+        }
+        let Some(version) = state.changes.find_partial_addition() else {
+            let callers = self.queued_callers.get_or_insert_default();
+            return callers
+                .retaining_callers
+                .append(&mut self.postponed_callers);
+        };
+        let now = context.now.monotonic;
+        for (reply_to, _) in self
+            .postponed_callers
+            .extract_if(.., |caller| caller.1 <= now)
+        {
+            let message = format!(
+                "topology change {version} has added only a part of its contents; `zinc-flux status` shows what it waits for"
+            );
+            context.send_control_response(reply_to, Err(ControlError::Unavailable(message).into()));
+        }
+    }
+
+    /// Audits the regions of a world that is about to start, which records its starting totals.
+    pub fn begin_initial_audit(&mut self, context: &mut Context, state: &DirectoryState) {
+        if self.active_callers.is_none() {
+            self.active_callers = Some(Callers::default());
+            self.request_reports(context, state, INITIAL_EPOCH);
+        }
     }
 
     pub fn enqueue_reconciliation(&mut self, reply_to: ReplyTo) {
-        self.enqueue_caller(reply_to, false);
+        self.enqueue_caller(reply_to);
         (self.queued_callers.get_or_insert_default()).reconciles_deliveries = true;
     }
 
@@ -161,7 +223,8 @@ impl AuditCoordinator {
         self.queued_callers
             .into_iter()
             .chain(self.active_callers)
-            .flat_map(|callers| callers.reply_addresses)
+            .flat_map(Callers::into_addresses)
+            .chain(self.postponed_callers.into_iter().map(|caller| caller.0))
     }
 
     /// Returns true if an audit starts. The caller then allocates its epoch.
@@ -187,29 +250,40 @@ impl AuditCoordinator {
             .active_callers
             .take()
             .unwrap_or_default()
-            .reply_addresses
+            .into_addresses()
         {
             context.respond(reply_to, Err(RequestError::NotLeader));
         }
     }
 
-    pub fn begin_collection(
-        &mut self,
-        context: &mut Context,
-        view: &ClusterView,
-        epoch: u64,
-        topology_version: u64,
-    ) {
-        let regions = Vec::from_iter(view.iter_regions().map(|(id, _)| id));
+    /// Begins the cut of the epoch that `state` has just allocated.
+    pub fn begin_collection(&mut self, context: &mut Context, state: &DirectoryState) {
+        if let Some(callers) = &mut self.active_callers
+            && state.changes.find_partial_addition().is_some()
+        {
+            self.postponed_callers
+                .append(&mut callers.retaining_callers);
+        }
         (self.last_start_time, self.is_outdated) = (Some(context.now.monotonic), false);
         self.next_scheduled_time = get_scheduled_time(context);
+        self.request_reports(context, state, state.epoch);
+    }
+
+    fn request_reports(&mut self, context: &mut Context, state: &DirectoryState, epoch: u64) {
+        let (view, topology_version) = (&state.view, state.changes.topology.version);
+        let regions = Vec::from_iter(view.iter_regions().map(|(id, _)| id));
+        let mut auditor = CutAuditor::for_regions(epoch, regions.iter().copied());
+        auditor.set_baseline(
+            state.find_initial_totals(),
+            state.iter_complete_audits().next_back().cloned(),
+        );
         self.collection = Some(Collection {
             epoch,
             start_time: context.now,
             next_batch_time: Some(context.now.monotonic),
             requested_count: 0,
             pending_requests: FxHashMap::default(),
-            auditor: CutAuditor::for_regions(epoch, regions.iter().copied()),
+            auditor,
             regions,
             topology_version,
             unaddressed_regions: view.removals.list_old_regions().collect(),
@@ -231,9 +305,12 @@ impl AuditCoordinator {
         for &RegionId(id) in &collection.regions[collection.requested_count..end] {
             let marker = CutMarker {
                 epoch: collection.epoch,
-                retains_state: callers.retains_state,
+                retains_state: callers.retains_state(),
             };
-            let request = RegionPeerRequest::TakeCut(marker, self.settled_epoch);
+            let request = match marker.epoch {
+                INITIAL_EPOCH => RegionPeerRequest::ReadInitialCut,
+                _ => RegionPeerRequest::TakeCut(marker, self.settled_epoch),
+            };
             let request_id = context.send_request(
                 Destination::Leader(GroupId(id)),
                 AnyRequest::Region(RegionId(id), request.into()),
@@ -302,7 +379,7 @@ impl AuditCoordinator {
         if self
             .active_callers
             .as_ref()
-            .is_some_and(|callers| callers.retains_state)
+            .is_some_and(Callers::retains_state)
         {
             self.downloads.truncate(MAX_CUT_SNAPSHOT_COUNT - 1);
             self.downloads
@@ -340,7 +417,7 @@ impl AuditCoordinator {
             && self
                 .active_callers
                 .as_ref()
-                .is_some_and(|callers| callers.retains_state)
+                .is_some_and(Callers::retains_state)
     }
 
     /// Returns whether a cut that is being collected or downloaded includes `region`.
@@ -360,7 +437,7 @@ impl AuditCoordinator {
             return;
         };
         let callers = self.active_callers.take().unwrap_or_default();
-        for reply_to in callers.reply_addresses {
+        for reply_to in callers.into_addresses() {
             context.send_control_response(reply_to, Ok(ControlResponse::Audit(record.clone())));
         }
     }
@@ -409,8 +486,11 @@ fn send_delivery_surpluses(context: &mut Context, view: &ClusterView, result: &A
         .iter_groups()
         .find(|&(group, _)| is_region_group(group))
     {
-        let request =
-            RegionPeerRequest::ReconcileDeliveries(result.epoch, result.list_delivery_surpluses());
+        let request = RegionPeerRequest::ReconcileDeliveries(
+            result.epoch,
+            result.list_delivery_surpluses(),
+            result.list_lost_initial_totals(),
+        );
         let request = AnyRequest::Region(RegionId(group.0), request.into());
         context.send_request(Destination::Leader(group), request, REPORT_TIMEOUT);
     }

@@ -9,6 +9,7 @@ use zinc_flux_ledger::CutMarker;
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
+use super::quantities::QuantityCoordinator;
 use super::scheduler::Scheduler;
 use super::shards::{find_new_shard, place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
@@ -19,8 +20,8 @@ use crate::control::protocol::{Outcome, send_outcome};
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
 use crate::message::view_pages::ViewUpdate;
 use crate::message::{
-    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, RequestError, RequestId,
-    RequestResult, ShardId,
+    AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, ReplicaNodes, RequestError,
+    RequestId, RequestResult, ShardId, is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -38,6 +39,9 @@ pub(super) struct DirectoryLeader {
     pub audits: AuditCoordinator,
     pub scheduler: Scheduler,
     pub topology: TopologyCoordinator,
+    pub quantities: QuantityCoordinator,
+    /// The number of lossy recoveries before this leader's term.
+    pub recovery_count: u64,
     pub start_time: Duration,
     /// The requests that are answered when the entry with this ID is applied.
     waiters: BTreeMap<LogId, (ReplyTo, AnyControlRequest)>,
@@ -54,13 +58,15 @@ pub(super) struct DirectoryLeader {
 }
 
 impl DirectoryLeader {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(context: &mut Context, term: u64) -> Self {
         propose_command(context, &DirectoryCommand::BeginTerm);
         let now = context.now.monotonic;
         Self {
             observations: Observations::default(),
             audits: AuditCoordinator::new(context),
             scheduler: Scheduler::new(now, context.config.tuning.max_fast_region_count),
+            quantities: QuantityCoordinator::default(),
+            recovery_count: LogId::count_lossy_recoveries(term),
             start_time: now,
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,
@@ -134,10 +140,16 @@ impl DirectoryLeader {
         }
         let now = context.now.monotonic;
         self.observations.now = now;
+        self.audits.release_postponed_callers(context, state);
+        self.quantities
+            .advance_recovery(context, state, &self.observations);
         let input = build_round_input(state, &self.observations, &self.audits);
-        let mut commands = self
-            .topology
-            .advance_changes(context, &state.changes, input);
+        let mut commands = self.topology.advance_changes(
+            context,
+            &state.changes,
+            input,
+            self.audits.awaits_additions(),
+        );
         let removed_regions = state.view.removals.retained_regions.iter().copied();
         let unused_regions = Vec::from_iter(
             removed_regions.filter(|&region| !self.audits.needs_region(now, region)),
@@ -265,16 +277,7 @@ impl DirectoryLeader {
         };
         self.observations.record_report(node, report);
         self.advance_registry(context, state);
-        if view.count_created_shards().is_some()
-            && !view.is_running()
-            && !self.is_starting_world
-            && view
-                .iter_groups()
-                .all(|(group, nodes)| self.observations.is_placed_on(group, nodes))
-        {
-            self.is_starting_world =
-                propose_command(context, &DirectoryCommand::StartWorld).is_some();
-        }
+        self.advance_creation(context, state);
         let groups = self.observations.get_led_groups(node).iter();
         let directives = groups.filter_map(|&group| {
             self.scheduler
@@ -287,6 +290,27 @@ impl DirectoryLeader {
             )
             .into(),
         ))
+    }
+
+    /// Audits a new world once its regions are placed, and then starts it once all its groups are.
+    fn advance_creation(&mut self, context: &mut Context, state: &DirectoryState) {
+        let view = &state.view;
+        if view.world.is_none() || view.is_running() || self.is_starting_world {
+            return;
+        }
+        let is_placed =
+            |(group, nodes): (_, &ReplicaNodes)| self.observations.is_placed_on(group, nodes);
+        if state.iter_complete_audits().next().is_none() {
+            let mut region_groups = view
+                .iter_groups()
+                .filter(|&(group, _)| is_region_group(group));
+            if region_groups.all(is_placed) {
+                self.audits.begin_initial_audit(context, state);
+            }
+        } else if view.count_created_shards().is_some() && view.iter_groups().all(is_placed) {
+            self.is_starting_world =
+                propose_command(context, &DirectoryCommand::StartWorld).is_some();
+        }
     }
 
     /// Places the registry's shards, in a new world or one of format 1, and records their creation.
@@ -359,17 +383,26 @@ impl DirectoryLeader {
             DirectoryCommand::RegisterNode(..) | DirectoryCommand::SetMemberState(..) => {}
             _ => notifies_all = true,
         }
+        let records_audit = matches!(command, DirectoryCommand::RecordAudit(_));
+        let previous_topology = state.changes.topology.clone();
+        // The record may evict the audit that defined the totals until now.
+        if records_audit
+            && state.initial_totals.is_none()
+            && let Some(totals) = state.find_initial_totals()
+        {
+            propose_command(context, &DirectoryCommand::SetInitialTotals(totals));
+        }
         let result = state.apply_command(log_id, command);
+        self.quantities
+            .observe_topology(&previous_topology, &state.changes);
+        if records_audit {
+            self.advance_creation(context, state);
+        }
         self.advance_registry(context, state);
         let view = &state.view;
         let has_changed_view = view.version == log_id;
         if starts_audit {
-            self.audits.begin_collection(
-                context,
-                view,
-                state.epoch,
-                state.changes.topology.version,
-            );
+            self.audits.begin_collection(context, state);
         }
         if notifies_all && has_changed_view {
             self.push_queue

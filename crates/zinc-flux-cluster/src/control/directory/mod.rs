@@ -7,6 +7,7 @@
 
 mod audit;
 mod leader;
+mod quantities;
 mod reads;
 mod region_meter;
 mod request_keys;
@@ -63,8 +64,8 @@ impl Directory {
                     None => drop(self.state.apply_command(id, command)),
                 }
             }
-            GroupEvent::LeadershipAcquired { .. } => {
-                self.leader = Some(Box::new(DirectoryLeader::new(context)))
+            GroupEvent::LeadershipAcquired { term, .. } => {
+                self.leader = Some(Box::new(DirectoryLeader::new(context, term)))
             }
             GroupEvent::ReadReady { token, .. } => self.reads.finish_read(context, token),
             GroupEvent::LeadershipLost { .. } => {
@@ -108,9 +109,11 @@ impl Directory {
 
     /// Returns whether `id` is a request for a cut or for a change of the topology.
     pub fn is_awaiting(&self, id: RequestId) -> bool {
-        self.leader
-            .as_ref()
-            .is_some_and(|leader| leader.audits.is_awaiting(id) || leader.topology.is_awaiting(id))
+        self.leader.as_ref().is_some_and(|leader| {
+            leader.audits.is_awaiting(id)
+                || leader.topology.is_awaiting(id)
+                || leader.quantities.is_awaiting(id)
+        })
     }
 
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
@@ -120,6 +123,10 @@ impl Directory {
             .filter(|leader| leader.topology.is_awaiting(id))
         {
             leader.handle_topology_response(context, &self.state, id, result);
+        } else if let Some(leader) = &mut self.leader
+            && leader.quantities.is_awaiting(id)
+        {
+            leader.quantities.handle_response(context, result);
         } else if let Some(leader) = &mut self.leader
             && let Some(record) =
                 leader

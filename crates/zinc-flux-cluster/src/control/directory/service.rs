@@ -22,7 +22,7 @@ use crate::message::AnyControlRequest::{self, Peer, Public};
 use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
-    MemberState, ReplicaNodes, TopologyChange, WorldInput, is_region_group,
+    MemberState, ReplicaNodes, RequestError, TopologyChange, WorldInput, is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -93,8 +93,11 @@ impl DirectoryLeader {
                 view.require_running()?;
                 if retains_state {
                     self.scheduler.pause_balancing(context.now.monotonic);
+                    self.audits
+                        .enqueue_retaining_caller(context.now.monotonic, reply_to);
+                } else {
+                    self.audits.enqueue_caller(reply_to);
                 }
-                self.audits.enqueue_caller(reply_to, retains_state);
                 return Ok(None);
             }
             Peer(PeerRequest::GetStatus) => return self.report_status(context, state),
@@ -118,10 +121,19 @@ impl DirectoryLeader {
         if let Some(result) = accepted_result.or_else(|| state.request_keys.find_result(key)) {
             return self.finish_request(context, state, reply_to, &Public(request), result);
         }
-        let plan = match self.plan_change(&state.view, &request) {
+        let plan = match self.plan_change(state, &request) {
             Err(error @ ControlError::Unavailable(_)) => return Err(error),
             plan => plan.map(Box::new),
         };
+        if let Ok(DirectoryCommand::Topology(_)) = plan.as_deref()
+            && let Some(skip) = state
+                .changes
+                .plan_version_skip(&state.view, self.recovery_count)
+            && propose_command(context, &DirectoryCommand::Topology(skip)).is_none()
+        {
+            context.respond(reply_to, Err(RequestError::NotLeader));
+            return Ok(None);
+        }
         let unix_time_ms = GroupClock::new(GroupId::DIRECTORY).compute_median_ms(
             context.now,
             &context.peer_clocks,
@@ -138,9 +150,10 @@ impl DirectoryLeader {
 
     fn plan_change(
         &self,
-        view: &ClusterView,
+        state: &DirectoryState,
         request: &ControlRequest,
     ) -> Result<DirectoryCommand, ControlError> {
+        let view = &state.view;
         match request.clone() {
             ControlRequest::ChangeTopology { key, change } => {
                 self.check_change(view, &change)?;
@@ -161,7 +174,10 @@ impl DirectoryLeader {
             ControlRequest::AddQuantity {
                 definition,
                 escrow_bound,
-            } => Ok(DirectoryCommand::AddQuantity(definition, escrow_bound)),
+            } => {
+                self.quantities
+                    .plan_addition(state, self.recovery_count, definition, escrow_bound)
+            }
             ControlRequest::CreateToken(token) => Ok(DirectoryCommand::CreateToken(token)),
             ControlRequest::RevokeToken(name) => Ok(DirectoryCommand::RevokeToken(name)),
             _ => Err(ControlError::Invalid(

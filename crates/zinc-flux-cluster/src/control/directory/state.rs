@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
-use zinc_flux_ledger::world::{WorldDefinition, WorldTopology};
+use zinc_flux_ledger::world::{WorldDefinition, WorldError, WorldTopology};
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 use zinc_flux_storage::FORMAT_VERSION;
@@ -43,6 +44,12 @@ pub(in crate::control) struct DirectoryState {
     pub(super) changes: TopologyState,
     #[serde(skip)]
     pub(super) request_keys: RequestKeys,
+    /// By quantity, the units with which the world started.
+    #[serde(skip)]
+    pub(super) initial_totals: Option<Vec<u128>>,
+    /// The number of lossy recoveries after which the quantities were compared with the regions'.
+    #[serde(skip)]
+    pub(super) quantity_recovery_count: u64,
 }
 
 /// One entry of the directory's log.
@@ -60,7 +67,8 @@ pub(super) enum DirectoryCommand {
         changes: Vec<(GroupId, ReplicaNodes)>,
         is_pinned: bool,
     },
-    AddQuantity(QuantityDefinition, u64),
+    /// Also validates the regions and borders with which the world was created.
+    Format2AddQuantity(QuantityDefinition, u64),
     CreateToken(TokenRecord),
     RevokeToken(String),
     /// Allocates an epoch above both the latest one and `observed_epoch`, which is higher after a
@@ -82,6 +90,13 @@ pub(super) enum DirectoryCommand {
         /// The command for the request, or the leader's refusal.
         plan: Result<Box<DirectoryCommand>, ControlError>,
     },
+    AddQuantity(QuantityDefinition, u64),
+    /// Appends those quantities of a region's registry that a lossy recovery has discarded.
+    RecoverQuantities(Vec<(QuantityDefinition, u64)>),
+    /// Records that no region has a quantity that the directory lacks.
+    ConfirmQuantities,
+    /// Sets the world's initial totals, unless it has some.
+    SetInitialTotals(Vec<u128>),
 }
 
 impl DirectoryCommand {
@@ -106,7 +121,11 @@ impl DirectoryState {
             &view.removals,
             &self.changes,
             // The fields of format 3.
-            (&self.request_keys,),
+            (
+                &self.request_keys,
+                &self.initial_totals,
+                self.quantity_recovery_count,
+            ),
         ))
     }
 
@@ -118,7 +137,11 @@ impl DirectoryState {
             let (format_2_fields, remainder) = postcard::take_from_bytes(remainder)?;
             (view.shards, view.regions, view.removals, state.changes) = format_2_fields;
             if !remainder.is_empty() {
-                (state.request_keys,) = postcard::from_bytes(remainder)?;
+                (
+                    state.request_keys,
+                    state.initial_totals,
+                    state.quantity_recovery_count,
+                ) = postcard::from_bytes(remainder)?;
             }
         } else if let Some(plan) = &state.plan {
             view.regions = (0..)
@@ -179,8 +202,26 @@ impl DirectoryState {
             DirectoryCommand::SetPlacements { changes, is_pinned } => {
                 self.set_placements(version, changes, is_pinned)
             }
-            DirectoryCommand::AddQuantity(quantity, escrow_bound) => {
-                self.add_quantity(version, quantity, escrow_bound)?
+            DirectoryCommand::AddQuantity(quantity, escrow_bound) => self.add_quantity(
+                version,
+                quantity,
+                escrow_bound,
+                WorldDefinition::validate_quantities,
+            )?,
+            DirectoryCommand::Format2AddQuantity(quantity, escrow_bound) => {
+                self.add_quantity(version, quantity, escrow_bound, WorldDefinition::validate)?
+            }
+            DirectoryCommand::RecoverQuantities(registry) => self.update_world(version, |world| {
+                for (quantity, escrow_bound) in registry.into_iter().skip(world.quantities.len()) {
+                    world.quantities.push(quantity);
+                    world.escrow_bounds.push(escrow_bound);
+                }
+            }),
+            DirectoryCommand::ConfirmQuantities => {
+                self.quantity_recovery_count = LogId::count_lossy_recoveries(version.term)
+            }
+            DirectoryCommand::SetInitialTotals(totals) => {
+                self.initial_totals.get_or_insert(totals);
             }
             DirectoryCommand::CreateToken(token) => self.create_token(version, token)?,
             DirectoryCommand::RevokeToken(name) => {
@@ -197,6 +238,20 @@ impl DirectoryState {
             }
         }
         Ok(())
+    }
+
+    /// Iterates over the retained audits to which every region reported, oldest first.
+    pub(super) fn iter_complete_audits(&self) -> impl DoubleEndedIterator<Item = &AuditResult> {
+        let results = self.audits.iter().map(|record| &record.result);
+        results.filter(|result| result.missing_regions.is_empty())
+    }
+
+    /// Returns `initial_totals`, or until they are set those of the oldest complete audit.
+    pub(super) fn find_initial_totals(&self) -> Option<Vec<u128>> {
+        self.initial_totals.clone().or_else(|| {
+            let balances = self.iter_complete_audits().next()?.quantities.iter();
+            Some(balances.map(|balance| balance.initial_total).collect())
+        })
     }
 
     /// Returns the world definition with every quantity added so far.
@@ -374,6 +429,7 @@ impl DirectoryState {
         version: LogId,
         quantity: QuantityDefinition,
         escrow_bound: u64,
+        validate_definition: fn(&WorldDefinition) -> Result<(), WorldError>,
     ) -> Result<(), ControlError> {
         let mut definition = self.build_definition()?;
         if let Some(id) = definition.find_quantity(&quantity.name) {
@@ -390,8 +446,7 @@ impl DirectoryState {
         }
         definition.quantities.push(quantity);
         definition.escrow_bounds.push(escrow_bound);
-        definition
-            .validate()
+        validate_definition(&definition)
             .map_err(|error| ControlError::Invalid(error.to_string()))?;
         self.changes
             .topology

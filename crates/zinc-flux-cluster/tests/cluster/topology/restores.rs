@@ -13,7 +13,7 @@ fn build_entries() -> ApplicationState {
 }
 
 impl TestCluster {
-    fn restore_backup(&mut self) -> Self {
+    pub(super) fn restore_backup(&mut self) -> Self {
         let (states, topology) = (self.take_backup(), self.get_topology());
         let topology = build_cut_topology(&states, &topology);
         restore_world(states, topology, 3, 2)
@@ -72,4 +72,63 @@ fn region_added_again_after_a_restore_reuses_no_version_or_feed_position() {
     assert_eq!(restored_cluster.put_entry(DUNGEON, None, Some(1)), None);
     assert!(restored_cluster.read_status(DUNGEON).command_count > old_position);
     assert!(restored_cluster.put_entry(DUNGEON, None, None).unwrap() > old_version);
+}
+
+#[test]
+fn backup_has_all_of_an_addition_or_none_of_it() {
+    const ACCOUNT_COUNT: usize = 3000;
+    let mut region_counts = Vec::new();
+    for delay_ms in (0..200).step_by(20) {
+        let mut cluster = TestCluster::with_world(3, 2, 60.0);
+        let mut region = build_region(DUNGEON);
+        let ids = (0..ACCOUNT_COUNT as u64).map(AccountId);
+        region.contents.accounts = ids.map(|id| (id, Account::default())).collect();
+        cluster.begin_change(build_addition(vec![region], &[[REGION_0, DUNGEON]]));
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let states = cluster.take_backup();
+        region_counts.push(states.len());
+        if let Some(state) = states.get(2) {
+            let contents = (state.get_accounts().len(), state.list_neighbors().len());
+            assert_eq!(contents, (ACCOUNT_COUNT, 1), "delay_ms {delay_ms}");
+        }
+    }
+    region_counts.dedup();
+    assert_eq!(region_counts, [2, 3]);
+}
+
+#[test]
+fn blocked_addition_refuses_a_backup_and_delays_no_audit() {
+    let mut cluster = start_market();
+    (7..9).for_each(|node| cluster.kill_process(node));
+    cluster.begin_change(build_addition(
+        vec![build_region(DUNGEON)],
+        &[[RegionId(8), DUNGEON]],
+    ));
+    cluster.run_for(Duration::from_secs(8));
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let (start_time, id) = (
+        cluster.time,
+        cluster.submit_request(0, Request::Control(request)),
+    );
+    cluster.run_audit(0, false);
+    assert!(cluster.time - start_time < Duration::from_secs(10));
+    let error = cluster.wait_for_response(id).unwrap_err().to_string();
+    assert!(
+        error.contains("topology change 1 has added only"),
+        "{error}"
+    );
+}
+
+#[test]
+fn first_audit_of_a_restored_world_has_the_sources_of_the_backup() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    cluster.execute_operation(REGION_0, build_source(ORE, 1000));
+    let mut cluster = cluster.restore_backup();
+    cluster.execute_operation(REGION_0, build_source(ORE, 7));
+    cluster.run_audit(0, false);
+    let response = cluster.execute_control(0, ControlRequest::ListAudits { max_count: 10 });
+    let audits = expect_variant!(response.unwrap(), ControlResponse::Audits);
+    assert_eq!(audits[0].result.quantities[0].source_total, 1000);
 }

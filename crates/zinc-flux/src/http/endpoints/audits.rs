@@ -64,8 +64,11 @@ pub async fn reconcile_deliveries(
     }
     let surpluses = record.result.list_delivery_surpluses().into_iter();
     let surpluses = surpluses.map(|(quantity, surplus)| (quantity, Drift(surplus)));
+    let lost_totals = record.result.list_lost_initial_totals().into_iter();
+    let lost_totals = lost_totals.map(|(quantity, total)| (quantity, total.into()));
     Ok(Json(DeliveryReconciliation {
         surpluses: session.get_registry().key_by_name(surpluses)?,
+        lost_initial_totals: session.get_registry().key_by_name(lost_totals)?,
     }))
 }
 

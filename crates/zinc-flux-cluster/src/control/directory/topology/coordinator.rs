@@ -82,12 +82,14 @@ impl TopologyCoordinator {
         }
     }
 
-    /// Starts the rounds that are due, and returns the commands of those that have finished.
+    /// Starts the rounds that are due, and returns the commands of those that have finished. While
+    /// `is_cut_waiting`, no addition begins, because overlapping ones would delay that cut indefinitely.
     pub fn advance_changes(
         &mut self,
         context: &mut Context,
         state: &TopologyState,
         input: RoundInput,
+        is_cut_waiting: bool,
     ) -> Vec<TopologyCommand> {
         let now = context.now.monotonic;
         if !std::mem::replace(&mut self.has_current_runs, true) {
@@ -102,7 +104,19 @@ impl TopologyCoordinator {
         }
         let runs = self.runs.iter_mut();
         runs.filter_map(|(&version, run)| {
-            run.advance(context, input, (version, &state.pending_changes[&version]))
+            let pending = &state.pending_changes[&version];
+            if is_cut_waiting
+                && pending.get_phase() == Some(Phase::Stage)
+                && pending.attempts.is_empty()
+                && run.next_round_time.is_some()
+            {
+                run.schedule_round(
+                    now,
+                    "it waits for the cut of a backup or an export".to_owned(),
+                );
+                return None;
+            }
+            run.advance(context, input, (version, pending))
         })
         .collect()
     }

@@ -19,9 +19,12 @@ use crate::message::{ChangeProgress, ClusterView, ControlError, TopologyChange};
 const MAX_PENDING_CHANGE_COUNT: usize = 64;
 /// The number of complete changes whose keys are retained.
 const MAX_COMPLETE_CHANGE_COUNT: usize = 1024;
-const MAX_SKIPPED_ACCOUNT_COUNT: usize = 64;
+/// The length at which an entry of format 2 truncates the skipped accounts.
+const FORMAT_2_SKIPPED_ACCOUNT_COUNT: usize = 64;
 /// Exceeds the number of versions that a lossy recovery of the directory may have discarded.
 const RECOVERY_VERSION_INCREMENT: u64 = 1 << 20;
+/// Exceeds every version in a world of format 2, whose restore may have started below its regions' steps.
+const FORMAT_2_VERSION_LIMIT: u64 = 1_000_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub(in super::super) enum TopologyCommand {
@@ -33,15 +36,18 @@ pub(in super::super) enum TopologyCommand {
         version: u64,
         attempts: Vec<(RegionId, Attempt)>,
     },
+    Format2FinishPhase(u64, u32, Vec<AccountId>),
+    /// Lets the nodes delete the replicas of these removed regions.
+    DeleteRegions(Vec<RegionId>),
+    /// Forgets the heirs of these removed regions.
+    DropHeirs(RegionSet),
     FinishPhase {
         version: u64,
         phase_index: u32,
         skipped_accounts: Vec<AccountId>,
     },
-    /// Lets the nodes delete the replicas of these removed regions.
-    DeleteRegions(Vec<RegionId>),
-    /// Forgets the heirs of these removed regions.
-    DropHeirs(RegionSet),
+    /// Raises the topology's version to at least this one.
+    SkipVersions(u64),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -75,6 +81,35 @@ impl TopologyState {
             }
             entry => Ok(entry.map(|(_, version)| version)),
         }
+    }
+
+    /// Returns the version of an incomplete addition whose regions or borders a new cut would include.
+    pub fn find_partial_addition(&self) -> Option<u64> {
+        self.pending_changes.iter().find_map(|(&version, pending)| {
+            let is_addition = matches!(*pending.change, TopologyChange::Add { .. });
+            (is_addition && pending.get_phase() != Some(Phase::Stage)).then_some(version)
+        })
+    }
+
+    /// Iterates over the incomplete changes, each with its version, in their order.
+    pub fn iter_pending_changes(&self) -> impl Iterator<Item = (u64, &TopologyChange)> {
+        (self.pending_changes.iter()).map(|(&version, pending)| (version, &*pending.change))
+    }
+
+    /// Returns what must precede `Accept`, if a region may have executed a step of the next version.
+    pub fn plan_version_skip(
+        &self,
+        view: &ClusterView,
+        recovery_count: u64,
+    ) -> Option<TopologyCommand> {
+        // `Accept` adds one increment. Each earlier recovery may have added one that was discarded.
+        let earlier_recovery_count = recovery_count.saturating_sub(self.recovery_count + 1);
+        let base_version = match view.world.as_ref()?.format_version {
+            2 => self.topology.version.max(FORMAT_2_VERSION_LIMIT),
+            _ => self.topology.version,
+        };
+        let min_version = base_version + earlier_recovery_count * RECOVERY_VERSION_INCREMENT;
+        (min_version > self.topology.version).then_some(TopologyCommand::SkipVersions(min_version))
     }
 
     /// Returns the result of the change with `version`, which must be complete.
@@ -111,18 +146,28 @@ impl TopologyState {
                     pending.attempts.extend(attempts);
                 }
             }
+            TopologyCommand::Format2FinishPhase(version, phase_index, skipped_accounts) => self
+                .apply_phase_result(
+                    view,
+                    log_id,
+                    (version, phase_index),
+                    skipped_accounts,
+                    FORMAT_2_SKIPPED_ACCOUNT_COUNT,
+                ),
             TopologyCommand::FinishPhase {
                 version,
                 phase_index,
                 skipped_accounts,
-            } => {
-                if let Some(pending) = self.pending_changes.get_mut(&version)
-                    && pending.phase_index == phase_index
-                {
-                    pending.skipped_accounts.extend(skipped_accounts);
-                    pending.skipped_accounts.truncate(MAX_SKIPPED_ACCOUNT_COUNT);
-                    self.finish_phase(view, log_id, version);
-                }
+            } => self.apply_phase_result(
+                view,
+                log_id,
+                (version, phase_index),
+                skipped_accounts,
+                usize::MAX,
+            ),
+            TopologyCommand::SkipVersions(min_version) => {
+                let topology = Arc::make_mut(&mut self.topology);
+                topology.version = topology.version.max(min_version);
             }
             TopologyCommand::DropHeirs(regions) => {
                 view.removals.drop_heirs(&regions);
@@ -176,6 +221,23 @@ impl TopologyState {
         self.pending_changes.insert(topology.version, pending);
         self.topology = Arc::new(topology);
         Ok(())
+    }
+
+    fn apply_phase_result(
+        &mut self,
+        view: &mut ClusterView,
+        log_id: LogId,
+        (version, phase_index): (u64, u32),
+        skipped_accounts: Vec<AccountId>,
+        max_skipped_count: usize,
+    ) {
+        if let Some(pending) = self.pending_changes.get_mut(&version)
+            && pending.phase_index == phase_index
+        {
+            pending.skipped_accounts.extend(skipped_accounts);
+            pending.skipped_accounts.truncate(max_skipped_count);
+            self.finish_phase(view, log_id, version);
+        }
     }
 
     fn finish_phase(&mut self, view: &mut ClusterView, log_id: LogId, version: u64) {

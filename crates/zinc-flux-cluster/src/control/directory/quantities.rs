@@ -1,0 +1,159 @@
+//! Decides when the directory's leader may assign the next quantity ID.
+//!
+//! Invariant: no region uses that ID for a quantity that a lossy recovery of the directory discarded,
+//! and every region and border that is still being removed has room for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zinc_flux_ledger::QuantityDefinition;
+use zinc_flux_ledger::limits::{MAX_LANE_COUNT, MAX_REGION_VALUE_COUNT};
+use zinc_flux_ledger::world::WorldTopology;
+use zinc_flux_replication::LogId;
+
+use super::leader::propose_command;
+use super::state::{DirectoryCommand, DirectoryState};
+use super::topology::TopologyState;
+use crate::context::Context;
+use crate::control::observations::Observations;
+use crate::message::{
+    AnyRequest, ControlError, Destination, RegionPeerRequest, RegionResponse, RequestId,
+    RequestResult, Response, TopologyChange, get_group_id,
+};
+
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(100);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct QuantityCoordinator {
+    pending_read: Option<RequestId>,
+    next_recovery_time: Duration,
+    /// By version, the most quantities that the world could hold before each pending removal that
+    /// this leader accepted.
+    max_quantity_counts: BTreeMap<u64, usize>,
+}
+
+impl QuantityCoordinator {
+    /// Returns the command that adds `definition`, or why the caller must retry. `recovery_count` is
+    /// the number of lossy recoveries before the leader's term.
+    pub fn plan_addition(
+        &self,
+        state: &DirectoryState,
+        recovery_count: u64,
+        definition: QuantityDefinition,
+        escrow_bound: u64,
+    ) -> Result<DirectoryCommand, ControlError> {
+        let quantities = state.view.get_quantities();
+        if state.view.world.is_some()
+            && quantities.iter().all(|other| other.name != definition.name)
+        {
+            if state.quantity_recovery_count != recovery_count {
+                return Err(ControlError::Unavailable(
+                    "after its lossy recovery, the directory has not read the quantities of every region yet".to_owned(),
+                ));
+            }
+            // A removal may precede the command in the log.
+            state.changes.topology.validate(quantities.len() + 1)?;
+            for (version, _) in state
+                .changes
+                .iter_pending_changes()
+                .filter(|(_, change)| is_removal(change))
+            {
+                if self.max_quantity_counts.get(&version) <= Some(&quantities.len()) {
+                    return Err(ControlError::Unavailable(format!(
+                        "topology change {version} is still removing a region or border that may be too large for another quantity"
+                    )));
+                }
+            }
+        }
+        Ok(DirectoryCommand::AddQuantity(definition, escrow_bound))
+    }
+
+    /// Records the limit of a removal that has just replaced `previous_topology`.
+    pub fn observe_topology(&mut self, previous_topology: &WorldTopology, changes: &TopologyState) {
+        let version = changes.topology.version;
+        if version == previous_topology.version {
+            return;
+        }
+        let pending_changes = BTreeMap::from_iter(changes.iter_pending_changes());
+        self.max_quantity_counts
+            .retain(|version, _| pending_changes.contains_key(version));
+        if pending_changes
+            .get(&version)
+            .is_some_and(|change| is_removal(change))
+        {
+            self.max_quantity_counts
+                .insert(version, compute_max_quantity_count(previous_topology));
+        }
+    }
+
+    /// After a lossy recovery, reads the discarded quantities back from the regions.
+    pub fn advance_recovery(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        observations: &Observations,
+    ) {
+        let (view, now) = (&state.view, context.now.monotonic);
+        if !needs_recovery(state) || self.pending_read.is_some() || now < self.next_recovery_time {
+            return;
+        }
+        self.next_recovery_time = now + RECOVERY_INTERVAL;
+        let mut has_all_reports = true;
+        for (region, _) in view.iter_regions() {
+            let group = get_group_id(region);
+            let status = observations.get_region_status(group);
+            if status.is_some_and(|status| {
+                usize::from(status.quantity_count) > view.get_quantities().len()
+            }) {
+                let request = AnyRequest::Region(region, RegionPeerRequest::ReadQuantities.into());
+                self.pending_read =
+                    Some(context.send_request(Destination::Leader(group), request, READ_TIMEOUT));
+                return;
+            }
+            // A leader that still has a discarded view would add that view's quantities later.
+            let report = observations
+                .get_leader(group)
+                .and_then(|node| observations.get_live_report(node));
+            has_all_reports &= status.is_some()
+                && report.is_some_and(|report| report.view_version.term == view.version.term);
+        }
+        if has_all_reports {
+            propose_command(context, &DirectoryCommand::ConfirmQuantities);
+        }
+    }
+
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.pending_read == Some(id)
+    }
+
+    pub fn handle_response(&mut self, context: &mut Context, result: RequestResult) {
+        self.pending_read = None;
+        if let Ok(Response::Region(RegionResponse::Quantities(registry))) = result {
+            propose_command(context, &DirectoryCommand::RecoverQuantities(registry));
+        }
+    }
+}
+
+fn needs_recovery(state: &DirectoryState) -> bool {
+    state.quantity_recovery_count != LogId::count_lossy_recoveries(state.view.version.term)
+}
+
+fn is_removal(change: &TopologyChange) -> bool {
+    matches!(
+        change,
+        TopologyChange::RemoveRegion { .. } | TopologyChange::RemoveBorder(_)
+    )
+}
+
+fn compute_max_quantity_count(topology: &WorldTopology) -> usize {
+    let limits = topology.regions.values().flat_map(|shape| {
+        let borders = shape
+            .borders
+            .values()
+            .map(|border| (MAX_LANE_COUNT, border.pair_count));
+        borders.chain([(MAX_REGION_VALUE_COUNT, shape.cell_count)])
+    });
+    let counts = limits.filter_map(|(limit, length)| limit.checked_div(length as usize));
+    counts.min().unwrap_or(usize::MAX)
+}

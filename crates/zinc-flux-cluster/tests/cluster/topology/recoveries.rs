@@ -1,0 +1,132 @@
+//! Lossy recoveries that discard changes of the topology or of the quantities.
+
+use zinc_flux_cluster::{NodeId, ShardId};
+use zinc_flux_ledger::QuantityId;
+use zinc_flux_ledger::audit::Violation;
+
+use super::*;
+use crate::operator::start_world;
+
+const DIRECTORY_NODES: [u32; 3] = [0, 1, 2];
+const REGION_1_NODES: [u32; 3] = [3, 4, 5];
+
+impl TestCluster {
+    /// Makes every group on `nodes` lose what `make_changes` commits in it.
+    fn discard_changes(&mut self, nodes: [u32; 3], make_changes: impl FnOnce(&mut Self)) {
+        let [survivor, lost_nodes @ ..] = nodes;
+        self.run_for(Duration::from_secs(1));
+        self.kill_process(survivor);
+        self.run_for(Duration::from_secs(4));
+        make_changes(self);
+        lost_nodes.into_iter().for_each(|node| self.wipe_node(node));
+        self.start_node(survivor);
+        self.run_for(Duration::from_secs(3));
+        let shards = [0, 1].map(|shard| ShardId(shard).find_group().unwrap());
+        let ids = [GroupId::DIRECTORY, GroupId(1), shards[0], shards[1]].map(|group| {
+            let request = ControlRequest::RecoverGroup {
+                group,
+                is_dry_run: false,
+                requires_quorum: false,
+                stopped_nodes: lost_nodes.map(NodeId).to_vec(),
+                known_nodes: (0..6).map(NodeId).collect(),
+            };
+            self.submit_request(survivor, Request::Control(request))
+        });
+        // The groups on the other nodes refuse a recovery.
+        let results = ids.map(|id| self.wait_for_response(id));
+        assert!(results.iter().any(Result::is_ok), "{results:?}");
+        lost_nodes
+            .into_iter()
+            .for_each(|node| self.start_node(node));
+        self.wait_for_full_replication(survivor, 40);
+    }
+}
+
+/// Starts a world in which no region has a replica on the directory's nodes.
+fn start_world_with_separate_directory() -> TestCluster {
+    let mut cluster = start_world(6, 2);
+    for region in BORDER {
+        let nodes = REGION_1_NODES.map(NodeId).to_vec();
+        let request = ControlRequest::MoveRegion { region, nodes };
+        cluster.wait_until(20, |cluster| {
+            let response = cluster.execute_control(0, request.clone());
+            matches!(
+                response,
+                Ok(ControlResponse::Move {
+                    is_complete: true,
+                    ..
+                })
+            )
+        });
+    }
+    cluster
+}
+
+#[test]
+fn audit_fails_after_the_loss_of_an_inherited_addition() {
+    let mut cluster = start_world(6, 2);
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.assert_balanced(0);
+    cluster.discard_changes(REGION_1_NODES, |cluster| {
+        cluster.apply_change(build_removal(DUNGEON, REGION_1));
+    });
+    cluster.run_audit(0, false);
+    let response = cluster.execute_control(0, ControlRequest::ListAudits { max_count: 64 });
+    let audits = expect_variant!(response.unwrap(), ControlResponse::Audits);
+    let mut violations = audits.iter().flat_map(|audit| &audit.result.violations);
+    assert!(violations.any(|violation| matches!(violation, Violation::WorldRegression { .. })));
+}
+
+#[test]
+fn directory_reads_a_discarded_quantity_back_from_the_regions() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+        cluster
+            .execute_control(3, build_quantity_request("diamond"))
+            .unwrap();
+        cluster.run_for(Duration::from_secs(1));
+    });
+    cluster.wait_until(5, |cluster| {
+        cluster
+            .execute_control(3, build_quantity_request("sand"))
+            .is_ok()
+    });
+    let response = cluster.execute_control(3, ControlRequest::GetWorldDefinition);
+    let definition = expect_variant!(response.unwrap(), ControlResponse::WorldDefinition);
+    let ids = ["diamond", "sand"].map(|name| definition.find_quantity(name));
+    assert_eq!(ids, [1, 2].map(|id| Some(QuantityId(id))));
+    assert_eq!(definition.escrow_bounds[1], 77);
+}
+
+#[test]
+fn change_after_two_recoveries_follows_every_discarded_one() {
+    let mut cluster = start_world_with_separate_directory();
+    let mut discarded_version = 0;
+    for _ in 0..2 {
+        cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+            discarded_version = cluster
+                .apply_change(TopologyChange::CloseBorder(BORDER))
+                .version;
+        });
+    }
+    assert!(
+        cluster
+            .apply_change(TopologyChange::OpenBorder(BORDER))
+            .version
+            > discarded_version
+    );
+}
+
+#[test]
+fn removal_conserves_units_after_the_restore_of_a_recovered_world() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+        cluster.apply_change(TopologyChange::OpenBorder(BORDER));
+    });
+    let mut cluster = cluster.restore_backup();
+    cluster.apply_change(build_removal(DUNGEON, REGION_0));
+    let ore = &cluster.run_audit(0, false).result.quantities[0];
+    assert_eq!(ore.cell_total + ore.escrow_total, 3 * REGION_TOTAL);
+}
