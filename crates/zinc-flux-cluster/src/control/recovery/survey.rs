@@ -21,6 +21,15 @@ pub(super) struct ReachableReplica<'a> {
     pub replica: &'a ReplicaSummary,
 }
 
+impl ReachableReplica<'_> {
+    /// Whether this is `voter` or its learner, also from before a repeated recovery on that node.
+    fn is_learner_of(&self, voter: &Self) -> bool {
+        self.replica.voter_replicas == voter.replica.voter_replicas
+            || (self.replica.quorums.find_first_voter() == Some(voter.node)
+                && self.replica.last_log_id <= voter.replica.last_log_id)
+    }
+}
+
 /// The reachable replicas of a group, by the configuration of one of them.
 pub(super) struct Survey<'a> {
     pub survivor: ReachableReplica<'a>,
@@ -53,10 +62,9 @@ impl<'a> Survey<'a> {
         }));
         let stranded_voters = replicas.iter().filter(|other| other.replica.is_stranded);
         // A learner of a stranded voter holds nothing that the voter lacks.
-        let other_replicas = replicas.iter().filter(|other| {
-            (stranded_voters.clone())
-                .all(|voter| voter.replica.voter_replicas != other.replica.voter_replicas)
-        });
+        let other_replicas = replicas
+            .iter()
+            .filter(|other| (stranded_voters.clone()).all(|voter| !other.is_learner_of(voter)));
         let stranded = Self::from_longest_log(stranded_voters.clone(), &replicas);
         let other = Self::from_longest_log(other_replicas, &replicas);
 

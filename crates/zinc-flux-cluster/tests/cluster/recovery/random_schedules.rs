@@ -75,6 +75,10 @@ fn run_schedule(seed: u64) -> u32 {
         acknowledged_bits: 1,
     };
     let (mut recovery_count, mut old_disks) = (0, Vec::new());
+    if seed % 2 == 1 {
+        cluster.loss_fraction = 0.1;
+        cluster.draw_delay = |random| Duration::from_millis(random.u64(..20));
+    }
     for round in 1..=ROUND_COUNT {
         if cluster.nodes.len() < MAX_NODE_COUNT && random.u8(..6) == 0 {
             cluster.add_node();
@@ -101,6 +105,7 @@ fn run_schedule(seed: u64) -> u32 {
             deposits.send_deposit(&mut cluster, node, 1 << round);
         }
     }
+    cluster.loss_fraction = 0.0;
     heal_cluster(&mut cluster, &mut deposits);
 
     let (node, old_disk) = random.choice(old_disks).unwrap();
