@@ -102,3 +102,38 @@ pub const MAX_CUT_SNAPSHOT_COUNT: usize = 4;
 pub const MAX_RECORD_WRITE_BYTES: usize = 32 << 20;
 /// Bytes in a frame.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
+
+/// The sums that the initial contents of a region may reach.
+#[derive(Clone, Copy, Debug)]
+pub struct ContentLimits {
+    /// Accounts in the region.
+    pub account_count: usize,
+    /// Balances in its accounts.
+    pub balance_count: usize,
+    /// Bytes of application state in one account.
+    pub account_state_bytes: usize,
+    /// Bytes of application state in the region, accounts included.
+    pub region_state_bytes: usize,
+}
+
+impl ContentLimits {
+    /// The limits of commands, for contents that no world has held.
+    pub const NEW: Self = Self {
+        account_count: MAX_ACCOUNT_COUNT,
+        balance_count: MAX_BALANCE_COUNT,
+        account_state_bytes: MAX_ACCOUNT_STATE_BYTES,
+        region_state_bytes: MAX_REGION_STATE_BYTES,
+    };
+
+    /// The limits of an export. Arrivals exceed those of commands, merges let an account grow as large
+    /// as its region, and an export adds the parcels in transit.
+    pub const EXPORTED: Self = {
+        let multiple = 4 * ARRIVAL_LIMIT_MULTIPLE;
+        Self {
+            account_count: multiple * MAX_ACCOUNT_COUNT,
+            balance_count: multiple * MAX_BALANCE_COUNT,
+            account_state_bytes: multiple * MAX_REGION_STATE_BYTES,
+            region_state_bytes: multiple * MAX_REGION_STATE_BYTES,
+        }
+    };
+}

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use zinc_flux::audit::audit_cut;
+use zinc_flux::limits::ContentLimits;
 use zinc_flux::world::WorldDefinition;
 use zinc_flux::{
     AccountId, ApplicationState, LinkDefinition, Message, MessageKind, NoticeKind, QuantityId,
@@ -46,7 +47,15 @@ pub fn write_export(
     writer.write_world(backup, &expected_totals)?;
     let bar = start_progress_bar("Writing regions", Some(states.len()));
     for (&region, state) in bar.wrap_iter(states.iter()) {
-        writer.write_region(state, cut.build_contents(region, quantity_count as u16)?)?;
+        let contents = cut.build_contents(region, quantity_count as u16)?;
+        contents
+            .validate_within(
+                state.get_cell_count(),
+                quantity_count,
+                ContentLimits::EXPORTED,
+            )
+            .map_err(|cause| anyhow!("region {region} could not be imported: {cause}"))?;
+        writer.write_region(state, contents)?;
     }
     writer.write_borders(backup, &states)?;
     cut.list_messages()

@@ -15,12 +15,10 @@ use std::io::BufRead;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use zinc_flux::limits::{
-    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_INITIAL_STATE_VERSION, MAX_REGION_STATE_BYTES,
-    MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
+    ContentLimits, MAX_ESCROW_BOUND, MAX_INITIAL_STATE_VERSION, MAX_STATE_KEY_BYTES,
+    MAX_STATE_VALUE_BYTES, STATE_ENTRY_OVERHEAD_BYTES,
 };
-use zinc_flux::world::{
-    DEFAULT_ESCROW_BOUND, RegionParameters, WorldError, validate_cell_pairs, validate_quantity,
-};
+use zinc_flux::world::{DEFAULT_ESCROW_BOUND, RegionParameters, WorldError, validate_cell_pairs};
 use zinc_flux::{
     Account, AccountId, QuantityDefinition, QuantityId, RegionContents, RegionId, StateEntry,
 };
@@ -41,6 +39,7 @@ pub fn read_import(reader: impl BufRead) -> Result<ImportedWorld> {
         "the file has no world record, such as {{\"world\": {{\"name\": \"planet\"}}}}"
     );
     builder.world.definition.validate()?;
+    builder.check_regions()?;
     builder.check_totals()?;
     builder.world.finish_graph()?;
     Ok(builder.world)
@@ -269,17 +268,25 @@ impl WorldBuilder {
             let bounds = self
                 .resolve_amounts(bounds)
                 .context("border.escrow_bounds")?;
-            for (quantity, &bound) in &bounds {
-                validate_quantity(
-                    &self.world.definition.quantities[usize::from(quantity.0)],
-                    bound,
-                )?;
+            for &bound in bounds.values() {
+                ensure!(
+                    bound <= MAX_ESCROW_BOUND,
+                    "border.escrow_bounds: {bound} is outside the range 0 to {MAX_ESCROW_BOUND}"
+                );
             }
             self.world
                 .link_bounds
                 .insert([regions[side], regions[1 - side]], bounds);
         }
         Ok(())
+    }
+
+    fn get_limits(&self) -> ContentLimits {
+        if self.world.exported_from.is_some() {
+            ContentLimits::EXPORTED
+        } else {
+            ContentLimits::NEW
+        }
     }
 
     fn add_account(&mut self, record: AccountRecord) -> Result<()> {
@@ -293,10 +300,11 @@ impl WorldBuilder {
                 .context("account.balances")?,
             ..Account::default()
         };
+        let max_count = self.get_limits().account_count;
         let accounts = &mut self.find_region(region).context("account.region")?.accounts;
         ensure!(
-            accounts.len() < MAX_ACCOUNT_COUNT,
-            "account.region: region {region} exceeds the limit of {MAX_ACCOUNT_COUNT} accounts"
+            accounts.len() < max_count,
+            "account.region: region {region} exceeds the limit of {max_count} accounts"
         );
         accounts.insert(id, account);
         Ok(())
@@ -319,11 +327,12 @@ impl WorldBuilder {
                 .with_context(|| format!("state.account: account {id} is not defined"))?,
             _ => bail!("state: expected exactly one of region and account"),
         };
-        let account_limit = account.map(|_| (account, "account", MAX_ACCOUNT_STATE_BYTES));
+        let limits = self.get_limits();
+        let account_limit = account.map(|_| (account, "account", limits.account_state_bytes));
         for (owner, owner_kind, limit) in
             account_limit
                 .into_iter()
-                .chain([(None, "region", MAX_REGION_STATE_BYTES)])
+                .chain([(None, "region", limits.region_state_bytes)])
         {
             let byte_count = self.state_byte_counts.entry((region, owner)).or_default();
             *byte_count += STATE_ENTRY_OVERHEAD_BYTES + key_length + value_length;
@@ -380,6 +389,18 @@ impl WorldBuilder {
     fn find_region(&mut self, region: RegionId) -> Result<&mut RegionContents> {
         let index = self.world.find_index(region)?;
         Ok(&mut self.world.regions[index])
+    }
+
+    /// Applies the check of an export and of `create_world`. The checks of single records only add the line.
+    fn check_regions(&self) -> Result<()> {
+        let definition = &self.world.definition;
+        for (region, &index) in &self.world.region_indexes {
+            let cell_count = definition.regions[index].cell_count;
+            (self.world.regions[index])
+                .validate_within(cell_count, definition.quantities.len(), self.get_limits())
+                .map_err(|cause| anyhow!("region {region}: {cause}"))?;
+        }
+        Ok(())
     }
 
     fn check_totals(&self) -> Result<()> {

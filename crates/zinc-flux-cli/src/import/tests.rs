@@ -185,3 +185,42 @@ fn invalid_offers_transfers_and_versions_are_refused() {
         "line 1: offer: only a new world can import it"
     );
 }
+
+#[test]
+fn link_bound_has_the_range_that_a_tick_may_set() {
+    let read_bound = |bound: u64| {
+        let bounds = format!(r#"[[2, 0]], "escrow_bounds": [{{"water": {bound}}}, {{}}]"#);
+        let world = read_import(EXAMPLE.replace("[[2, 0]]", &bounds).as_bytes()).ok()?;
+        Some(
+            world
+                .build_region(RegionId(0))
+                .unwrap()
+                .get_definition()
+                .links[0]
+                .bounds[1],
+        )
+    };
+    assert_eq!(
+        [0, MAX_ESCROW_BOUND, MAX_ESCROW_BOUND + 1].map(read_bound),
+        [Some(0), Some(MAX_ESCROW_BOUND), None]
+    );
+}
+
+#[test]
+fn export_may_exceed_the_limits_of_commands_as_arrivals_and_merges_do() {
+    let entry_count = ContentLimits::NEW.region_state_bytes / MAX_STATE_VALUE_BYTES + 1;
+    let value = "x".repeat(MAX_STATE_VALUE_BYTES);
+    let format_entry = |key| {
+        format!(r#"{{"state": {{"account": 42, "key": "{key}", "value": "{value}"}}}}"#) + "\n"
+    };
+    let text = String::from_iter((0..entry_count).map(format_entry))
+        + &EXAMPLE.replace(r#""world": {"#, r#""world": {"exported_from": "1", "#);
+    let state = read_import(text.as_bytes())
+        .unwrap()
+        .build_region(RegionId(0))
+        .unwrap();
+    assert_eq!(
+        state.get_accounts()[&AccountId(42)].state.len(),
+        entry_count + 1
+    );
+}

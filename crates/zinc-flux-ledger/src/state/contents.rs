@@ -1,16 +1,25 @@
-//! Checks the contents of a new region against the limits that commands obey.
+//! Checks the contents of a new region against the size limits.
 
 use super::accounts::check_limit;
 use super::sizes::measure_state;
 use crate::limits::{
-    MAX_ACCOUNT_COUNT, MAX_ACCOUNT_STATE_BYTES, MAX_BALANCE_COUNT, MAX_INITIAL_STATE_VERSION,
-    MAX_REGION_STATE_BYTES, MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES,
+    ContentLimits, MAX_INITIAL_STATE_VERSION, MAX_STATE_KEY_BYTES, MAX_STATE_VALUE_BYTES,
 };
 use crate::{ApplicationState, RegionContents};
 
 impl RegionContents {
     /// Checks that a region of `cell_count` cells and `quantity_count` quantities can hold these contents.
     pub fn validate(&self, cell_count: u32, quantity_count: usize) -> Result<(), String> {
+        self.validate_within(cell_count, quantity_count, ContentLimits::NEW)
+    }
+
+    /// Like [`validate`](Self::validate), with `limits` in place of those of commands.
+    pub fn validate_within(
+        &self,
+        cell_count: u32,
+        quantity_count: usize,
+        limits: ContentLimits,
+    ) -> Result<(), String> {
         check_size("the column count", self.columns.len(), quantity_count)?;
         if let Some(column) = self
             .columns
@@ -40,17 +49,21 @@ impl RegionContents {
             check_size(
                 "an account's state bytes",
                 byte_count,
-                MAX_ACCOUNT_STATE_BYTES,
+                limits.account_state_bytes,
             )?;
             balance_count += account.balances.len();
             state_bytes += byte_count;
         }
-        check_size("the account count", self.accounts.len(), MAX_ACCOUNT_COUNT)?;
-        check_size("the balance count", balance_count, MAX_BALANCE_COUNT)?;
+        check_size(
+            "the account count",
+            self.accounts.len(),
+            limits.account_count,
+        )?;
+        check_size("the balance count", balance_count, limits.balance_count)?;
         check_size(
             "the region's state bytes",
             state_bytes,
-            MAX_REGION_STATE_BYTES,
+            limits.region_state_bytes,
         )
     }
 }
