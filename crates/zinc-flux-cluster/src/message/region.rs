@@ -267,7 +267,7 @@ pub enum RegionResponse {
     Trace(AccountTrace),
     /// A page of accounts for the registry.
     #[doc(hidden)]
-    KnownAccounts(Vec<KnownAccount>),
+    KnownAccounts(Vec<KnownAccount>, CutMarker),
     /// The answer to a batch of deliveries.
     #[doc(hidden)]
     Receipt(DeliveryReceipt),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, AccountPointer, MissingAccount, ParcelId, RegionId, mix_bits};
+use zinc_flux_ledger::{
+    AccountId, AccountPointer, CutMarker, MissingAccount, ParcelId, RegionId, mix_bits,
+};
 use zinc_flux_replication::{GroupId, LogId};
 
 /// The most shards of a registry. Their groups have the IDs below the directory's.
@@ -106,11 +108,14 @@ pub(crate) enum ShardRequest {
     Peek(Vec<AccountId>),
     /// One answer per claim.
     Claim(Vec<Claim>),
-    /// Stores each pointer, unless the entry has a later one. One answer per closure.
-    Report(Vec<(AccountId, AccountPointer)>),
+    /// Stores each pointer, unless the entry has a later one. One answer per closure. The marker is
+    /// at least the one that each closure's region had logged before it.
+    Report(Vec<(AccountId, AccountPointer)>, CutMarker),
     /// Discards all entries and reads the regions again. With an account and its entry, it does so
-    /// only if that entry is still current.
+    /// only if that entry is still current, and removes only the entry if a closure explains it.
     Reset(Option<(AccountId, RegistryEntry)>),
+    /// Like `Reset`, for a dangling entry whose account may exist.
+    Rebuild(AccountId, RegistryEntry),
     /// Reads the regions again to update the duplicates, and keeps answering meanwhile.
     Rescan,
 }
@@ -120,8 +125,8 @@ pub(crate) enum ShardRequest {
 pub enum ShardAnswer {
     Absent,
     Entry(RegistryEntry),
-    /// With the version above which the account's path must start.
-    Granted(LogId, u64),
+    /// With the version above which the account's path must start, and the marker to log before it.
+    Granted(LogId, u64, CutMarker),
     Full,
 }
 
@@ -141,6 +146,8 @@ pub(crate) struct TraceRequest {
     pub parcel: Option<ParcelId>,
     /// A grant that the region must not use after it has answered.
     pub revoked_grant: Option<Grant>,
+    /// See [`Claimant::is_urgent`].
+    pub is_urgent: bool,
     pub includes_contents: bool,
 }
 
@@ -159,6 +166,14 @@ impl ListRequest {
     }
 }
 
+/// The region that asks for a resolution.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Claimant {
+    pub region: RegionId,
+    /// Whether it would use a grant soon. It then revokes a claim that is reserved for a distant tick.
+    pub is_urgent: bool,
+}
+
 /// A request that the origin's own node coordinates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LocatorRequest {
@@ -167,7 +182,7 @@ pub(crate) enum LocatorRequest {
     /// Returns `RegionResponse::Account`.
     ReadAccount(RegionId, AccountId),
     /// Claims or finds accounts that the region lacks. Returns [`RegistryResponse::Resolutions`].
-    Resolve(RegionId, Vec<(AccountId, MissingAccount)>),
+    Resolve(Claimant, Vec<(AccountId, MissingAccount)>),
     /// Sends the request to every shard. Returns `Response::RegistryScanStarted`.
     Broadcast(ShardRequest),
 }
@@ -175,8 +190,8 @@ pub(crate) enum LocatorRequest {
 /// What became of one account of [`LocatorRequest::Resolve`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Resolution {
-    /// With the version above which the account's path must start.
-    Granted(Grant, u64),
+    /// With the version above which the account's path must start, and the marker to log before it.
+    Granted(Grant, u64, CutMarker),
     Absent,
     /// The region holds the account, or is the destination of its parcel.
     Exists(RegionId),

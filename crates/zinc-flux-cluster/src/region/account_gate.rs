@@ -3,18 +3,21 @@
 //!
 //! Invariant: a grant is used only in the term that asked for it, and not after this leader has
 //! answered a request that revokes it. A command is refused only on a search that began after the
-//! command arrived.
+//! command arrived. A grant is used only behind the marker that came with it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader};
+use zinc_flux_ledger::{
+    AccountId, AccountPointer, MissingAccount, RegionId, RegionLeader, RegionState,
+};
 use zinc_flux_replication::LogId;
 
 use super::account_search::{read_resolutions, request_resolutions};
+use super::cut_pacing::MarkerGate;
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, Grant, RegionPeerRequest, RegionRequest, RequestError, RequestId,
+    AnyRegionRequest, Claimant, Grant, RegionPeerRequest, RegionRequest, RequestError, RequestId,
     RequestResult, Resolution, ShardId,
 };
 use crate::request::ReplyTo;
@@ -31,8 +34,8 @@ const MAX_SHORT_WAIT: Duration = Duration::from_millis(500);
 const MAX_BATCH_OFFER_WAIT: Duration = Duration::from_millis(100);
 /// The delay before a search is repeated, after a revoked grant or for such a parcel.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The host's commands may use the result of a search for this long, and at least for one tick.
-const TICK_LOCATION_LIFETIME: Duration = Duration::from_secs(1);
+/// A claim for a tick that is due within this time takes precedence over one for a later tick.
+const MAX_URGENT_TICK_DELAY: Duration = Duration::from_secs(1);
 /// A claim stays reserved for the host's next tick until that is this late.
 const MAX_TICK_LATENESS: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ struct ParkedRequest {
     byte_count: usize,
     start_time: Duration,
     deadline: Duration,
+    /// The pointer version of the committed state at `start_time`.
+    committed_pointer_version: u64,
     /// Until when the request waits for an offer that it accepts.
     offer_deadline: Option<Duration>,
     /// The accounts that the request lacked when it was last reviewed.
@@ -67,8 +72,18 @@ enum SearchOrigin {
     Tick,
 }
 
+struct FinishedSearch {
+    id: RequestId,
+    origin: SearchOrigin,
+    accounts: Vec<(AccountId, MissingAccount)>,
+    resolutions: Vec<Resolution>,
+    has_grant: bool,
+}
+
 #[derive(Default)]
 pub(super) struct AccountGate {
+    committed_pointer_version: u64,
+    next_tick_time: Option<Duration>,
     /// In order of arrival.
     parked_requests: Vec<ParkedRequest>,
     released_requests: VecDeque<ParkedRequest>,
@@ -81,15 +96,12 @@ pub(super) struct AccountGate {
     /// When the parked requests are next reviewed.
     review_time: Option<Duration>,
     pending_searches: BTreeMap<RequestId, (SearchOrigin, Vec<(AccountId, MissingAccount)>)>,
-    /// The responses that wait for an open tick to end.
-    responses: Vec<(RequestId, RequestResult)>,
+    /// The results that wait for an open tick to end, or for the admission of their grants' markers.
+    finished_searches: Vec<FinishedSearch>,
     /// By shard, the latest revoked grant. It voids every earlier one that is still on its way.
     revoked_grants: BTreeMap<ShardId, LogId>,
     /// The accounts whose locations the leader holds for the latest released request.
     request_locations: Vec<AccountId>,
-    /// The accounts whose locations it holds for ticks, with the time and the tick of the result.
-    tick_locations: VecDeque<(AccountId, Duration, u64)>,
-    tick_searches: BTreeSet<AccountId>,
 }
 
 /// Returns the accounts that `request` lacks, and whether some of its commands lack none.
@@ -130,19 +142,16 @@ fn find_offer_wait(leader: &mut RegionLeader, request: &AnyRegionRequest) -> Opt
 
 impl AccountGate {
     /// Returns the next request that can run: a released one, or else one from `pop_request` that
-    /// need not wait. The caller executes it before the next call.
+    /// need not wait. The caller executes it, and then calls [`finish_request`](Self::finish_request).
     pub fn poll_request(
         &mut self,
         context: &mut Context,
         leader: &mut RegionLeader,
-        next_tick_time: Option<Duration>,
         pop_request: impl FnMut() -> Option<(ReplyTo, AnyRegionRequest)>,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
-        let is_ticking =
-            next_tick_time.is_some_and(|time| context.now.monotonic < time + MAX_TICK_LATENESS);
         self.release_request(leader).or_else(|| {
             std::iter::from_fn(pop_request)
-                .find_map(|request| self.admit_request(context, leader, is_ticking, request))
+                .find_map(|request| self.admit_request(context, leader, request))
         })
     }
 
@@ -151,13 +160,16 @@ impl AccountGate {
         &mut self,
         context: &mut Context,
         leader: &mut RegionLeader,
-        is_ticking: bool,
         (reply_to, request): (ReplyTo, AnyRegionRequest),
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         match request {
             AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(trace)) => {
                 // Two hosts that retry in every tick could otherwise revoke each other forever.
-                if is_ticking && leader.is_claim_reserved(trace.account) {
+                let now = context.now.monotonic;
+                if leader.is_claim_reserved(trace.account)
+                    && (self.next_tick_time).is_some_and(|time| now < time + MAX_TICK_LATENESS)
+                    && (self.is_tick_urgent(now) || !trace.is_urgent)
+                {
                     context.respond(reply_to, Err(RequestError::Timeout));
                     return None;
                 }
@@ -197,6 +209,10 @@ impl AccountGate {
         Some((reply_to, request))
     }
 
+    fn is_tick_urgent(&self, now: Duration) -> bool {
+        (self.next_tick_time).is_some_and(|time| time <= now + MAX_URGENT_TICK_DELAY)
+    }
+
     /// Voids `grant` and the earlier ones of its shard. Returns whether it was not void yet.
     fn revoke_grants(&mut self, grant: Grant) -> bool {
         let revoked_id = self.revoked_grants.entry(grant.shard).or_default();
@@ -222,6 +238,7 @@ impl AccountGate {
             request,
             start_time: now,
             deadline: now + wait + context.get_commit_allowance(),
+            committed_pointer_version: self.committed_pointer_version,
             offer_deadline: offer_wait.map(|wait| now + wait),
             accounts,
             resolutions: BTreeMap::new(),
@@ -271,7 +288,9 @@ impl AccountGate {
         origin: SearchOrigin,
         accounts: Vec<(AccountId, MissingAccount)>,
     ) -> RequestId {
-        let id = request_resolutions(context, region, accounts.clone());
+        let is_urgent =
+            origin == SearchOrigin::Commands || self.is_tick_urgent(context.now.monotonic);
+        let id = request_resolutions(context, Claimant { region, is_urgent }, accounts.clone());
         self.pending_searches.insert(id, (origin, accounts));
         id
     }
@@ -280,8 +299,29 @@ impl AccountGate {
         self.review_time = Some(self.review_time.map_or(time, |other| other.min(time)));
     }
 
-    pub fn handle_response(&mut self, id: RequestId, result: RequestResult) {
-        self.responses.push((id, result));
+    pub fn handle_response(
+        &mut self,
+        id: RequestId,
+        result: RequestResult,
+        marker_gate: &mut MarkerGate,
+    ) {
+        let Some((origin, accounts)) = self.pending_searches.remove(&id) else {
+            return;
+        };
+        let (resolutions, mut has_grant) = (read_resolutions(result, accounts.len()), false);
+        for &resolution in &resolutions {
+            if let Resolution::Granted(.., marker) = resolution {
+                marker_gate.observe_marker(marker);
+                has_grant = true;
+            }
+        }
+        self.finished_searches.push(FinishedSearch {
+            id,
+            origin,
+            accounts,
+            resolutions,
+            has_grant,
+        });
     }
 
     /// Reviews the parked requests soon, if `account` or one of its offers may be what one of them awaits.
@@ -301,68 +341,76 @@ impl AccountGate {
     }
 
     /// Passes finished searches to `leader`, starts those of its ticks, and releases requests.
-    pub fn advance(&mut self, context: &mut Context, leader: &mut RegionLeader) {
+    /// It precedes each series of [`poll_request`](Self::poll_request) calls.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        leader: &mut RegionLeader,
+        state: &RegionState,
+        next_tick_time: Option<Duration>,
+        admits_markers: bool,
+    ) {
         let now = context.now.monotonic;
-        while let Some((account, ..)) = self.tick_locations.pop_front_if(|&mut (_, time, tick)| {
-            now >= time + TICK_LOCATION_LIFETIME && leader.get_tick() > tick
-        }) {
-            leader.clear_account_location(account);
+        self.next_tick_time = next_tick_time;
+        self.committed_pointer_version = state.get_pointer_version();
+        leader.set_committed_pointer_version(self.committed_pointer_version);
+        leader.expire_tick_locations(now);
+        let searches: Vec<_> = (self.finished_searches)
+            .extract_if(.., |search| admits_markers || !search.has_grant)
+            .collect();
+        for search in searches {
+            self.finish_search(now, leader, search);
         }
         if leader.has_tick_misses() {
-            let misses = leader.take_tick_misses().into_iter();
-            let accounts: Vec<_> = misses
-                .filter(|&(id, _)| self.tick_searches.insert(id))
-                .collect();
+            let accounts = Vec::from_iter(leader.take_tick_misses());
             if !accounts.is_empty() {
                 self.start_search(context, leader.get_id(), SearchOrigin::Tick, accounts);
             }
-        }
-        for (id, result) in std::mem::take(&mut self.responses) {
-            self.finish_search(now, leader, id, result);
         }
         if self.review_time.take_if(|time| *time <= now).is_some() {
             self.recheck_requests(context, leader);
         }
     }
 
-    fn finish_search(
-        &mut self,
-        now: Duration,
-        leader: &mut RegionLeader,
-        id: RequestId,
-        result: RequestResult,
-    ) {
-        let Some((origin, accounts)) = self.pending_searches.remove(&id) else {
-            return;
-        };
-        let resolutions = read_resolutions(result, accounts.len());
+    fn finish_search(&mut self, now: Duration, leader: &mut RegionLeader, search: FinishedSearch) {
+        let FinishedSearch {
+            id,
+            origin,
+            accounts,
+            resolutions,
+            ..
+        } = search;
         let mut parked = (self.parked_requests.iter_mut())
             .find(|parked| parked.search == SearchState::Pending(id));
-        for ((account, missing), resolution) in accounts.into_iter().zip(resolutions) {
-            if let (Some(departure), Resolution::Granted(..) | Resolution::Absent) =
-                (missing.departure, resolution)
+        for ((account, missing), mut resolution) in accounts.into_iter().zip(resolutions) {
+            // The search has read the committed state, which may lack this region's closure.
+            let is_local = resolution == Resolution::Exists(leader.get_id());
+            if is_local
+                && (leader.describe_recipient(account).departure)
+                    .is_some_and(AccountPointer::is_closure)
             {
-                leader.drop_departures(vec![(account, departure.version)]);
+                resolution = Resolution::Unavailable;
             }
             if missing.needs_claim && matches!(resolution, Resolution::Exists(_)) {
                 self.existing_accounts.insert(account);
             }
-            if let Resolution::Granted(grant, version) = resolution {
+            if let Resolution::Granted(grant, version, marker) = resolution {
+                leader.append_marker(marker);
+                // `Absent` would not prove the record obsolete, because it ignores uncommitted creations.
+                if let Some(departure) = missing.departure {
+                    leader.drop_departures(vec![(account, departure.version)]);
+                }
                 leader.raise_creation_version(version);
                 if self.revoked_grants.get(&grant.shard) < Some(&grant.id) {
                     leader.add_claim(account, origin != SearchOrigin::Commands);
                 }
-            } else if origin == SearchOrigin::Tick {
-                set_location(leader, account, resolution);
-                (self.tick_locations).push_back((account, now, leader.get_tick()));
             } else if let Some(parked) = &mut parked
-                && (resolution != Resolution::Exists(leader.get_id())
-                    || now + 2 * RETRY_DELAY >= parked.start_time + MAX_SHORT_WAIT)
+                && (!is_local || now + 2 * RETRY_DELAY >= parked.start_time + MAX_SHORT_WAIT)
             {
                 parked.resolutions.insert(account, resolution);
             }
             if origin == SearchOrigin::Tick {
-                self.tick_searches.remove(&account);
+                leader.finish_tick_search(now, account, to_location(resolution));
             }
         }
         if let Some(parked) = parked {
@@ -404,21 +452,25 @@ impl AccountGate {
         &mut self,
         leader: &mut RegionLeader,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
+        let parked = self.released_requests.pop_front()?;
+        self.parked_bytes -= parked.byte_count;
+        leader.set_committed_pointer_version(parked.committed_pointer_version);
+        for account in parked.accounts.into_keys() {
+            if let Some(region) = (parked.resolutions.get(&account).copied()).and_then(to_location)
+            {
+                leader.set_account_location(account, region);
+                self.request_locations.push(account);
+            }
+        }
+        Some((parked.reply_to, parked.request))
+    }
+
+    /// Removes from `leader` what only the latest request may use.
+    pub fn finish_request(&mut self, leader: &mut RegionLeader) {
+        leader.set_committed_pointer_version(self.committed_pointer_version);
         for account in self.request_locations.drain(..) {
             leader.clear_account_location(account);
         }
-        let parked = self.released_requests.pop_front()?;
-        self.parked_bytes -= parked.byte_count;
-        for account in parked.accounts.into_keys() {
-            let resolution = parked.resolutions.get(&account).copied();
-            set_location(
-                leader,
-                account,
-                resolution.unwrap_or(Resolution::Unavailable),
-            );
-            self.request_locations.push(account);
-        }
-        Some((parked.reply_to, parked.request))
     }
 
     pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
@@ -440,10 +492,11 @@ impl ParkedRequest {
     }
 }
 
-fn set_location(leader: &mut RegionLeader, account: AccountId, resolution: Resolution) {
+/// Returns the account's region, or `Some(None)` if it does not exist.
+fn to_location(resolution: Resolution) -> Option<Option<RegionId>> {
     match resolution {
-        Resolution::Exists(region) => leader.set_account_location(account, Some(region)),
-        Resolution::Absent => leader.set_account_location(account, None),
-        Resolution::Granted(..) | Resolution::Unavailable => leader.clear_account_location(account),
+        Resolution::Exists(region) => Some(Some(region)),
+        Resolution::Absent => Some(None),
+        Resolution::Granted(..) | Resolution::Unavailable => None,
     }
 }

@@ -1,23 +1,23 @@
 //! A leader's requests to its node's account locator.
 
-use zinc_flux_ledger::{AccountId, MissingAccount, RegionId};
+use zinc_flux_ledger::{AccountId, MissingAccount};
 
 use crate::context::Context;
 use crate::message::{
-    AnyRequest, Destination, LOCATOR_TIMEOUT, LocatorRequest, RegistryResponse, RequestId,
-    RequestResult, Resolution, Response,
+    AnyRequest, Claimant, Destination, LOCATOR_TIMEOUT, LocatorRequest, RegistryResponse,
+    RequestId, RequestResult, Resolution, Response,
 };
 use crate::request::Requester;
 
 pub(super) fn request_resolutions(
     context: &mut Context,
-    region: RegionId,
+    claimant: Claimant,
     accounts: Vec<(AccountId, MissingAccount)>,
 ) -> RequestId {
     context.send_request_as(
-        Requester::RegionLeader(region),
+        Requester::RegionLeader(claimant.region),
         Destination::Local,
-        AnyRequest::Locator(LocatorRequest::Resolve(region, accounts)),
+        AnyRequest::Locator(LocatorRequest::Resolve(claimant, accounts)),
         LOCATOR_TIMEOUT,
     )
 }

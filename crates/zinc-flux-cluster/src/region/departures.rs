@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, AccountPointer, RegionId, RegionState};
+use zinc_flux_ledger::{AccountId, AccountPointer, CutMarker, RegionId, RegionState};
 use zinc_flux_replication::LogId;
 
 use crate::context::Context;
@@ -65,7 +65,9 @@ impl DepartureReporter {
         };
         let mut batches = BTreeMap::<ShardId, (Vec<(AccountId, AccountPointer)>, Vec<_>)>::new();
         let (mut capacity, mut recoveries) = (MAX_BATCH_ACCOUNT_COUNT, BTreeMap::new());
+        let mut marker = CutMarker::default();
         for (state, term) in leaders {
+            marker = std::cmp::max_by_key(marker, state.get_marker(), |marker| marker.epoch);
             let (region, recovery_count) = (state.get_id(), LogId::count_lossy_recoveries(term));
             if recovery_count > state.get_reported_recovery_count() {
                 recoveries.insert(region, recovery_count);
@@ -88,7 +90,7 @@ impl DepartureReporter {
                 interval.mul_f64(1.0 - context.random.f64() / 4.0)
             };
         for (shard, (pointers, departures)) in batches {
-            let request = AnyRequest::Shard(shard, ShardRequest::Report(pointers));
+            let request = AnyRequest::Shard(shard, ShardRequest::Report(pointers, marker));
             let id = send_request(context, Destination::Leader(shard.get_group()), request);
             self.pending_reports
                 .insert(id, Report::Departures(departures));

@@ -10,7 +10,7 @@ use zinc_flux_ledger::{AccountId, RegionLeader};
 
 use super::account_search::{read_resolutions, request_resolutions};
 use crate::context::Context;
-use crate::message::{MAX_BATCH_ACCOUNT_COUNT, RequestId, RequestResult, Resolution};
+use crate::message::{Claimant, MAX_BATCH_ACCOUNT_COUNT, RequestId, RequestResult, Resolution};
 use crate::request::compute_backoff;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -98,7 +98,11 @@ impl MessageRouter {
             }
         }
         if !accounts.is_empty() {
-            let id = request_resolutions(context, leader.get_id(), requests);
+            let claimant = Claimant {
+                region: leader.get_id(),
+                is_urgent: false,
+            };
+            let id = request_resolutions(context, claimant, requests);
             self.pending_searches.insert(id, accounts);
         }
     }

@@ -76,11 +76,14 @@ pub(super) fn evaluate_read(
             return Ok(RegionResponse::Trace(trace_account(state, request)));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ListAccounts(request)) => {
-            return Ok(RegionResponse::KnownAccounts(state.list_known_accounts(
-                request.first_account,
-                MAX_BATCH_ACCOUNT_COUNT,
-                |account| request.includes_account(account),
-            )));
+            return Ok(RegionResponse::KnownAccounts(
+                state.list_known_accounts(
+                    request.first_account,
+                    MAX_BATCH_ACCOUNT_COUNT,
+                    |account| request.includes_account(account),
+                ),
+                state.get_marker(),
+            ));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
             return Ok(RegionResponse::MergePayload(
@@ -123,16 +126,12 @@ fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestEr
     Ok(RegionResponse::Cut(Box::new(cut.report.clone())))
 }
 
-/// Returns whether a deposed leader must not answer `request`. A departure stays true, and a search
-/// without contents needs only a region that has held the account.
+/// Returns whether a deposed leader must not answer `request`. A departure stays true, and the
+/// search continues at its destination. Any other answer may be outdated.
 pub(super) fn needs_confirmation(state: &RegionState, request: TraceRequest) -> bool {
-    if request.revoked_grant.is_some() {
-        return true;
-    }
-    if state.get_accounts().contains_key(&request.account) {
-        return request.includes_contents;
-    }
-    !matches!(trace_account(state, request), AccountTrace::Departed { .. })
+    request.revoked_grant.is_some()
+        || state.get_accounts().contains_key(&request.account)
+        || !matches!(trace_account(state, request), AccountTrace::Departed { .. })
 }
 
 fn trace_account(state: &RegionState, request: TraceRequest) -> AccountTrace {

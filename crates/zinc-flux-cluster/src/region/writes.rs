@@ -152,12 +152,10 @@ impl WriteExecutor {
         leader.set_world_regions(&context.routes.regions);
         let admits_markers = self.marker_gate.is_open();
         let gate = &mut self.account_gate;
-        gate.advance(context, leader);
+        gate.advance(context, leader, state, next_tick_time, admits_markers);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
             && let Some((reply_to, request)) =
-                gate.poll_request(context, leader, next_tick_time, || {
-                    self.queue.pop(admits_markers)
-                })
+                gate.poll_request(context, leader, || self.queue.pop(admits_markers))
         {
             if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
                 && next_tick_time.is_some_and(|time| is_imminent(context, time))
@@ -167,6 +165,7 @@ impl WriteExecutor {
             self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
             let response = execute_write(leader, state, request, unix_time_ms);
+            gate.finish_request(leader);
             let response = response.unwrap_or_else(DeferredResponse::Failed);
             commit_queue.defer_response(reply_to, response);
         }
@@ -189,7 +188,7 @@ impl WriteExecutor {
         if self.message_router.is_awaiting(id) {
             self.message_router.handle_response(id, result);
         } else if !self.delivery_sender.handle_response(now, id, &result) {
-            self.account_gate.handle_response(id, result);
+            (self.account_gate).handle_response(id, result, &mut self.marker_gate);
         }
     }
 

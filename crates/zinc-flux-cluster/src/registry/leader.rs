@@ -1,14 +1,15 @@
 //! What a replica holds while it leads its shard.
 //!
 //! Invariant: it grants nothing and calls no ID absent until it has read every region since the
-//! shard's creation, its latest reset and its latest lossy recovery.
+//! shard's creation, its upgrade from format 2, its latest reset and its latest lossy recovery.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::AccountId;
+use zinc_flux_ledger::{AccountId, CutMarker};
 use zinc_flux_replication::{LogId, encode_value};
 
+use super::closed_duplicates::ClosedDuplicateFinder;
 use super::scan::{DuplicateDetector, Scan};
 use super::state::{ShardCommand, ShardState};
 use crate::context::Context;
@@ -38,6 +39,9 @@ pub(super) struct ShardLeader {
     next_scan_time: Option<Duration>,
     scan_count: u32,
     detector: DuplicateDetector,
+    closed_duplicates: ClosedDuplicateFinder,
+    /// The epoch of the latest marker in the log.
+    marker_epoch: u64,
 }
 
 impl ShardLeader {
@@ -53,19 +57,19 @@ impl ShardLeader {
             next_scan_time: None,
             scan_count: 0,
             detector: DuplicateDetector::default(),
+            closed_duplicates: ClosedDuplicateFinder::default(),
+            marker_epoch: state.get_marker().epoch,
         };
         leader.observe_reset(context, state);
         if leader.reset_id.is_none() {
-            leader.propose_command(context, &ShardCommand::Reset(None));
+            leader.propose_command(context, &ShardCommand::Initialize);
         }
         leader
     }
 
-    /// Restarts the scan if `state` has a new reset. One from before a lossy recovery is not valid.
+    /// Restarts the scan if `state` has a new valid reset.
     fn observe_reset(&mut self, context: &Context, state: &ShardState) {
-        let recovery_count = LogId::count_lossy_recoveries(self.term);
-        let reset_id =
-            (state.reset_id).filter(|id| LogId::count_lossy_recoveries(id.term) == recovery_count);
+        let reset_id = state.find_valid_reset(self.term);
         if std::mem::replace(&mut self.reset_id, reset_id) != reset_id {
             (self.scan, self.scan_count, self.detector) = Default::default();
             self.next_scan_time =
@@ -84,6 +88,16 @@ impl ShardLeader {
         result
             .inspect_err(|_| context.replication.step_down(group))
             .ok()
+    }
+
+    /// Proposes `marker` unless the log has its epoch. Returns whether the log then has it.
+    fn log_marker(&mut self, context: &mut Context, marker: CutMarker) -> bool {
+        if marker.epoch > self.marker_epoch
+            && (self.propose_command(context, &ShardCommand::AdvanceMarker(marker))).is_some()
+        {
+            self.marker_epoch = marker.epoch;
+        }
+        marker.epoch <= self.marker_epoch
     }
 
     /// Makes the origin retry, here or at a new leader.
@@ -132,7 +146,14 @@ impl ShardLeader {
                 return self.send_answers(context, reply_to, Some(Vec::new()));
             }
             ShardRequest::Claim(claims) => ShardCommand::Claim(claims),
-            ShardRequest::Report(pointers) => ShardCommand::Report(pointers),
+            ShardRequest::Report(pointers, marker) => {
+                if !self.log_marker(context, marker) {
+                    return self.defer_request(context, reply_to);
+                }
+                self.closed_duplicates.record_report(&pointers);
+                ShardCommand::Report(pointers)
+            }
+            ShardRequest::Rebuild(account, entry) => ShardCommand::Rebuild(account, entry),
             ShardRequest::Reset(condition) => ShardCommand::Reset(condition),
         };
         match self.propose_command(context, &command) {
@@ -180,8 +201,13 @@ impl ShardLeader {
         let (Some(scan), Some(reset_id)) = (&mut self.scan, self.reset_id) else {
             return;
         };
-        let pointers = scan.handle_response(context.now.monotonic, id, result);
-        if !pointers.is_empty() {
+        let Some(page) = scan.handle_response(context.now.monotonic, id, result) else {
+            return;
+        };
+        self.closed_duplicates.record_page(&page);
+        // An empty page has a marker too, because it can result from a closure whose record is dropped.
+        if self.log_marker(context, page.marker) && !page.accounts.is_empty() {
+            let pointers = page.list_pointers();
             self.propose_command(context, &ShardCommand::Merge { reset_id, pointers });
         }
     }
@@ -193,6 +219,14 @@ impl ShardLeader {
         };
         if let Some(scan) = self.scan.take_if(|scan| scan.is_finished()) {
             let has_suspects = self.detector.record_scan(scan);
+            let (accounts, needs_scan) = self.closed_duplicates.finish_scan();
+            let has_suspects = has_suspects || needs_scan;
+            if !accounts.is_empty() {
+                self.propose_command(
+                    context,
+                    &ShardCommand::ForgetDuplicates { reset_id, accounts },
+                );
+            }
             self.propose_command(
                 context,
                 &ShardCommand::FinishScan {
@@ -227,6 +261,8 @@ impl ShardLeader {
                 first_account: AccountId(0),
             };
             self.scan = Some(Scan::new(request));
+            self.closed_duplicates
+                .begin_scan(state.list_duplicate_ids());
         }
         if let Some(scan) = &mut self.scan {
             scan.send_requests(context, self.shard);

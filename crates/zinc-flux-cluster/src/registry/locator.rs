@@ -7,20 +7,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    AccountId, AccountLookup, AccountPointer, AccountTrace, MissingAccount, RegionId,
+    AccountId, AccountLookup, AccountPointer, CutMarker, MissingAccount, RegionId,
 };
 
 use super::search::{Search, SearchResult, Step};
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, AnyRequest, Claim, Destination, LocatorRequest, MAX_BATCH_ACCOUNT_COUNT,
-    RegionPeerRequest, RegionRequest, RegionResponse, RegistryResponse, RequestError, RequestId,
-    RequestResult, Resolution, Response, SEARCH_TIMEOUT, ShardId, ShardRequest, get_group_id,
+    AnyRegionRequest, AnyRequest, Claim, Claimant, Destination, LocatorRequest,
+    MAX_BATCH_ACCOUNT_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RegistryResponse,
+    RequestError, RequestId, RequestResult, Resolution, Response, SEARCH_TIMEOUT, ShardId,
+    ShardRequest, get_group_id,
 };
 use crate::request::{ReplyTo, Requester};
 
-/// How long a search waits for a region if its caller can use the last known region instead.
-const OPTIONAL_TRACE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Searches beyond this count are refused with `Overloaded`.
 const MAX_SEARCH_COUNT: usize = 1 << 17;
 /// Further requests to regions wait, so that they leave room for commands.
@@ -54,6 +53,8 @@ struct ShardQueue {
     finds: Vec<(AccountId, Task)>,
     claims: Vec<(Claim, Task)>,
     closures: Vec<((AccountId, AccountPointer), Task)>,
+    /// The latest marker of the regions of `closures`.
+    marker: CutMarker,
 }
 
 #[derive(Default)]
@@ -99,8 +100,8 @@ impl AccountLocator {
                 );
                 self.begin_task(context, caller, search, Step::Read(region));
             }
-            LocatorRequest::Resolve(region, accounts) => {
-                self.begin_resolution(context, reply_to, region, accounts);
+            LocatorRequest::Resolve(claimant, accounts) => {
+                self.begin_resolution(context, reply_to, claimant, accounts);
             }
             LocatorRequest::Broadcast(request) => self.begin_broadcast(context, reply_to, &request),
         }
@@ -120,7 +121,7 @@ impl AccountLocator {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        region: RegionId,
+        claimant: Claimant,
         accounts: Vec<(AccountId, MissingAccount)>,
     ) {
         if accounts.is_empty() {
@@ -129,10 +130,10 @@ impl AccountLocator {
         let results = vec![Resolution::Unavailable; accounts.len()];
         self.resolutions.insert(reply_to, (accounts.len(), results));
         for (index, (account, missing)) in accounts.into_iter().enumerate() {
-            let mut search = Search::new(account, missing.needs_claim.then_some(region), false);
+            let mut search = Search::new(account, missing.needs_claim.then_some(claimant), false);
             let step = match missing.departure {
-                Some(pointer) if pointer.is_closure() => search.follow_hint(region),
-                Some(pointer) => search.follow_pointer(pointer),
+                // The region's trace also names the parcel, which may not have arrived.
+                Some(_) => search.follow_hint(claimant.region),
                 None => search.query_registry(),
             };
             self.begin_task(context, Caller::Resolve(reply_to, index), search, step);
@@ -179,9 +180,10 @@ impl AccountLocator {
             (Step::Find, Some(shard)) => {
                 (self.shard_queues.entry(shard).or_default().finds).push((account, task));
             }
-            (Step::Report(closure), Some(shard)) => {
-                (self.shard_queues.entry(shard).or_default().closures)
-                    .push(((account, closure), task));
+            (Step::Report(closure, marker), Some(shard)) => {
+                let queue = self.shard_queues.entry(shard).or_default();
+                queue.closures.push(((account, closure), task));
+                queue.marker = std::cmp::max_by_key(queue.marker, marker, |marker| marker.epoch);
             }
             (Step::Claim(claim), Some(shard)) => {
                 (self.shard_queues.entry(shard).or_default().claims).push((claim, task));
@@ -202,22 +204,20 @@ impl AccountLocator {
             && let Some((region, request, task)) = self.region_queue.pop_front()
         {
             has_progress = true;
-            let mut timeout = task.deadline.saturating_sub(now);
-            if task.search.last_region.is_some() && !matches!(task.caller, Caller::Locate(_)) {
-                timeout = timeout.min(OPTIONAL_TRACE_TIMEOUT);
-            }
             let id = context.send_request_as(
                 Requester::AccountLocator,
                 Destination::Leader(get_group_id(region)),
                 AnyRequest::Region(region, request.clone()),
-                timeout,
+                task.deadline.saturating_sub(now),
             );
             (self.pending_requests)
                 .insert(id, PendingRequest::Region(region, request.into(), task));
         }
         while let Some((shard, queue)) = self.shard_queues.pop_first() {
             has_progress = true;
-            self.send_batches(context, shard, queue.closures, ShardRequest::Report);
+            self.send_batches(context, shard, queue.closures, |closures| {
+                ShardRequest::Report(closures, queue.marker)
+            });
             self.send_batches(context, shard, queue.claims, ShardRequest::Claim);
             self.send_batches(context, shard, queue.peeks, ShardRequest::Peek);
             self.send_batches(context, shard, queue.finds, ShardRequest::Find);
@@ -230,7 +230,7 @@ impl AccountLocator {
         context: &mut Context,
         shard: ShardId,
         steps: Vec<(Item, Task)>,
-        build_request: fn(Vec<Item>) -> ShardRequest,
+        build_request: impl Fn(Vec<Item>) -> ShardRequest,
     ) {
         let mut steps = steps.into_iter();
         while steps.len() > 0 {
@@ -260,12 +260,11 @@ impl AccountLocator {
             (None, _) => {}
             // A delivery to a removed region arrives at its heir.
             (
-                Some(PendingRequest::Region(_, request, mut task)),
+                Some(PendingRequest::Region(_, request, task)),
                 Err(RequestError::RegionRemoved {
                     heir: Some(heir), ..
                 }),
             ) if matches!(*request, AnyRegionRequest::Peer(_)) => {
-                task.search.last_region = task.search.last_region.and(Some(heir));
                 self.region_queue.push_back((heir, *request, task));
             }
             (Some(PendingRequest::Region(region, _, task)), result) => {
@@ -313,18 +312,18 @@ impl AccountLocator {
             }
             (
                 Ok(Response::Region(RegionResponse::Account(
-                    lookup @ (AccountLookup::Moved { .. } | AccountLookup::Unknown),
+                    lookup @ (AccountLookup::Moved { .. }
+                    | AccountLookup::InTransit { .. }
+                    | AccountLookup::Unknown),
                 ))),
                 _,
-            ) => task.search.handle_lookup(&lookup),
+            ) => task.search.handle_lookup(region, &lookup),
             (Ok(response), Caller::ReadAccount(reply_to, _)) => {
                 self.search_count -= 1;
                 return context.respond(reply_to, Ok(response));
             }
-            // The registry has the heir's pointers before a removal is complete.
             (Err(RequestError::RegionRemoved { .. }), _) => {
-                task.search.last_region = None;
-                task.search.handle_trace(region, AccountTrace::Unknown)
+                task.search.handle_removed_region(region)
             }
             _ => Step::Finish(SearchResult::Failed),
         };
@@ -346,22 +345,18 @@ impl AccountLocator {
                 (Resolution::Exists(region), Some(location))
             }
             SearchResult::Absent => (Resolution::Absent, None),
-            SearchResult::Granted(grant, version) => (Resolution::Granted(grant, version), None),
+            SearchResult::Granted(grant, version, marker) => {
+                (Resolution::Granted(grant, version, marker), None)
+            }
             SearchResult::Dangling(entry) => {
                 let account = search.account;
                 tracing::warn!(%account, region = %entry.pointer.region, "the registry names a region that lacks the account; rebuilding its shard");
                 if let Some(shard) = context.routes.get_view().find_shard(account) {
-                    let request = ShardRequest::Reset(Some((account, entry)));
-                    send_to_shard(context, shard, request);
+                    send_to_shard(context, shard, search.build_repair_request(entry));
                 }
                 (Resolution::Unavailable, None)
             }
-            SearchResult::Failed => (
-                search
-                    .last_region
-                    .map_or(Resolution::Unavailable, Resolution::Exists),
-                None,
-            ),
+            SearchResult::Failed => (Resolution::Unavailable, None),
         };
         match caller {
             Caller::Locate(reply_to) => {

@@ -6,15 +6,18 @@
 //! | Module | Runs on | Job |
 //! |---|---|---|
 //! | `state`, `leader`, `shards` | A shard's replicas | Grants IDs and stores pointers |
-//! | `scan` | A shard's leader | Rebuilds the shard and finds duplicate IDs |
+//! | `scan`, `closed_duplicates` | A shard's leader | Rebuilds the shard and finds duplicate IDs |
 //! | `search`, `locator` | Any node | Follows pointers, for a lookup or a claim |
 
+mod closed_duplicates;
 mod leader;
 mod locator;
 mod scan;
 mod search;
 mod shards;
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use locator::AccountLocator;
 pub(crate) use shards::{ShardHost, encode_empty_shard};

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use zinc_flux_ledger::{AccountId, AccountPointer, AccountPresence, KnownAccount, RegionId};
+use zinc_flux_ledger::{
+    AccountId, AccountPointer, AccountPresence, CutMarker, KnownAccount, RegionId,
+};
 use zinc_flux_replication::GroupId;
 
 use crate::context::Context;
@@ -24,8 +26,51 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the regions whose request failed are asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// By account, the regions that list it, each with whether it holds the account or only its parcel.
-type Holders = BTreeMap<AccountId, SmallVec<[(RegionId, bool); 2]>>;
+/// A region that lists an account or its parcel.
+#[derive(Clone, Copy)]
+struct Holder {
+    region: RegionId,
+    known: KnownAccount,
+}
+
+impl Holder {
+    fn is_held(&self) -> bool {
+        self.known.presence == AccountPresence::Held
+    }
+
+    /// Returns whether the account has stayed in the region since an earlier scan found `previous`.
+    fn has_stayed_since(&self, previous: &Self) -> bool {
+        self.region == previous.region
+            && previous.is_held()
+            && (self.known.arrival_version).is_some_and(|version| version <= previous.known.version)
+    }
+}
+
+type Holders = BTreeMap<AccountId, SmallVec<[Holder; 1]>>;
+
+/// One response of a region.
+pub(super) struct Page {
+    pub region: RegionId,
+    pub accounts: Vec<KnownAccount>,
+    pub marker: CutMarker,
+}
+
+impl Page {
+    pub fn list_pointers(&self) -> Vec<(AccountId, AccountPointer)> {
+        let to_pointer = |known: &KnownAccount| match known.presence {
+            AccountPresence::Closed => AccountPointer::for_closure(known.version.saturating_add(1)),
+            _ => AccountPointer {
+                region: self.region,
+                version: known.version,
+            },
+        };
+        (self
+            .accounts
+            .iter()
+            .map(|known| (known.account, to_pointer(known))))
+        .collect()
+    }
+}
 
 pub(super) struct Scan {
     /// The request for the first page of every region.
@@ -122,24 +167,22 @@ impl Scan {
         }
     }
 
-    /// Returns the pointers that the response to `id` holds.
+    /// Returns the page that the response to `id` holds.
     pub fn handle_response(
         &mut self,
         now: Duration,
         id: RequestId,
         result: RequestResult,
-    ) -> Vec<(AccountId, AccountPointer)> {
+    ) -> Option<Page> {
         if self
             .regions_request
             .take_if(|pending_id| *pending_id == id)
             .is_some()
         {
             self.handle_region_list(now, result);
-            return Vec::new();
+            return None;
         }
-        let Some(page @ (region, _)) = self.pending_pages.remove(&id) else {
-            return Vec::new();
-        };
+        let page @ (region, _) = self.pending_pages.remove(&id)?;
         if let Err(RequestError::RegionRemoved { heir, .. }) = result {
             // Its heir may have been read already, or may not be listed.
             self.silent_regions.remove(&region);
@@ -149,13 +192,13 @@ impl Scan {
                     .push_back((heir, self.request.first_account)),
                 None => *self = Self::new(self.request),
             }
-            return Vec::new();
+            return None;
         }
-        let Ok(Response::Region(RegionResponse::KnownAccounts(accounts))) = result else {
+        let Ok(Response::Region(RegionResponse::KnownAccounts(accounts, marker))) = result else {
             self.silent_regions.insert(region);
             self.failed_pages.push(page);
             self.retry_time.get_or_insert(now + RETRY_DELAY);
-            return Vec::new();
+            return None;
         };
         self.silent_regions.remove(&region);
         if let Some(last) = accounts.get(MAX_BATCH_ACCOUNT_COUNT - 1)
@@ -163,28 +206,23 @@ impl Scan {
         {
             self.queued_pages.push_back((region, AccountId(next_id)));
         }
-        let record_account = |known: KnownAccount| {
-            if known.presence == AccountPresence::Closed {
-                return (
-                    known.account,
-                    AccountPointer::for_closure(known.version.saturating_add(1)),
-                );
-            }
-            if known.presence != AccountPresence::Delivered {
-                let is_held = known.presence == AccountPresence::Held;
+        for &known in &accounts {
+            if let AccountPresence::Held | AccountPresence::InParcel = known.presence {
                 let holders = self.holders.entry(known.account).or_default();
-                holders.retain(|holder| holder.0 != region);
-                holders.push((region, is_held));
+                holders.retain(|holder| holder.region != region);
+                holders.push(Holder { region, known });
             }
-            let version = known.version;
-            (known.account, AccountPointer { region, version })
-        };
-        accounts.into_iter().map(record_account).collect()
+        }
+        Some(Page {
+            region,
+            accounts,
+            marker,
+        })
     }
 }
 
 /// Finds the IDs that several regions hold. An account that moves during a scan is listed twice
-/// too, so an ID is only a suspect until the next scan finds it in the same regions.
+/// too, so an ID is only a suspect until the next scan finds that it has stayed in two regions.
 #[derive(Default)]
 pub(super) struct DuplicateDetector {
     /// The suspects of the previous scan, if there was one.
@@ -196,9 +234,8 @@ impl DuplicateDetector {
     /// Returns the IDs that several regions held in the latest scan, if another one will follow.
     pub fn list_suspects(&self) -> BTreeSet<AccountId> {
         let suspects = self.suspects.iter().flatten();
-        let is_held_twice = |regions: &[(RegionId, bool)]| {
-            regions.iter().filter(|(_, is_held)| *is_held).count() > 1
-        };
+        let is_held_twice =
+            |regions: &[Holder]| regions.iter().filter(|holder| holder.is_held()).count() > 1;
         (suspects.filter_map(|(&account, regions)| is_held_twice(regions).then_some(account)))
             .collect()
     }
@@ -212,8 +249,10 @@ impl DuplicateDetector {
         let duplicates = suspects.iter().filter_map(|(account, regions)| {
             let previous_regions = find_previous(account)?;
             let mut regions: Vec<_> = (regions.iter())
-                .filter(|&holder @ &(_, is_held)| is_held && previous_regions.contains(holder))
-                .map(|&(region, _)| region)
+                .filter(|holder| {
+                    (previous_regions.iter()).any(|previous| holder.has_stayed_since(previous))
+                })
+                .map(|holder| holder.region)
                 .collect();
             regions.sort_unstable();
             let account = *account;

@@ -5,10 +5,13 @@
 //! receiver has not applied its parcel, and absent only if the registry has no entry, or has the same
 //! grant before and after its holder denied the account.
 
-use zinc_flux_ledger::{AccountId, AccountLookup, AccountPointer, AccountTrace, RegionId};
+use zinc_flux_ledger::{
+    AccountId, AccountLookup, AccountPointer, AccountTrace, CutMarker, RegionId,
+};
 
 use crate::message::{
-    AccountLocation, Claim, Grant, RegistryEntry, ShardAnswer, ShardId, TraceRequest,
+    AccountLocation, Claim, Claimant, Grant, RegistryEntry, ShardAnswer, ShardId, ShardRequest,
+    TraceRequest,
 };
 
 /// A search that has asked the registry this often fails. Each repetition needs a concurrent change.
@@ -21,7 +24,7 @@ pub(super) enum Step {
     Find,
     Claim(Claim),
     /// Tells the registry of a closure, which only it may turn into "absent".
-    Report(AccountPointer),
+    Report(AccountPointer, CutMarker),
     Trace(RegionId, TraceRequest),
     /// The first read of a search that began in one region.
     Read(RegionId),
@@ -31,9 +34,9 @@ pub(super) enum Step {
 pub(super) enum SearchResult {
     Found(AccountLocation),
     Absent,
-    Granted(Grant, u64),
-    /// The entry leads to a region that does not know the account. A lossy recovery causes that, or a
-    /// rebuild soon after a closure.
+    Granted(Grant, u64, CutMarker),
+    /// The entry leads to a region that does not know the account. A lossy recovery causes that, a
+    /// rebuild soon after a closure, a record of format 1, or a removed region whose heir is forgotten.
     Dangling(RegistryEntry),
     Failed,
 }
@@ -41,26 +44,26 @@ pub(super) enum SearchResult {
 pub(super) struct Search {
     pub account: AccountId,
     /// The region that creates the account if it is absent.
-    claimant: Option<RegionId>,
+    claimant: Option<Claimant>,
     includes_contents: bool,
     /// The registry's entry, unless it is a grant that a forwarding record has shown to be used.
     entry: Option<RegistryEntry>,
     /// The parcel whose receiver is being asked.
     parcel: Option<AccountLocation>,
-    /// The latest region that the account is known to have reached or been sent to.
-    pub last_region: Option<RegionId>,
+    /// Whether a pointer has led to a removed region, and not on to its heir.
+    has_reached_removed_region: bool,
     registry_read_count: u32,
 }
 
 impl Search {
-    pub fn new(account: AccountId, claimant: Option<RegionId>, includes_contents: bool) -> Self {
+    pub fn new(account: AccountId, claimant: Option<Claimant>, includes_contents: bool) -> Self {
         Self {
             account,
             claimant,
             includes_contents,
             entry: None,
             parcel: None,
-            last_region: None,
+            has_reached_removed_region: false,
             registry_read_count: 0,
         }
     }
@@ -71,10 +74,10 @@ impl Search {
         } else {
             Step::Find
         };
-        self.claimant.map_or(read, |region| {
+        self.claimant.map_or(read, |claimant| {
             Step::Claim(Claim {
                 account: self.account,
-                region,
+                region: claimant.region,
                 revoked_grant: self.entry.and_then(|entry| entry.grant),
             })
         })
@@ -86,6 +89,7 @@ impl Search {
             version,
             parcel: None,
             revoked_grant: None,
+            is_urgent: self.claimant.is_some_and(|claimant| claimant.is_urgent),
             includes_contents: self.includes_contents,
         }
     }
@@ -95,20 +99,30 @@ impl Search {
         Step::Trace(region, self.build_trace(0))
     }
 
-    /// Starts at a forwarding record whose parcel has been acknowledged.
-    pub fn follow_pointer(&mut self, pointer: AccountPointer) -> Step {
-        self.last_region = Some(pointer.region);
-        Step::Trace(pointer.region, self.build_trace(pointer.version))
+    /// Continues after a [`Step::Read`] in `region`, which does not hold the account.
+    pub fn handle_lookup(&mut self, region: RegionId, lookup: &AccountLookup) -> Step {
+        match *lookup {
+            AccountLookup::Moved { to_region } => self.follow_hint(to_region),
+            // Only a trace identifies the parcel, which the receiver may have applied.
+            AccountLookup::InTransit { .. } => self.follow_hint(region),
+            _ => self.query_registry(),
+        }
     }
 
-    /// Continues after a [`Step::Read`] that did not return the account's contents.
-    pub fn handle_lookup(&mut self, lookup: &AccountLookup) -> Step {
-        match *lookup {
-            AccountLookup::Moved { to_region } => {
-                self.last_region = Some(to_region);
-                self.follow_hint(to_region)
-            }
-            _ => self.query_registry(),
+    /// Continues after `region` turned out to be removed. The registry has the heir's pointers
+    /// before a removal is complete.
+    pub fn handle_removed_region(&mut self, region: RegionId) -> Step {
+        self.has_reached_removed_region = true;
+        self.handle_trace(region, AccountTrace::Unknown)
+    }
+
+    /// Returns the request that repairs the dangling `entry`. The shard may take it for the remainder
+    /// of a closed account only if the search could have followed every forwarding record.
+    pub fn build_repair_request(&self, entry: RegistryEntry) -> ShardRequest {
+        if entry.pointer.is_ordered() && !self.has_reached_removed_region {
+            ShardRequest::Reset(Some((self.account, entry)))
+        } else {
+            ShardRequest::Rebuild(self.account, entry)
         }
     }
 
@@ -117,8 +131,8 @@ impl Search {
             ShardAnswer::Absent if self.claimant.is_some() => return self.query_registry(),
             ShardAnswer::Absent => return Step::Finish(SearchResult::Absent),
             ShardAnswer::Full => return Step::Finish(SearchResult::Failed),
-            ShardAnswer::Granted(id, version) => {
-                return Step::Finish(SearchResult::Granted(Grant { shard, id }, version));
+            ShardAnswer::Granted(id, version, marker) => {
+                return Step::Finish(SearchResult::Granted(Grant { shard, id }, version, marker));
             }
             ShardAnswer::Entry(entry) => entry,
         };
@@ -137,7 +151,10 @@ impl Search {
                 };
                 Step::Trace(entry.pointer.region, request)
             }
-            None => self.follow_pointer(entry.pointer),
+            None => Step::Trace(
+                entry.pointer.region,
+                self.build_trace(entry.pointer.version),
+            ),
         }
     }
 
@@ -158,16 +175,15 @@ impl Search {
                 let (parcel, contents) = parcel.unzip();
                 self.parcel = contents.map(|account| locate(Some(pointer.region), account));
                 self.entry.take_if(|entry| entry.grant.is_some());
-                self.last_region = Some(pointer.region);
                 let request = TraceRequest {
                     parcel,
                     ..self.build_trace(pointer.version)
                 };
                 Step::Trace(pointer.region, request)
             }
-            (AccountTrace::Closed(closure), _) => {
-                (self.entry, self.last_region) = (None, None);
-                Step::Report(closure)
+            (AccountTrace::Closed(closure, marker), _) => {
+                self.entry = None;
+                Step::Report(closure, marker)
             }
             (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.query_registry(),
         }

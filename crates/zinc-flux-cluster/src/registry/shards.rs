@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_replication::{GroupEvent, encode_value};
+use zinc_flux_replication::GroupEvent;
 
 use super::leader::ShardLeader;
 use super::state::ShardState;
@@ -41,7 +41,7 @@ pub(crate) struct ShardHost {
 
 /// Returns the snapshot from which each shard of a registry of `shard_count` shards starts.
 pub(crate) fn encode_empty_shard(shard_count: u32) -> Bytes {
-    encode_value(&ShardState::new(shard_count))
+    ShardState::new(shard_count).encode_snapshot()
 }
 
 impl ShardHost {
@@ -61,7 +61,7 @@ impl ShardHost {
         if let GroupEvent::StateLoaded { index, data, .. } = event {
             let replica = self.replicas.entry(shard).or_default();
             replica.end_leadership(context);
-            replica.state = postcard::from_bytes(&data).map_err(describe_error(index))?;
+            replica.state = ShardState::decode_snapshot(&data).map_err(describe_error(index))?;
             // A shard needs nothing from the host.
             (context.replication).set_host_ready(shard.get_group(), !self.is_shutting_down);
             return Ok(());
@@ -85,7 +85,7 @@ impl ShardHost {
                 }
             }
             GroupEvent::SnapshotRequested { request } => {
-                (context.replication).provide_snapshot(request, encode_value(&replica.state));
+                (context.replication).provide_snapshot(request, replica.state.encode_snapshot());
             }
             GroupEvent::ReplicaRemoved { .. } => {
                 replica.end_leadership(context);

@@ -2,13 +2,15 @@
 //!
 //! Invariant: an ID has at most one grant that a region may still use, and none once its account
 //! exists. A grant is replaced only by a claim that names it as revoked, and a pointer only by one
-//! with a greater version. A closure removes its entry, and later grants start above its version.
+//! with a greater version. A closure removes its entry, and later grants start above its version
+//! and behind its region's marker.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::{AccountId, AccountPointer};
-use zinc_flux_replication::LogId;
+use zinc_flux_ledger::{AccountId, AccountPointer, CutMarker};
+use zinc_flux_replication::{LogId, encode_value};
 
 use crate::message::{Claim, RegistryEntry, ShardAnswer};
 
@@ -32,6 +34,17 @@ pub(super) struct ShardState {
     /// The IDs that have had several copies, each with the versions of its closures. Such a closure
     /// causes one rebuild, which finds the other copies, and removes no entry. A reset keeps these.
     duplicate_closures: BTreeMap<AccountId, BTreeSet<u64>>,
+    #[serde(skip)]
+    trailer: SnapshotTrailer,
+}
+
+/// The state that format 3 appends to a snapshot. One of format 2 ends before it.
+#[derive(Default, Serialize, Deserialize)]
+struct SnapshotTrailer {
+    /// Whether the log has had `Initialize`. Entries from format 2 may omit existing accounts.
+    is_initialized: bool,
+    /// The latest marker of any region that has reported a closure or been scanned. A reset keeps it.
+    marker: CutMarker,
 }
 
 /// One entry of a shard's log.
@@ -53,6 +66,17 @@ pub(super) enum ShardCommand {
         suspect_ids: BTreeSet<AccountId>,
         duplicate_ids: Vec<AccountId>,
     },
+    /// Like `Reset(None)`, from a leader whose state has no valid reset.
+    Initialize,
+    /// Discards all entries if the account's dangling entry is current.
+    Rebuild(AccountId, RegistryEntry),
+    /// Precedes the closures that regions have logged behind this marker.
+    AdvanceMarker(CutMarker),
+    /// A scan that began after `reset_id` has shown that every copy of `accounts` is closed.
+    ForgetDuplicates {
+        reset_id: LogId,
+        accounts: Vec<AccountId>,
+    },
 }
 
 impl ShardState {
@@ -61,6 +85,36 @@ impl ShardState {
             shard_count,
             ..Self::default()
         }
+    }
+
+    pub fn encode_snapshot(&self) -> Bytes {
+        encode_value(&(self, &self.trailer))
+    }
+
+    pub fn decode_snapshot(data: &[u8]) -> postcard::Result<Self> {
+        let (mut state, trailer): (Self, _) = postcard::take_from_bytes(data)?;
+        if !trailer.is_empty() {
+            state.trailer = postcard::from_bytes(trailer)?;
+        }
+        Ok(state)
+    }
+
+    /// Returns the reset on which a leader of `term` may rely. One from format 2, or from before a
+    /// lossy recovery, is not valid.
+    pub fn find_valid_reset(&self, term: u64) -> Option<LogId> {
+        self.reset_id.filter(|id| {
+            self.trailer.is_initialized
+                && LogId::count_lossy_recoveries(id.term) == LogId::count_lossy_recoveries(term)
+        })
+    }
+
+    pub fn get_marker(&self) -> CutMarker {
+        self.trailer.marker
+    }
+
+    /// Returns the IDs that have had several copies, or were closed while they were suspects.
+    pub fn list_duplicate_ids(&self) -> BTreeSet<AccountId> {
+        self.duplicate_closures.keys().copied().collect()
     }
 
     pub fn count_entries(&self) -> usize {
@@ -79,7 +133,7 @@ impl ShardState {
     /// shard is complete.
     pub fn apply_command(&mut self, id: LogId, command: ShardCommand) -> Option<Vec<ShardAnswer>> {
         match command {
-            ShardCommand::Reset(Some((account, entry)))
+            ShardCommand::Reset(Some((account, entry))) | ShardCommand::Rebuild(account, entry)
                 if !self.is_complete || self.entries.get(&account) != Some(&entry) => {}
             // A rebuild has read a forwarding record that outlived its account.
             ShardCommand::Reset(Some((account, entry)))
@@ -88,7 +142,23 @@ impl ShardState {
             {
                 self.entries.remove(&account);
             }
-            ShardCommand::Reset(_) => self.discard_entries(id),
+            ShardCommand::Reset(_) | ShardCommand::Rebuild(..) => self.discard_entries(id),
+            ShardCommand::Initialize => {
+                self.trailer.is_initialized = true;
+                self.discard_entries(id);
+            }
+            ShardCommand::AdvanceMarker(marker) => {
+                if marker.epoch > self.trailer.marker.epoch {
+                    self.trailer.marker = marker;
+                }
+            }
+            ShardCommand::ForgetDuplicates { reset_id, accounts } => {
+                if self.reset_id == Some(reset_id) {
+                    for account in accounts {
+                        self.duplicate_closures.remove(&account);
+                    }
+                }
+            }
             ShardCommand::Claim(claims) => {
                 let answers = claims.into_iter();
                 return (self.is_complete)
@@ -132,7 +202,7 @@ impl ShardState {
         };
         let grant = Some(id);
         (self.entries).insert(claim.account, RegistryEntry { pointer, grant });
-        ShardAnswer::Granted(id, pointer.version)
+        ShardAnswer::Granted(id, pointer.version, self.trailer.marker)
     }
 
     /// A closure waits for the end of a rebuild, which could otherwise insert the account again.

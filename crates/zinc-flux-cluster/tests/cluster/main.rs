@@ -18,6 +18,7 @@ mod player;
 mod reads;
 mod reconciliation;
 mod recovery;
+mod registry;
 mod relays;
 mod restarts;
 mod slow_nodes;

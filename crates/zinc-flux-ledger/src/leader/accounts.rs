@@ -22,7 +22,7 @@ use crate::{
 pub struct MissingAccount {
     /// Whether a command would create the account.
     pub needs_claim: bool,
-    /// The region's forwarding record. It is obsolete if the registry grants the ID or lacks it.
+    /// The region's forwarding record. It is obsolete if the registry grants the ID.
     pub departure: Option<AccountPointer>,
 }
 
@@ -107,8 +107,8 @@ impl RegionLeader {
         self.logged.accounts.holds_account(account)
     }
 
-    /// Returns `None` if the region holds `account`, has claimed it or has its parcel on a link. A command
-    /// then needs nothing from the registry.
+    /// Returns `None` if the region holds `account`, has claimed it or has not committed its carry. A
+    /// command then needs nothing from the registry.
     pub fn find_missing_account(
         &self,
         account: AccountId,
@@ -119,11 +119,10 @@ impl RegionLeader {
         }
         let departure = self.logged.accounts.departures.get(&account);
         let is_known = match departure {
-            // A delivery is retained long after its arrival.
-            Some(pointer) => {
-                self.logged.find_link(pointer.region).is_some()
-                    && self.logged.find_parcel(account, pointer.region).is_some()
-            }
+            Some(_) => (self
+                .logged
+                .find_recent_departure(&self.registry_facts, account))
+            .is_some(),
             None => self.registry_facts.claims.contains_key(&account),
         };
         (!is_known).then_some(MissingAccount {
@@ -134,15 +133,9 @@ impl RegionLeader {
 
     /// Returns where the search for the addressee of a held message starts.
     pub fn describe_recipient(&self, account: AccountId) -> MissingAccount {
-        // This region's own record also names the parcel, which may not have arrived.
-        let own_region = AccountPointer {
-            region: self.logged.id,
-            version: 0,
-        };
         MissingAccount {
             needs_claim: false,
-            departure: (self.logged.accounts.departures.contains_key(&account))
-                .then_some(own_region),
+            departure: self.logged.accounts.departures.get(&account).copied(),
         }
     }
 
@@ -197,18 +190,12 @@ impl RegionLeader {
     /// Returns whether a command can create `account` here, and if not, why.
     pub fn get_claim_status(&self, account: AccountId) -> ClaimStatus {
         let held_region = self.holds_account(account).then_some(self.logged.id);
-        let known_region = self
-            .registry_facts
-            .locations
-            .get(&account)
-            .copied()
-            .flatten();
-        match held_region
-            .or(known_region)
-            .or(self.logged.accounts.find_departure_region(account))
+        match held_region.or(self
+            .logged
+            .find_current_region(&self.registry_facts, account))
         {
             Some(region) => ClaimStatus::Exists { region },
-            None if self.registry_facts.claims.contains_key(&account) => ClaimStatus::Claimed,
+            None if self.find_missing_account(account, true).is_none() => ClaimStatus::Claimed,
             None => ClaimStatus::Unresolved,
         }
     }
@@ -239,22 +226,10 @@ impl RegionLeader {
         self.registry_facts.locations.remove(&account);
     }
 
-    /// Removes the accounts for which commands have failed with `AccountUnresolved` inside ticks.
-    pub fn take_tick_misses(&mut self) -> BTreeMap<AccountId, MissingAccount> {
-        std::mem::take(&mut self.tick_misses)
-    }
-
-    /// Returns whether [`take_tick_misses`](Self::take_tick_misses) has any.
-    pub fn has_tick_misses(&self) -> bool {
-        !self.tick_misses.is_empty()
-    }
-
-    pub(crate) fn record_tick_miss(&mut self, command: &Command) {
-        let mut misses = self.take_tick_misses();
-        if misses.len() < MAX_CLAIM_COUNT {
-            self.collect_missing_accounts(command, &mut misses);
-        }
-        self.tick_misses = misses;
+    /// Sets the pointer version that the committed state had when the next commands arrived. Only a
+    /// forwarding record with a greater version shows them that its account exists.
+    pub fn set_committed_pointer_version(&mut self, version: u64) {
+        self.registry_facts.committed_pointer_version = version;
     }
 
     /// Completes a `refusal` of `command` that reflects only this region's accounts with what the
@@ -280,17 +255,13 @@ impl RegionLeader {
         else {
             return Ok(refusal);
         };
-        match self.registry_facts.locations.get(&account) {
-            Some(&Some(to_region)) => Ok(Refusal::AccountMoved { account, to_region }),
-            Some(None) if !missing.needs_claim => Ok(refusal),
-            _ if self
-                .logged
-                .accounts
-                .find_departure_region(account)
-                .is_some() =>
-            {
-                Ok(refusal)
+        match (self.registry_facts.locations.get(&account), refusal) {
+            (Some(&Some(to_region)), _) => Ok(Refusal::AccountMoved { account, to_region }),
+            // The forwarding record has outlived its account.
+            (Some(None), Refusal::AccountMoved { .. }) if !missing.needs_claim => {
+                Ok(Refusal::AccountNotFound { account })
             }
+            (Some(None), refusal) if !missing.needs_claim => Ok(refusal),
             _ => Err(CommandError::AccountUnresolved { account }),
         }
     }

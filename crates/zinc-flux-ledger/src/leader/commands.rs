@@ -64,7 +64,9 @@ impl RegionLeader {
         if let Some(clock) = &mut self.clock {
             clock.has_tick_command = true;
         }
+        self.registry_facts.locations = self.tick_searches.list_locations(command.key);
         let result = self.execute_and_log(command, unix_time_ms);
+        self.registry_facts.locations.clear();
         if matches!(result, Err(CommandError::AccountUnresolved { .. })) {
             self.record_tick_miss(command);
         }

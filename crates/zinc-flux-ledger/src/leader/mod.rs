@@ -13,15 +13,15 @@ mod inbound;
 mod key_clock;
 mod messages;
 mod open_record;
+mod tick_searches;
 mod topology;
 #[cfg(test)]
 mod trade_tests;
 
-use std::collections::BTreeMap;
-
 pub use accounts::MissingAccount;
 use bytes::Bytes;
 use open_record::OpenRecord;
+use tick_searches::TickSearches;
 pub use topology::{StepAction, StepError, TopologyStep};
 
 use crate::exchange::{Acknowledgement, ReceivedTransfers};
@@ -94,7 +94,7 @@ pub struct RegionLeader {
     pub(crate) undo_log: Vec<Undo>,
     registry_facts: RegistryFacts,
     /// The accounts for which the host's ticks await the registry.
-    tick_misses: BTreeMap<AccountId, MissingAccount>,
+    tick_searches: TickSearches,
     /// The addressees of newly held messages.
     unrouted_accounts: Vec<AccountId>,
     command_buffers: commands::CommandBuffers,
@@ -129,7 +129,7 @@ impl RegionLeader {
             spare_output: Vec::new(),
             undo_log: Vec::new(),
             registry_facts: RegistryFacts::default(),
-            tick_misses: BTreeMap::new(),
+            tick_searches: TickSearches::default(),
             unrouted_accounts: (state
                 .held_messages
                 .get_messages()

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 
-use super::departures::{Departures, FORMAT_1_VERSION};
+use rustc_hash::FxHashMap;
+
+use super::departures::{Departures, to_pointer_version};
 use super::offers::{OfferKey, list_expiries};
 use super::sizes::{
     MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_state,
@@ -94,6 +96,10 @@ pub(crate) struct AccountStore {
     /// At least the greatest version that any application state entry has had here. It also orders
     /// carries.
     pub state_version: u64,
+    /// The pointer version at which each resident account arrived or was created. Snapshots omit these.
+    arrival_versions: FxHashMap<AccountId, u64>,
+    /// That version for the accounts that the store was loaded with.
+    loaded_pointer_version: u64,
     /// The expiry time of each offer that an account holds.
     offer_expiries: BTreeSet<(u64, OfferKey)>,
     state_bytes: usize,
@@ -120,6 +126,8 @@ impl AccountStore {
             departures,
             application_state,
             state_version,
+            arrival_versions: FxHashMap::default(),
+            loaded_pointer_version: to_pointer_version(state_version),
         }
     }
 
@@ -250,6 +258,11 @@ impl AccountStore {
         account_id: AccountId,
         account: Option<Account>,
     ) -> Option<Account> {
+        let version = self.get_pointer_version();
+        match account {
+            Some(_) => self.arrival_versions.insert(account_id, version),
+            None => self.arrival_versions.remove(&account_id),
+        };
         if let Some(account) = &account {
             self.state_bytes += measure_account(account);
             self.offer_expiries
@@ -426,7 +439,12 @@ impl AccountStore {
 
     /// Returns the version of a pointer to an account that the region holds now.
     pub(super) fn get_pointer_version(&self) -> u64 {
-        self.state_version.saturating_add(FORMAT_1_VERSION + 1)
+        to_pointer_version(self.state_version)
+    }
+
+    /// Returns a pointer version since which the resident `account` has not left the region.
+    pub(super) fn get_arrival_version(&self, account: AccountId) -> u64 {
+        (self.arrival_versions.get(&account).copied()).unwrap_or(self.loaded_pointer_version)
     }
 
     /// Returns the region to which the forwarding record of `account` leads.

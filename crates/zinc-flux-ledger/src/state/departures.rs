@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::RegionState;
 use super::deliveries::{DeliveryId, Payload, StreamId};
+use super::{RegionState, RegistryFacts};
 use crate::codec::{DecodeError, Reader};
-use crate::{Account, AccountId, AccountLookup, RegionId};
+use crate::{Account, AccountId, AccountLookup, CutMarker, RegionId};
 
 /// The version of a carry in format 1, which had no order. Every later version is greater.
 pub(super) const FORMAT_1_VERSION: u64 = 1;
@@ -56,6 +56,12 @@ impl AccountPointer {
     pub fn is_closure(self) -> bool {
         self.region == Self::CLOSURE_REGION
     }
+
+    /// Returns whether the account's later forwarding records have greater versions. All records of
+    /// format 1 have the same one.
+    pub fn is_ordered(self) -> bool {
+        self.version > FORMAT_1_VERSION
+    }
 }
 
 /// The identity of an account in transit, as its receiver sees it.
@@ -83,8 +89,8 @@ pub enum AccountTrace {
         pointer: AccountPointer,
         parcel: Option<(ParcelId, Account)>,
     },
-    /// The account was closed here. The pointer tells the registry so.
-    Closed(AccountPointer),
+    /// The account was closed here. The pointer tells the registry so, with the region's latest marker.
+    Closed(AccountPointer, CutMarker),
     /// The region has not applied the parcel that the search follows.
     ParcelPending,
     /// The region has neither the account nor a later forwarding record.
@@ -113,6 +119,8 @@ pub struct KnownAccount {
     pub version: u64,
     /// How the region knows it.
     pub presence: AccountPresence,
+    /// If the region holds it, a pointer version since which it has not left.
+    pub arrival_version: Option<u64>,
 }
 
 pub(super) fn to_pointer_version(state_version: u64) -> u64 {
@@ -121,16 +129,40 @@ pub(super) fn to_pointer_version(state_version: u64) -> u64 {
 
 impl RegionState {
     /// Returns the version of a pointer to an account that the region holds now.
-    pub(super) fn get_pointer_version(&self) -> u64 {
+    pub fn get_pointer_version(&self) -> u64 {
         to_pointer_version(self.accounts.state_version)
     }
 
-    /// Returns the parcel of `account` that `to_region` has not acknowledged.
-    pub(crate) fn find_parcel(
+    /// Returns the latest marker. It accompanies each closure to the registry, so that a cut which
+    /// lacks the closure also lacks the next account with that ID.
+    pub fn get_marker(&self) -> CutMarker {
+        self.marker
+    }
+
+    /// Returns the destination of a carry of `account` that was not committed when the current
+    /// command arrived. After an earlier carry, the receiver may have closed the account.
+    pub(crate) fn find_recent_departure(
         &self,
+        facts: &RegistryFacts,
         account: AccountId,
-        to_region: RegionId,
-    ) -> Option<(ParcelId, &Account)> {
+    ) -> Option<RegionId> {
+        let pointer = self.accounts.departures.get(&account)?;
+        (!pointer.is_closure() && pointer.version > facts.committed_pointer_version)
+            .then_some(pointer.region)
+    }
+
+    /// Returns a region that has held or awaited the missing `account` since the current command arrived.
+    pub(crate) fn find_current_region(
+        &self,
+        facts: &RegistryFacts,
+        account: AccountId,
+    ) -> Option<RegionId> {
+        (facts.locations.get(&account).copied().flatten())
+            .or_else(|| self.find_recent_departure(facts, account))
+    }
+
+    /// Returns the parcel of `account` that `to_region` has not acknowledged.
+    fn find_parcel(&self, account: AccountId, to_region: RegionId) -> Option<(ParcelId, &Account)> {
         let link = self.links.iter().find(|link| link.peer == to_region);
         if let Some(link) = link
             && let Some(parcel) = link
@@ -217,7 +249,7 @@ impl RegionState {
         }
         match self.accounts.departures.get(&account) {
             Some(&pointer) if pointer.version > version && pointer.is_closure() => {
-                AccountTrace::Closed(pointer)
+                AccountTrace::Closed(pointer, self.marker)
             }
             Some(&pointer) if pointer.version > version => {
                 let parcel = (self.find_parcel(account, pointer.region))
@@ -251,12 +283,14 @@ impl RegionState {
                 account,
                 version: self.accounts.get_pointer_version(),
                 presence: AccountPresence::Held,
+                arrival_version: Some(self.accounts.get_arrival_version(account)),
             });
         let departed =
             (self.accounts.departures.range(first_account..)).map(|(&account, pointer)| {
                 KnownAccount {
                     account,
                     version: pointer.version.saturating_sub(1),
+                    arrival_version: None,
                     presence: if pointer.is_closure() {
                         AccountPresence::Closed
                     } else if parcel_accounts.contains(&account) {

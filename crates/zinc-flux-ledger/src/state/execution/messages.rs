@@ -48,10 +48,7 @@ impl Execution<'_> {
     }
 
     fn find_account_region(&self, account: AccountId) -> Option<RegionId> {
-        let location = self.leader.as_ref()?.registry_facts.locations.get(&account);
-        location
-            .copied()
-            .unwrap_or_else(|| self.state.accounts.find_departure_region(account))
+        (self.state).find_current_region(self.leader.as_ref()?.registry_facts, account)
     }
 
     pub(super) fn send_message(

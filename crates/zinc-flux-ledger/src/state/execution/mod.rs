@@ -34,6 +34,8 @@ pub(crate) struct RegistryFacts {
     pub min_creation_version: u64,
     /// By missing account, its region, or `None` if it does not exist.
     pub locations: BTreeMap<AccountId, Option<RegionId>>,
+    /// The pointer version of the committed state when the current command arrived.
+    pub committed_pointer_version: u64,
     pub regions: std::sync::Arc<crate::world::RegionSet>,
 }
 

@@ -285,7 +285,7 @@ impl Round {
                         .into_iter()
                         .map(|(peer, sent, applied)| ([region, peer], (sent, applied))),
                 );
-                self.report_pointers(context, input.view, region)?;
+                self.report_pointers(context, input, region)?;
             }
             _ => return Err("the response belongs to another request".to_owned()),
         }
@@ -295,12 +295,12 @@ impl Round {
     fn report_pointers(
         &mut self,
         context: &mut Context,
-        view: &ClusterView,
+        input: RoundInput,
         heir: RegionId,
     ) -> Result<(), String> {
         let mut shard_pointers = BTreeMap::<ShardId, Vec<_>>::new();
         for (account, pointer) in self.pointers.drain(..) {
-            let shard = view
+            let shard = (input.view)
                 .find_shard(account)
                 .ok_or("the account registry is being created")?;
             shard_pointers
@@ -310,7 +310,8 @@ impl Round {
         }
         for (shard, pointers) in shard_pointers {
             for batch in pointers.chunks(MAX_BATCH_ACCOUNT_COUNT) {
-                let request = AnyRequest::Shard(shard, ShardRequest::Report(batch.to_vec()));
+                let request =
+                    AnyRequest::Shard(shard, ShardRequest::Report(batch.to_vec(), input.marker));
                 let id = context.send_request(
                     Destination::Leader(shard.get_group()),
                     request,
