@@ -105,9 +105,9 @@ impl From<CommandError> for Failure {
             CommandError::RegionRemoved { .. } => ZfStatus::NotFound,
             CommandError::KeyReused { .. } => ZfStatus::KeyReused,
             CommandError::KeyExpired { .. } => ZfStatus::KeyExpired,
-            CommandError::KeyTableFull { .. } | CommandError::AccountUnresolved { .. } => {
-                ZfStatus::Unavailable
-            }
+            CommandError::KeyTableFull { .. }
+            | CommandError::Unavailable { .. }
+            | CommandError::AccountUnresolved { .. } => ZfStatus::Unavailable,
             CommandError::InvalidSize { .. }
             | CommandError::InvalidOperation { .. }
             | CommandError::KeyInFuture { .. } => ZfStatus::InvalidArgument,

@@ -393,6 +393,8 @@ pub enum CommandError {
         "region {region} was removed and did not execute the command; region {heir} has its contents"
     )]
     RegionRemoved { region: RegionId, heir: RegionId },
+    #[error("{cause}; the outcome is unknown, so retry with the same key")]
+    Unavailable { cause: String },
 }
 
 /// One committed command in a region's feed.

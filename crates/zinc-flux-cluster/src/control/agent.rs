@@ -43,8 +43,6 @@ pub(super) struct Agent {
     pub boot_id: u64,
     /// Whether the directory has answered this process, so that the view is not from an old disk.
     pub has_reached_directory: bool,
-    /// Whether the directory answered the latest report.
-    pub is_view_current: bool,
     pub access: AccessMonitor,
     pub config_status: ConfigStatus,
     cache: ViewCache,
@@ -66,7 +64,6 @@ impl Agent {
         Self {
             boot_id: context.random.u64(..),
             has_reached_directory: false,
-            is_view_current: false,
             access: AccessMonitor::default(),
             config_status: ConfigStatus::default(),
             cache: ViewCache::new(context, node_values),
@@ -194,9 +191,6 @@ impl Agent {
             .pending_report
             .take_if(|pending_id| *pending_id == id)
             .is_some();
-        if is_report {
-            self.is_view_current = result.is_ok();
-        }
         match result {
             Ok(ControlResponse::Peer(PeerResponse::Directives(update, directives))) => {
                 self.has_reached_directory = true;
@@ -246,7 +240,7 @@ impl Agent {
         self.schedule_report(context);
     }
 
-    fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
+    pub fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
         let changes_world = update.pages.iter().any(|page| page.key == PageKey::World);
         if self.cache.apply_update(context, update) && changes_world {
             self.schedule_report(context);

@@ -20,14 +20,13 @@ mod replica;
 mod restart_check;
 mod tick_meter;
 mod view_cache;
+mod view_refresh;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::RegionId;
-use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_replication::{GroupEvent, GroupId, LogId, NodeId};
 
 use crate::context::Context;
@@ -50,6 +49,7 @@ use agent::Agent;
 use directory::Directory;
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
+use view_refresh::ViewRefresher;
 
 /// One node's part of the control plane.
 pub(crate) struct Control {
@@ -57,6 +57,7 @@ pub(crate) struct Control {
     directory: Directory,
     operations: Operations,
     status_waiters: Vec<ReplyTo>,
+    view_refresher: ViewRefresher,
 }
 
 impl Control {
@@ -66,6 +67,7 @@ impl Control {
             directory: Directory::default(),
             operations: Operations::default(),
             status_waiters: Vec::new(),
+            view_refresher: ViewRefresher::default(),
         }
     }
 
@@ -78,6 +80,7 @@ impl Control {
     ) {
         self.agent.process(context, regions, shards);
         self.directory.process(context);
+        self.view_refresher.send_due_read(context, &self.agent);
     }
 
     /// Uses an idle period for the next report. Returns whether `process` now has work.
@@ -94,24 +97,13 @@ impl Control {
             .get_next_timeout()
             .into_iter()
             .chain(self.directory.get_next_timeout())
+            .chain(self.view_refresher.get_next_timeout())
             .min()
     }
 
     /// Returns this node's cached copy of the directory.
     pub(crate) fn get_view(&self) -> &Arc<ClusterView> {
         self.agent.get_view()
-    }
-
-    /// Returns the error for `region`, which the view lacks. An outdated view proves nothing, and a
-    /// retry of a command that another node has executed must not be told otherwise.
-    pub(crate) fn explain_unknown_region(&self, region: RegionId) -> RequestError {
-        if self.agent.is_view_current || region.0 > MAX_REGION_ID {
-            return RequestError::UnknownRegion(region);
-        }
-        ControlError::Unavailable(format!(
-            "region {region} is unknown to this node, which cannot reach the directory"
-        ))
-        .into()
     }
 
     pub(crate) fn get_config_status(&self) -> &ConfigStatus {
@@ -222,6 +214,9 @@ impl Control {
             Public(ControlRequest::GetView) => Ok(Some(ControlResponse::View(Arc::clone(
                 self.agent.get_view(),
             )))),
+            Public(ControlRequest::RefreshView) => {
+                return self.view_refresher.enqueue_caller(context, reply_to);
+            }
             Public(ControlRequest::GetStatus) => self.begin_status(context, reply_to),
             Public(ControlRequest::CheckReadiness) => Ok(Some(ControlResponse::Blockers(
                 self.agent.check_readiness(context),
@@ -295,6 +290,9 @@ impl Control {
                 "expected a control response".to_owned(),
             )),
         });
+        if self.view_refresher.is_awaiting(id) {
+            return (self.view_refresher).finish_read(context, &mut self.agent, result);
+        }
         match self.operations.take_continuation(id) {
             None => {
                 if let Ok(ControlResponse::Peer(PeerResponse::Directives(_, directives))) = &result

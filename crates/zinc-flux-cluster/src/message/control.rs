@@ -33,6 +33,8 @@ pub enum ControlRequest {
     GetWorldDefinition,
     /// Returns `View`: the receiving node's cached copy of the directory.
     GetView,
+    /// Returns `View`, once the receiving node's copy has every change that preceded the request.
+    RefreshView,
     /// Returns `Status`. Without the directory, the receiving node asks every member.
     GetStatus,
     /// Takes and checks a cut that begins after the request arrives. Returns `Audit`.

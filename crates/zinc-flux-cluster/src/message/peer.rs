@@ -22,6 +22,8 @@ pub(crate) enum PeerRequest {
     PlaceWorld(WorldInput),
     /// To the directory. Returns `Regions`; the read is linearizable.
     ListRegions,
+    /// To the directory. Returns `View`, with the changes after this version; the read is linearizable.
+    ReadView(LogId),
     /// Creates the first replica of a region that is added to a running world.
     StageRegion(StagedRegion),
     /// To the directory. Returns `ControlResponse::Status`.
@@ -61,6 +63,8 @@ pub enum PeerResponse {
     Report(NodeReport),
     Probe(ReplicaProbe),
     Regions(RegionSet),
+    /// The version of the directory's view, and the update to it.
+    View(LogId, ViewUpdate),
 }
 
 /// A node's periodic summary. Its size depends only on the node's own groups.

@@ -156,7 +156,7 @@ impl NodeCore {
     fn dispatch_response(&mut self, requester: Requester, id: RequestId, result: RequestResult) {
         let context = &mut self.context;
         match requester {
-            Requester::Driver => self.responses.push_back((id, result)),
+            Requester::Driver => self.handle_driver_response(id, result),
             Requester::Control => self.control.handle_response(context, id, result),
             Requester::AccountLocator => self.account_locator.handle_response(context, id, result),
             Requester::RegionLeader(region) => self

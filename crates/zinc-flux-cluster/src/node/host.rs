@@ -3,19 +3,15 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use zinc_flux_ledger::{Command, CommandKey, RegionId, RegionState};
+use zinc_flux_ledger::{Command, RegionId, RegionState};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::NodeCore;
 use crate::config::Now;
 use crate::event::{CommitId, HostEvent};
 use crate::local_regions::LocalRegions;
-use crate::message::{
-    Destination, LOCATOR_TIMEOUT, RegionRequest, RegionStatus, Request, RequestId, RequestResult,
-    get_group_id,
-};
+use crate::message::RegionStatus;
 use crate::region::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
-use crate::request::Requester;
 
 /// A shutdown ends after this time even if a tick is open or a record cannot commit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -80,44 +76,6 @@ impl NodeCore {
         self.regions.begin_handover(&mut self.context, region, None);
     }
 
-    /// Starts `request`, wherever it is served. [`poll_response`](Self::poll_response) returns its
-    /// outcome exactly once, at the latest when the request's timeout passes.
-    pub fn submit_request(&mut self, now: Now, request: Request) -> RequestId {
-        let context = &mut self.context;
-        context.set_time(now);
-        // A retransmission to the next leader must not execute the request again.
-        let request =
-            request.with_key(|| CommandKey::new(now.get_unix_time_ms(), context.random.u128(..)));
-        let (destination, timeout) = match &request {
-            Request::Region(region, _)
-            | Request::LocateAccount {
-                region_hint: Some(region),
-                ..
-            } if context.routes.is_unknown_region(*region) => {
-                let error = self.control.explain_unknown_region(*region);
-                return context
-                    .outbound_requests
-                    .refuse_request(Requester::Driver, error);
-            }
-            Request::Region(_, request @ RegionRequest::ReconcileLink { .. }) => {
-                (Destination::Local, request.get_timeout())
-            }
-            Request::Region(_, RegionRequest::ReadAccount(_))
-            | Request::LocateAccount { .. }
-            | Request::ScanRegistry { .. } => (Destination::Local, LOCATOR_TIMEOUT),
-            Request::Region(region, request) => (
-                Destination::Leader(get_group_id(*region)),
-                request.get_timeout(),
-            ),
-            Request::Control(request) if request.needs_directory() => (
-                Destination::Leader(GroupId::DIRECTORY),
-                request.get_timeout(),
-            ),
-            Request::Control(request) => (Destination::Local, request.get_timeout()),
-        };
-        context.send_request_as(Requester::Driver, destination, request.into(), timeout)
-    }
-
     /// Returns whether commands to fast regions currently wait for their ticks. A driver then loses
     /// nothing by submitting them just before a tick.
     pub fn is_batching_commands(&self) -> bool {
@@ -135,11 +93,6 @@ impl NodeCore {
                 !state.holds_accounts(&commands[index]) || state.lacks_offer(&commands[index])
             })
             .collect()
-    }
-
-    /// Removes the next outcome of a submitted request.
-    pub fn poll_response(&mut self) -> Option<(RequestId, RequestResult)> {
-        self.responses.pop_front()
     }
 
     /// Returns the regions that have a replica on this node, in ascending order.

@@ -7,6 +7,7 @@ mod dispatch;
 mod host;
 mod idle;
 mod membership;
+mod submission;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,6 +42,7 @@ pub struct NodeCore {
     shards: ShardHost,
     account_locator: AccountLocator,
     reconciler: Reconciler,
+    deferred_requests: submission::DeferredRequests,
     responses: VecDeque<(RequestId, RequestResult)>,
     shutdown_deadline: Option<Duration>,
     fatal_error: Option<FatalError>,
@@ -88,6 +90,7 @@ impl NodeCore {
             shards: ShardHost::default(),
             account_locator: AccountLocator::default(),
             reconciler: Reconciler::default(),
+            deferred_requests: Default::default(),
             responses: VecDeque::new(),
             shutdown_deadline: None,
             fatal_error: None,

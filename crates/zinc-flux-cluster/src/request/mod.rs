@@ -26,6 +26,8 @@ enum RequestMessage<Body = AnyRequest, Outcome = RequestResult> {
         id: RequestId,
         /// The group that the receiver must lead.
         group: Option<GroupId>,
+        /// Whether an earlier copy may have been executed.
+        is_resent: bool,
         request: Body,
     },
     Response {

@@ -13,13 +13,21 @@ impl Context {
         payload: &[u8],
     ) -> Result<(), postcard::Error> {
         match postcard::from_bytes::<RequestMessage>(payload)? {
-            RequestMessage::Request { id, group, request } => {
+            RequestMessage::Request {
+                id,
+                group,
+                is_resent,
+                request,
+            } => {
                 let reply_to = ReplyTo { node: from, id };
-                self.accept_request(InboundRequest {
-                    reply_to,
-                    group,
-                    request,
-                });
+                self.accept_request(
+                    InboundRequest {
+                        reply_to,
+                        group,
+                        request,
+                    },
+                    is_resent,
+                );
             }
             RequestMessage::Response { id, result } => self.handle_response(from, id, result),
         }

@@ -104,7 +104,11 @@ async fn execute_with_retries(
     const RETRY_TIMEOUT: Duration = Duration::from_millis(200);
     loop {
         match send_until_answered(simulation, region, &command, RETRY_TIMEOUT).await {
-            Err(CommandError::KeyInFuture { .. } | CommandError::AccountUnresolved { .. }) => {}
+            Err(
+                CommandError::KeyInFuture { .. }
+                | CommandError::Unavailable { .. }
+                | CommandError::AccountUnresolved { .. },
+            ) => {}
             result => return result.map(|reply| reply.outcome),
         }
         simulation

@@ -362,6 +362,7 @@ impl ReplyOutcome {
             Err(
                 CommandError::KeyInFuture { .. }
                 | CommandError::KeyTableFull { .. }
+                | CommandError::Unavailable { .. }
                 | CommandError::AccountUnresolved { .. },
             ) => None,
             Err(_) => Some(Self::Unknown),

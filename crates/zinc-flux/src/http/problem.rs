@@ -130,6 +130,7 @@ impl From<CommandError> for ApiError {
             CommandError::RegionRemoved { heir, .. } => {
                 return Self::from_removal(StatusCode::NOT_FOUND, Some(heir), error);
             }
+            CommandError::Unavailable { .. } => return Self::from_unavailable(error),
             CommandError::KeyReused { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
             CommandError::KeyExpired { .. } => (StatusCode::GONE, "key_expired"),
             CommandError::AccountUnresolved { .. } => {

@@ -23,9 +23,6 @@ pub(super) const BOOTSTRAP_TOKEN_NAME: &str = "bootstrap";
 /// Further reads with large results wait, which bounds the memory of results not yet encoded.
 const MAX_CONCURRENT_BULK_READ_COUNT: usize = 32;
 const BULK_READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a request waits for this node's copy of the registry to catch up with a region's.
-const REGISTRY_TIMEOUT: Duration = Duration::from_secs(2);
-const REGISTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct ServerState {
     pub node: NodeHandle,
@@ -201,37 +198,25 @@ impl Session {
         Registry(self.view.get_quantities())
     }
 
-    /// Runs `translate`, and again with a current registry if it fails.
+    /// Runs `translate`, and again with a current registry if it lacks a quantity.
     pub async fn translate_quantities<T>(
         &mut self,
-        region: u32,
         translate: impl Fn(Registry<'_>) -> ApiResult<T>,
     ) -> ApiResult<T> {
-        if let Ok(value) = translate(self.get_registry()) {
-            return Ok(value);
+        match translate(self.get_registry()) {
+            Err(error) if matches!(&*error.0.code, "unknown_quantity" | "unavailable") => {}
+            result => return result,
         }
-        self.wait_for_registry(region).await?;
+        self.refresh_view().await?;
         translate(self.get_registry())
     }
 
-    /// Waits until this node knows every quantity of `region`. Without it, a lagging node would
-    /// refuse the retry of a command that has committed.
-    pub async fn wait_for_registry(&mut self, region: u32) -> ApiResult<()> {
-        let response = self.call_region(region, RegionRequest::GetStatus).await?;
-        expect_response!(RegionResponse::Status(status) = response);
-        let deadline = Instant::now() + REGISTRY_TIMEOUT;
-        loop {
-            self.view = self.server.node.get_cluster_view();
-            if self.view.get_quantities().len() >= status.quantity_count.into() {
-                return Ok(());
-            }
-            if Instant::now() > deadline {
-                return Err(ApiError::from_unavailable(format!(
-                    "this node has not yet received every quantity of region {region}"
-                )));
-            }
-            tokio::time::sleep(REGISTRY_POLL_INTERVAL).await;
-        }
+    /// Reads the view from the directory. Call it before denying a region or a quantity.
+    pub async fn refresh_view(&mut self) -> ApiResult<()> {
+        let response = self.call_control(ControlRequest::RefreshView).await?;
+        expect_response!(ControlResponse::View(view) = response);
+        self.view = view;
+        Ok(())
     }
 }
 

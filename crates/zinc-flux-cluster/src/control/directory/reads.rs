@@ -29,7 +29,7 @@ impl ReadKind {
                 | ControlRequest::GetTopology
                 | ControlRequest::ListAudits { .. },
             )
-            | Peer(PeerRequest::ListRegions) => Self::Linearizable,
+            | Peer(PeerRequest::ListRegions | PeerRequest::ReadView(_)) => Self::Linearizable,
             Public(_) => Self::LinearizableRefusal,
             Peer(_) => Self::Unconfirmed,
         }

@@ -298,6 +298,9 @@ impl DirectoryLeader {
                 ControlResponse::Topology(state.changes.topology.clone())
             }
             Public(ControlRequest::GetCutRegions(epoch)) => self.audits.describe_cut(*epoch)?,
+            Peer(PeerRequest::ReadView(base_version)) => {
+                PeerResponse::View(view.version, view.encode_update(*base_version)).into()
+            }
             Peer(PeerRequest::ListRegions) => {
                 PeerResponse::Regions(view.iter_regions().map(|(id, _)| id).collect()).into()
             }

@@ -6,7 +6,7 @@ mod protocol;
 
 use std::collections::VecDeque;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::message::{
@@ -39,7 +39,8 @@ pub(crate) struct InboundRequest {
 #[derive(Default)]
 pub(crate) struct InboundRequests {
     queue: VecDeque<InboundRequest>,
-    in_progress: FxHashSet<ReplyTo>,
+    /// For each unanswered request, whether an earlier copy may have been executed.
+    in_progress: FxHashMap<ReplyTo, bool>,
     cached_responses: FxHashMap<ReplyTo, RequestResult>,
     cache_order: VecDeque<ReplyTo>,
 }

@@ -1,5 +1,7 @@
 //! Accepts requests, and sends their responses.
 
+use std::collections::hash_map::Entry;
+
 use zinc_flux_replication::GroupId;
 
 use super::{InboundRequest, MAX_IN_PROGRESS_COUNT, ReplyTo, is_cached};
@@ -23,7 +25,7 @@ impl Context {
     /// Counts commands that could wait for an imminent tick.
     pub(crate) fn record_commands(&mut self, reply_to: ReplyTo, command_count: usize) {
         let in_progress = &self.inbound_requests.in_progress;
-        let is_unanswered = |(node, id)| in_progress.contains(&ReplyTo { node, id });
+        let is_unanswered = |(node, id)| in_progress.contains_key(&ReplyTo { node, id });
         let request = (reply_to.node, reply_to.id);
         (self.command_traffic).record_request(
             self.now.monotonic,
@@ -39,11 +41,12 @@ impl Context {
         self.send_route(reply_to.node, group);
     }
 
-    pub(in crate::request) fn accept_request(&mut self, inbound: InboundRequest) {
+    pub(in crate::request) fn accept_request(&mut self, inbound: InboundRequest, is_resent: bool) {
         let requests = &mut self.inbound_requests;
         if let Some(result) = requests.cached_responses.get(&inbound.reply_to).cloned() {
             self.send_response(inbound.reply_to, &result);
-        } else if requests.in_progress.insert(inbound.reply_to) {
+        } else if let Entry::Vacant(entry) = requests.in_progress.entry(inbound.reply_to) {
+            entry.insert(is_resent);
             if requests.in_progress.len() > MAX_IN_PROGRESS_COUNT {
                 self.respond(inbound.reply_to, Err(RequestError::Overloaded));
             } else {

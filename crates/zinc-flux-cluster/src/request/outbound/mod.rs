@@ -63,6 +63,8 @@ struct PendingRequest {
     /// When the request is retransmitted, if `timer` is for the route query that precedes that.
     retransmit_time: Option<Duration>,
     attempt_count: u32,
+    /// The copies that were sent and not answered with `NotLeader`.
+    outstanding_count: u32,
     /// Consecutive transmissions to `target` without a reply.
     unanswered_count: u32,
     target: Option<NodeId>,

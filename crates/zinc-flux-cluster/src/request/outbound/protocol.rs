@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use zinc_flux_ledger::CommandError;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use super::{
@@ -13,10 +14,24 @@ use super::{
 use crate::backoff::compute_backoff;
 use crate::context::{Channel, Context};
 use crate::message::{
-    AnyRequest, Destination, RequestError, RequestId, RequestResult, get_group_id,
+    AnyRequest, Destination, RegionResponse, RequestError, RequestId, RequestResult, Response,
+    get_group_id,
 };
 use crate::request::removal::redirect_to_heir;
 use crate::request::{InboundRequest, ReplyTo, RequestMessage};
+
+/// Reports an unknown outcome for each command that another copy of the request may still execute.
+fn mask_unstored_errors(result: &mut RequestResult) {
+    let Ok(Response::Region(RegionResponse::Commands(results))) = result else {
+        return;
+    };
+    for result in results {
+        if let Err(error @ CommandError::KeyInFuture { .. }) = result {
+            let cause = error.to_string();
+            *error = CommandError::Unavailable { cause };
+        }
+    }
+}
 
 impl Context {
     /// Returns the time by which slow disks lengthen each timeout that covers a commit.
@@ -71,6 +86,7 @@ impl Context {
             timer: deadline,
             retransmit_time: None,
             attempt_count: 0,
+            outstanding_count: 0,
             unanswered_count: 0,
             target: None,
         };
@@ -149,7 +165,7 @@ impl Context {
         &mut self,
         from: NodeId,
         id: RequestId,
-        result: RequestResult,
+        mut result: RequestResult,
     ) {
         let requests = &mut self.outbound_requests;
         let Some(pending) = requests.pending.get_mut(&id) else {
@@ -159,8 +175,12 @@ impl Context {
             if result.is_ok() && pending.command_bytes > 0 {
                 (requests.reply_times).extend(pending.get_group().zip(Some(self.now.monotonic)));
             }
+            if pending.outstanding_count > 1 {
+                mask_unstored_errors(&mut result);
+            }
             requests.complete_request(id, result);
         } else if pending.target == Some(from) {
+            pending.outstanding_count -= 1;
             (pending.target, pending.retransmit_time) = (None, None);
             let delay = compute_backoff(
                 MIN_REDIRECT_DELAY,
@@ -205,7 +225,10 @@ impl Context {
             pending.unanswered_count = 0;
         }
         pending.target = target;
+        // A leader also answers `NotLeader` for a record that its successor commits.
+        let is_resent = pending.attempt_count > 0;
         pending.attempt_count += 1;
+        pending.outstanding_count += u32::from(target.is_some());
         pending.unanswered_count += 1;
 
         let group = pending.get_group();
@@ -221,6 +244,7 @@ impl Context {
             let message = RequestMessage::Request {
                 id,
                 group,
+                is_resent,
                 request: &pending.request,
             };
             let byte_count = self.send_request_message(peer, &message) as u64;
@@ -234,11 +258,14 @@ impl Context {
         self.outbound_requests.pending.insert(id, pending);
         self.outbound_requests.set_timer(id, start_time + delay);
         if let Some(request) = local_request {
-            self.accept_request(InboundRequest {
-                reply_to: ReplyTo { node, id },
-                group,
-                request,
-            });
+            self.accept_request(
+                InboundRequest {
+                    reply_to: ReplyTo { node, id },
+                    group,
+                    request,
+                },
+                is_resent,
+            );
         }
     }
 }

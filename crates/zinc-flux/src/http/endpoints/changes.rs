@@ -39,7 +39,7 @@ pub async fn read_feed(
     };
     expect_response!(RegionResponse::Feed(page) = session.call_region_bulk(region, request).await?);
     session
-        .translate_quantities(region, |registry| encode_page(registry, &page))
+        .translate_quantities(|registry| encode_page(registry, &page))
         .await
         .map(Json)
 }
@@ -58,9 +58,7 @@ pub async fn stream_changes(
         _permit: session.server.streams.reserve_amount(1)?,
         cursor: query.cursor.as_deref().map(parse_cursor).transpose()?,
         quantities: session
-            .translate_quantities(region, |registry| {
-                registry.parse_selection(query.quantities.as_deref())
-            })
+            .translate_quantities(|registry| registry.parse_selection(query.quantities.as_deref()))
             .await?,
         region,
         session,
@@ -98,7 +96,7 @@ impl ChangeReader {
         self.cursor = Some(changes.cursor);
         let changes = self
             .session
-            .translate_quantities(self.region, |registry| encode_changes(registry, &changes))
+            .translate_quantities(|registry| encode_changes(registry, &changes))
             .await?;
         let mut line = serde_json::to_vec(&changes).map_err(ApiError::from_internal)?;
         line.push(b'\n');

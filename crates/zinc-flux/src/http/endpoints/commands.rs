@@ -192,7 +192,7 @@ pub(in crate::http) async fn execute_in_region(
         .flatten()
         .any(|error| error.0.code == "unknown_quantity")
     {
-        session.wait_for_registry(region).await?;
+        session.refresh_view().await?;
         (valid_commands, errors) = decode_commands(&session, commands);
     }
     if valid_commands.is_empty() {

@@ -20,12 +20,24 @@ const TILE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reads evenly spaced committed cells of several regions. Unreachable regions are omitted.
 #[utoipa::path(get, path = "/v1/map", params(MapQuery), responses((status = OK, body = MapSample)))]
 pub async fn sample_map(
-    Extension(session): Extension<Session>,
+    Extension(mut session): Extension<Session>,
     Query(query): Query<MapQuery>,
 ) -> JsonResult<MapSample> {
-    let regions = parse_regions(&query.regions, &session.view)?;
+    let regions = parse_regions(&query.regions)?;
+    let find_unknown_region = |session: &Session| {
+        let mut ids = regions.iter().copied().map(RegionId);
+        ids.find(|&region| !session.view.is_listed(region))
+    };
+    if find_unknown_region(&session).is_some() {
+        session.refresh_view().await?;
+    }
+    if let Some(region) = find_unknown_region(&session) {
+        return Err(RequestError::UnknownRegion(region).into());
+    }
+    let quantities = session
+        .translate_quantities(|registry| registry.parse_selection(query.quantities.as_deref()))
+        .await?;
     let (registry, resolution) = (session.get_registry(), query.resolution);
-    let quantities = registry.parse_selection(query.quantities.as_deref())?;
     let column_count = regions.len() * quantities.as_ref().map_or(registry.0.len(), Vec::len);
     let sample_count = column_count as u64 * u64::from(resolution).pow(2);
     if !(1..=MAX_SAMPLE_COUNT).contains(&sample_count) {
@@ -60,22 +72,16 @@ pub async fn sample_map(
     Ok(Json(MapSample { tiles }))
 }
 
-fn parse_regions(
-    text: &str,
-    view: &zinc_flux_cluster::control::ClusterView,
-) -> ApiResult<Vec<u32>> {
+fn parse_regions(text: &str) -> ApiResult<Vec<u32>> {
     let tile_count = text.split(',').count();
     if tile_count > MAX_TILE_COUNT {
         return Err(ApiError::from_invalid(format!(
             "regions has {tile_count} IDs; expected at most {MAX_TILE_COUNT}"
         )));
     }
-    let parse_region = |id: &str| match id.parse::<u32>() {
-        Ok(region) if view.is_listed(RegionId(region)) => Ok(region),
-        Ok(region) => Err(RequestError::UnknownRegion(RegionId(region)).into()),
-        Err(_) => Err(ApiError::from_invalid(format!(
-            "regions: {id:?} is not a region ID"
-        ))),
+    let parse_region = |id: &str| {
+        id.parse()
+            .map_err(|_| ApiError::from_invalid(format!("regions: {id:?} is not a region ID")))
     };
     text.split(',').map(parse_region).collect()
 }

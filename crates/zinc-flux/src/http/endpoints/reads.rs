@@ -84,11 +84,7 @@ pub async fn locate_account(
 
 async fn encode_account(mut session: Session, location: AccountLocation) -> JsonResult<Account> {
     let encode = |registry: Registry<'_>| encode_location(registry, &location);
-    Ok(Json(
-        session
-            .translate_quantities(location.region.0, encode)
-            .await?,
-    ))
+    Ok(Json(session.translate_quantities(encode).await?))
 }
 
 fn encode_location(registry: Registry<'_>, location: &AccountLocation) -> ApiResult<Account> {
@@ -136,9 +132,7 @@ pub async fn read_cells(
 ) -> JsonResult<CellRange> {
     let request = RegionRequest::ReadCells {
         quantities: session
-            .translate_quantities(region, |registry| {
-                registry.parse_selection(query.quantities.as_deref())
-            })
+            .translate_quantities(|registry| registry.parse_selection(query.quantities.as_deref()))
             .await?,
         first_cell: query.first_cell.unwrap_or(0),
         cell_count: query.cell_count,
@@ -152,7 +146,7 @@ pub async fn read_cells(
                 (*quantity, values.iter().copied().map(Amount).collect())
             }))
         };
-    let cells = session.translate_quantities(region, name_columns).await?;
+    let cells = session.translate_quantities(name_columns).await?;
     Ok(Json(CellRange {
         tick: range.tick,
         first_cell: range.first_cell,

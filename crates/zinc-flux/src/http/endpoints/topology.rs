@@ -47,10 +47,14 @@ pub async fn get_topology(Extension(session): Extension<Session>) -> JsonResult<
     params(KeyQuery),
     responses((status = OK, body = ChangeProgress)))]
 pub async fn change_topology(
-    Extension(session): Extension<Session>,
+    Extension(mut session): Extension<Session>,
     Query(query): Query<KeyQuery>,
     JsonBody(change): JsonBody<TopologyChange>,
 ) -> JsonResult<ChangeProgress> {
+    if matches!(change, TopologyChange::Add { .. }) {
+        // The contents may name a quantity that this node has not received yet.
+        session.refresh_view().await?;
+    }
     let checked_change = match decode_change(session.get_registry(), change).map(Arc::new) {
         Ok(change) => match find_account_conflict(&session, &change).await? {
             Some(error) => Err((Some(change), error)),

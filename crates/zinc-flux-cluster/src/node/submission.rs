@@ -1,0 +1,96 @@
+//! Sends the driver's requests to the nodes that serve them.
+//!
+//! Invariant: a request fails with `UnknownRegion` only on a view that was read from the directory
+//! after the request was submitted.
+
+use std::collections::BTreeMap;
+
+use zinc_flux_ledger::world::MAX_REGION_ID;
+use zinc_flux_ledger::{CommandKey, RegionId};
+use zinc_flux_replication::GroupId;
+
+use super::NodeCore;
+use crate::config::Now;
+use crate::message::{
+    ControlRequest, Destination, LOCATOR_TIMEOUT, RegionRequest, Request, RequestError, RequestId,
+    RequestResult, get_group_id,
+};
+use crate::request::Requester;
+
+/// The requests whose region the view lacked when they were submitted.
+#[derive(Default)]
+pub(super) struct DeferredRequests {
+    /// By the ID of its `RefreshView`, which is the ID that the driver has.
+    awaiting_view: BTreeMap<RequestId, Request>,
+    /// By the ID with which each was then sent, the ID that the driver has.
+    driver_ids: BTreeMap<RequestId, RequestId>,
+}
+
+impl NodeCore {
+    /// Starts `request`, wherever it is served. [`poll_response`](Self::poll_response) returns its
+    /// outcome exactly once, at the latest when the request's timeout passes.
+    pub fn submit_request(&mut self, now: Now, request: Request) -> RequestId {
+        self.context.set_time(now);
+        // A retransmission to the next leader must not execute the request again.
+        let request = request
+            .with_key(|| CommandKey::new(now.get_unix_time_ms(), self.context.random.u128(..)));
+        if (self.find_unknown_region(&request)).is_none_or(|region| region.0 > MAX_REGION_ID) {
+            return self.send_driver_request(request);
+        }
+        let id = self.send_driver_request(Request::Control(ControlRequest::RefreshView));
+        self.deferred_requests.awaiting_view.insert(id, request);
+        id
+    }
+
+    /// Removes the next outcome of a submitted request.
+    pub fn poll_response(&mut self) -> Option<(RequestId, RequestResult)> {
+        self.responses.pop_front()
+    }
+
+    pub(super) fn handle_driver_response(&mut self, id: RequestId, result: RequestResult) {
+        if let Some(request) = self.deferred_requests.awaiting_view.remove(&id)
+            && result.is_ok()
+        {
+            let sent_id = self.send_driver_request(request);
+            self.deferred_requests.driver_ids.insert(sent_id, id);
+        } else {
+            let id = self.deferred_requests.driver_ids.remove(&id).unwrap_or(id);
+            self.responses.push_back((id, result));
+        }
+    }
+
+    /// Returns the region that `request` addresses, if the view lacks it.
+    fn find_unknown_region(&self, request: &Request) -> Option<RegionId> {
+        let region = match *request {
+            Request::Region(region, _) => region,
+            Request::LocateAccount { region_hint, .. } => region_hint?,
+            _ => return None,
+        };
+        (self.context.routes.is_unknown_region(region)).then_some(region)
+    }
+
+    fn send_driver_request(&mut self, request: Request) -> RequestId {
+        if let Some(region) = self.find_unknown_region(&request) {
+            let error = RequestError::UnknownRegion(region);
+            return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
+        }
+        let (destination, timeout) = match &request {
+            Request::Region(_, request @ RegionRequest::ReconcileLink { .. }) => {
+                (Destination::Local, request.get_timeout())
+            }
+            Request::Region(_, RegionRequest::ReadAccount(_))
+            | Request::LocateAccount { .. }
+            | Request::ScanRegistry { .. } => (Destination::Local, LOCATOR_TIMEOUT),
+            Request::Region(region, request) => (
+                Destination::Leader(get_group_id(*region)),
+                request.get_timeout(),
+            ),
+            Request::Control(request) if request.needs_directory() => (
+                Destination::Leader(GroupId::DIRECTORY),
+                request.get_timeout(),
+            ),
+            Request::Control(request) => (Destination::Local, request.get_timeout()),
+        };
+        (self.context).send_request_as(Requester::Driver, destination, request.into(), timeout)
+    }
+}
