@@ -182,13 +182,16 @@ pub(crate) enum ReplicaMessage<Data = Bytes> {
         has_leader: bool,
     },
     NotLeader,
-    /// Asks a follower whether it, like the leader, cannot reach `node`.
+    /// Asks a follower whether it, like the leader, reaches no rejoined replica on `node`.
     UnreachableQuery {
         node: NodeId,
     },
     UnreachableConfirmation {
         node: NodeId,
     },
+    /// Asks a voter whether its rejoin still waits for a peer.
+    ProbingQuery,
+    ProbingConfirmation,
 }
 
 /// How much of a replica's role it can fulfil, in increasing order.

@@ -3,7 +3,9 @@
 //! A restarted replica rejoins through every other voter, so a dead voter would turn the next
 //! restart into an outage. With two voters, each commit is on both and either rejoins through the
 //! other. In exchange the third cannot stand in for one of them until it is promoted again, so a
-//! voter is demoted only if neither of the others reaches it. See `journal/demotion.md`.
+//! voter is demoted only if it can commit with neither of the others. See `journal/demotion.md`.
+
+use std::time::Duration;
 
 use super::consensus::Consensus;
 use super::leader::Followers;
@@ -11,6 +13,9 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member};
 use crate::message::{Readiness, ReplicaMessage};
+
+/// A disk whose sync takes this long hangs. A faster one can still stand in for a failed voter.
+const MAX_VOTER_RESPONSE_TIME: Duration = Duration::from_secs(10);
 
 /// A demotion that the leader's own observations justify.
 pub(super) struct Demotion {
@@ -41,17 +46,15 @@ impl Demotion {
     }
 }
 
-/// Returns the due demotion, if one follower has failed or lost its replica and the other has not.
+/// Returns the due demotion, if one follower can acknowledge no entry and the other replicates.
 pub(super) fn find_demotion(
     context: &Context,
     consensus: &Consensus,
     followers: &Followers,
 ) -> Option<Demotion> {
     let membership = &consensus.membership;
-    if context.config.demotion_delays.is_none()
-        || membership.is_joint()
-        || membership.voters.len() != FULL_VOTER_COUNT
-    {
+    let max_probing_duration = context.config.demotion_delays?.after_silence;
+    if membership.is_joint() || membership.voters.len() != FULL_VOTER_COUNT {
         return None;
     }
     let voters = membership.voters.iter();
@@ -60,8 +63,11 @@ pub(super) fn find_demotion(
     [(first, second), (second, first)]
         .into_iter()
         .find_map(|(failed_voter, remaining_voter)| {
-            let is_missing = followers.is_below(&failed_voter, Readiness::Probing);
-            let is_due = (is_missing || context.has_peer_failed(failed_voter.node))
+            let is_unusable = followers.is_below(&failed_voter, Readiness::Probing)
+                || (followers.get_probing_start_time(&failed_voter))
+                    .is_some_and(|start_time| context.now >= start_time + max_probing_duration)
+                || has_hung_disk(context, followers, &failed_voter);
+            let is_due = (is_unusable || context.has_peer_failed(failed_voter.node))
                 && followers.is_replicating(
                     context,
                     consensus,
@@ -70,7 +76,14 @@ pub(super) fn find_demotion(
                 );
             is_due.then_some(Demotion {
                 failed_voter,
-                confirming_voter: (!is_missing).then_some(remaining_voter),
+                confirming_voter: (!is_unusable).then_some(remaining_voter),
             })
         })
+}
+
+/// Whether the disk of `voter` hangs while the leader's does not.
+fn has_hung_disk(context: &Context, followers: &Followers, voter: &Member) -> bool {
+    context.slow_sync_start.is_none()
+        && followers.is_below(voter, Readiness::Following)
+        && context.peers.get_response_time(context.now, voter.node) >= MAX_VOTER_RESPONSE_TIME
 }

@@ -60,6 +60,22 @@ impl Replica {
                 if !context.peers.is_reachable(node) {
                     let message = ReplicaMessage::UnreachableConfirmation { node };
                     self.consensus.send_message(context, 0, sender, message);
+                } else if let Some(&voter) =
+                    (self.consensus.membership.iter_voters()).find(|voter| voter.node == node)
+                {
+                    (self.consensus).send_message(context, 0, voter, ReplicaMessage::ProbingQuery);
+                }
+            }
+            ReplicaMessage::ProbingQuery => {
+                if self.rejoin.is_probing() {
+                    let message = ReplicaMessage::ProbingConfirmation;
+                    self.consensus.send_message(context, 0, sender, message);
+                }
+            }
+            ReplicaMessage::ProbingConfirmation => {
+                if let Some(leader) = self.consensus.find_leader() {
+                    let message = ReplicaMessage::UnreachableConfirmation { node: sender.node };
+                    self.consensus.send_message(context, 0, leader, message);
                 }
             }
             ReplicaMessage::UnreachableConfirmation { node } => {

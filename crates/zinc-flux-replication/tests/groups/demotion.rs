@@ -294,3 +294,43 @@ fn one_recovery_suffices_if_the_leader_is_lost_during_a_demotion() {
         cluster.wait_for_commits(20);
     }
 }
+
+#[test]
+fn demotes_a_voter_whose_disk_hangs() {
+    let mut cluster = Cluster::start(1, 3, 1, LAZY_DELAY);
+    cluster.get_machine(NODES[2]).max_sync_ms = 3_600_000;
+    cluster.run_for(9000);
+    assert!(has_voters(&cluster, &NODES[..3]));
+    cluster.run_for(3000);
+    assert!(has_voters(&cluster, &NODES[..2]));
+    cluster.stop_node(NODES[1], true);
+    cluster.start_node(NODES[1]);
+    cluster.wait_for_commits(3);
+}
+
+#[test]
+fn keeps_every_voter_while_all_disks_are_slow() {
+    let mut cluster = Cluster::start(1, 3, 1, LAZY_DELAY);
+    (cluster.machines.iter_mut()).for_each(|machine| machine.max_sync_ms = 16_000);
+    cluster.run_for(60_000);
+    assert_eq!(cluster.sum_counter(|counters| counters.demotion_count), 0);
+}
+
+#[test]
+fn demotes_a_voter_whose_rejoin_waits_behind_a_cut_path() {
+    for unreachable_node in [NODES[0], NODES[1]] {
+        let mut cluster = Cluster::start(1, 3, 1, LAZY_DELAY);
+        cluster.get_machine(unreachable_node).blocked_receivers = 1 << 2;
+        cluster.get_machine(NODES[2]).blocked_receivers = 1 << unreachable_node.0;
+        cluster.run_for(3000);
+        cluster.stop_node(NODES[2], false);
+        cluster.start_node(NODES[2]);
+        cluster.run_for(3000);
+        assert!(has_voters(&cluster, &NODES[..2]), "node {unreachable_node}");
+        cluster.stop_node(unreachable_node, true);
+        cluster.start_node(unreachable_node);
+        cluster.wait_for_commits(3);
+        cluster.isolate_nodes(0);
+        cluster.wait_until(Cluster::is_healthy);
+    }
+}

@@ -36,6 +36,8 @@ struct Follower {
     snapshot_deadline: Duration,
     /// The matched index at the last retransmission check, if a reply was outstanding then.
     stalled_index: Option<u64>,
+    /// The first of the consecutive retransmission checks at which it was probing.
+    probing_start_time: Option<Duration>,
 }
 
 impl Follower {
@@ -46,6 +48,7 @@ impl Follower {
             deferred_index: None,
             snapshot_deadline: Duration::ZERO,
             stalled_index: None,
+            probing_start_time: None,
         }
     }
 
@@ -159,6 +162,11 @@ impl Followers {
     /// Whether `member` is a follower that last reported less than `readiness`.
     pub fn is_below(&self, member: &Member, readiness: Readiness) -> bool {
         (self.find_follower(member)).is_some_and(|follower| follower.readiness < readiness)
+    }
+
+    /// Returns since when the rejoin of `member` has waited for a peer, if it does.
+    pub fn get_probing_start_time(&self, member: &Member) -> Option<Duration> {
+        self.find_follower(member)?.probing_start_time
     }
 
     pub fn has_missing_replica(&self) -> bool {
@@ -427,6 +435,8 @@ impl Followers {
                 consensus.send_heartbeat(replica);
             }
             follower.stalled_index = stalled_index;
+            follower.probing_start_time = (follower.readiness == Readiness::Probing)
+                .then(|| follower.probing_start_time.unwrap_or(context.now));
         }
     }
 }
