@@ -5,6 +5,8 @@
 //! snapshots and callbacks run outside the lock. Either of two I/O threads writes the log while the
 //! other serves the network, so a stalled disk never silences the node. Between writes only one runs.
 
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, LockResult, MutexGuard, OnceLock, Weak, mpsc};
@@ -21,6 +23,15 @@ use crate::event_queue::EventQueue;
 use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::transport::{Transport, TransportEvent};
 use crate::turnstile_mutex::TurnstileMutex;
+
+type Responses = Vec<(ResponseCallback, RequestResult)>;
+/// Responses, and the source to flush after their callbacks.
+type QueuedResponses = (Responses, Option<Arc<dyn RequestSource>>);
+
+thread_local! {
+    static QUEUED_RESPONSES: RefCell<VecDeque<QueuedResponses>> = RefCell::default();
+    static IS_RUNNING_CALLBACKS: Cell<bool> = const { Cell::new(false) };
+}
 
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
@@ -154,18 +165,30 @@ impl Driver {
     }
 
     /// Runs each callback. A callback's panic is the host's defect and does not stop the node.
-    fn run_callbacks(&self, responses: Vec<(ResponseCallback, RequestResult)>) {
+    ///
+    /// A callback may submit a request that completes at once. The callback of that request runs after
+    /// the first has returned, so that a chain of them does not grow the stack.
+    pub fn run_callbacks(&self, responses: Responses) {
         if responses.is_empty() {
             return;
         }
-        for (callback, result) in responses {
-            if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
-                tracing::error!("a response callback panicked");
+        QUEUED_RESPONSES
+            .with_borrow_mut(|queue| queue.push_back((responses, self.get_request_source())));
+        if IS_RUNNING_CALLBACKS.replace(true) {
+            return;
+        }
+        while let Some((responses, source)) = QUEUED_RESPONSES.with_borrow_mut(VecDeque::pop_front)
+        {
+            for (callback, result) in responses {
+                if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
+                    tracing::error!("a response callback panicked");
+                }
+            }
+            if let Some(source) = source {
+                source.flush_responses();
             }
         }
-        if let Some(source) = self.get_request_source() {
-            source.flush_responses();
-        }
+        IS_RUNNING_CALLBACKS.set(false);
     }
 
     pub fn lock_state(&self) -> StateGuard<'_> {

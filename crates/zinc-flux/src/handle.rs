@@ -182,7 +182,8 @@ impl NodeHandle {
                 state.core.dispatch_commands();
             }
         });
-        requests.for_each(|(_, callback)| callback(Err(RequestError::Timeout)));
+        let responses = requests.map(|(_, callback)| (callback, Err(RequestError::Timeout)));
+        self.get_driver().run_callbacks(responses.collect());
     }
 
     /// Submits `request` and awaits its result. It works with any executor.

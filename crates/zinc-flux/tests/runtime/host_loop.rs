@@ -1,6 +1,6 @@
 //! The API of a host that owns its tick loop.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use zinc_flux::storage::SimulatedFileSystem;
 use zinc_flux::*;
@@ -152,4 +152,32 @@ fn panic_stops_node_only_under_its_lock() {
         .join()
         .unwrap_err();
     assert_eq!(node.get_failure(), Some(NodeFailure::Panic));
+}
+
+/// Submits `request_count` requests, each from the callback of the previous one.
+fn chain_requests(node: &NodeHandle, request_count: usize, completion: mpsc::Sender<()>) {
+    let Some(remaining_count) = request_count.checked_sub(1) else {
+        return completion.send(()).unwrap();
+    };
+    let (handle, request) = (
+        node.clone(),
+        Request::Region(RegionId(0), RegionRequest::GetStatus),
+    );
+    node.submit_request(request, move |_| {
+        chain_requests(&handle, remaining_count, completion)
+    });
+}
+
+#[test]
+fn chained_callbacks_do_not_overflow_the_stack() {
+    let (node, _) = start_world();
+    let handle = node.get_handle();
+    let run_chain = || {
+        let (sender, receiver) = mpsc::channel();
+        chain_requests(&handle, 40_000, sender);
+        receiver.recv_timeout(TIMEOUT).unwrap();
+    };
+    run_chain();
+    node.shut_down().unwrap();
+    run_chain();
 }
