@@ -13,6 +13,8 @@ use crate::leader::IDLE_RECORD_BYTES;
 pub(super) struct TickBuffers {
     pub sends: Vec<LoggedSend>,
     pub halo_quantities: Vec<usize>,
+    /// For each of `halo_quantities`, the excess of each shared border cell.
+    pub halo_excesses: Vec<Vec<u128>>,
     /// The sections of one link's output.
     pub link_output: Vec<u8>,
     /// During a tick, the leader's own buffer. Otherwise the one that ticks write their record to.

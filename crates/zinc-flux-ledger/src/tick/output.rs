@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::{OpenTick, TickBuffers};
 use crate::exchange::{LinkOutput, TickOutput, encode_totals};
+use crate::halo::HaloEncoder;
 
 /// An estimate of a link's output besides its lanes and halo.
 const LINK_OVERHEAD_BYTES: usize = 64;
@@ -21,13 +22,22 @@ pub(super) struct LoggedSend {
 impl OpenTick {
     pub(super) fn encode_output(&mut self) -> TickOutput {
         let spare_output = std::mem::take(&mut self.leader.spare_output);
-        let leader = &*self.leader;
+        let leader = &mut *self.leader;
         let TickBuffers {
             sends,
             halo_quantities,
+            halo_excesses,
             link_output: buffer,
             ..
         } = &mut *self.buffers;
+        let (fields, tick) = (&leader.fields, leader.logged.tick);
+        HaloEncoder::record_halos(
+            &mut leader.halo_encoders,
+            (&leader.logged.links, &leader.links),
+            (halo_quantities, halo_excesses),
+            fields,
+            tick,
+        );
         sends.sort_by_key(|send| send.link);
         let lane_bytes: usize = sends.iter().map(|send| send.section.len()).sum();
         let capacity_bytes = lane_bytes + leader.links.len() * LINK_OVERHEAD_BYTES;
@@ -43,7 +53,13 @@ impl OpenTick {
             let lanes_end = buffer.len();
             encode_totals(&link.inbound.counters, buffer);
             let totals_end = buffer.len();
-            leader.halo_encoders[index].encode_halo(link, halo_quantities, &leader.fields, buffer);
+            leader.halo_encoders[index].encode_halo(
+                (link, &leader.links[index].halo),
+                (halo_quantities, halo_excesses),
+                fields,
+                tick,
+                buffer,
+            );
             output.push_link(&LinkOutput {
                 sent_sequence: link.outbound.counters.sequence,
                 applied_sequence: link.inbound.counters.sequence,

@@ -133,8 +133,9 @@ impl OpenTick {
 
     /// Returns the neighbor's cell value for each cell pair: its latest published value, plus what
     /// earlier ticks of this region have sent to that cell and the value does not yet include.
-    /// Where N cell pairs of several links lead to the cell, these sends count for all N pairs, so
-    /// sending at most 1/N of the difference per pair does not overshoot.
+    /// Where N cell pairs of several links lead to the cell, these sends count for all N pairs, and
+    /// the value includes what the other links may still send by an earlier halo. Sending at most 1/N
+    /// of the difference per pair therefore does not overshoot.
     ///
     /// Returns `None` until a halo has arrived. See [`publish_halo`](Self::publish_halo).
     pub fn get_halo(&self, link: LinkId, quantity: QuantityId) -> Option<&[u64]> {
