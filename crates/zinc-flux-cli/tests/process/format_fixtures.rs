@@ -3,6 +3,8 @@
 //! Invariant: a committed archive is never rewritten. Each holds the data directories of a killed
 //! cluster, a backup and an audit export. It holds no secret: the tests issue new certificates.
 
+mod history;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,10 +20,11 @@ use crate::harness::{
 };
 
 /// One directory per change to what nodes write, oldest first.
-const FIXTURE_NAMES: [&str; 3] = [
+const FIXTURE_NAMES: [&str; 4] = [
     "format-1",
     "format-1-encoded-lanes",
     "format-1-merged-syncs",
+    "format-2",
 ];
 const NODE_COUNTS: [usize; 2] = [1, 3];
 const WORLD_ID: WorldId = WorldId(0x5a46_0001);
@@ -155,9 +158,9 @@ fn run_tar(workspace: &Workspace, mode: &str, archive_path: &Path, members: &[St
     assert!(output.status.success(), "tar {mode}: {output:?}");
 }
 
-/// Yields the node count and the extracted files of every archive.
-fn extract_fixtures() -> impl Iterator<Item = (usize, Workspace)> {
-    FIXTURE_NAMES.into_iter().flat_map(|name| {
+/// Yields the node count and the extracted files of every archive of `names`.
+fn extract_fixtures(names: &[&str]) -> impl Iterator<Item = (usize, Workspace)> {
+    names.iter().flat_map(|name| {
         NODE_COUNTS.map(|node_count| {
             let workspace = Workspace::new();
             run_tar(&workspace, "-xJf", &get_archive_path(name, node_count), &[]);
@@ -178,9 +181,14 @@ fn reset_export_epoch(workspace: &Workspace) {
     fs::write(path, export.lines().map(reset_epoch).collect::<String>()).unwrap();
 }
 
-fn write_fixture(node_count: usize) {
-    let archive_path = get_archive_path(FIXTURE_NAMES.last().unwrap(), node_count);
-    assert!(!archive_path.exists(), "{archive_path:?} already exists");
+fn restore_backup(workspace: Workspace, node_count: usize) -> Cluster {
+    let arguments = format!("--restore {BACKUP_FILE_NAME} --nodes {node_count}");
+    fs::remove_dir_all(workspace.get_path("zinc-flux-data")).unwrap();
+    reset_export_epoch(&workspace);
+    Cluster::start_in(workspace, &arguments)
+}
+
+fn start_small_world(node_count: usize) -> Cluster {
     let workspace = Workspace::new();
     // Regions of 4 by 4 cells keep the archive small.
     fs::write(
@@ -188,12 +196,14 @@ fn write_fixture(node_count: usize) {
         WORLD.replace(" = 8", " = 4"),
     )
     .unwrap();
-    let mut cluster = start_nodes(workspace, node_count);
-    for arguments in [
-        "init world.toml",
-        "quantity add gems",
-        "token create reader --scope read",
-    ] {
+    let cluster = start_nodes(workspace, node_count);
+    cluster.workspace.run_command("init world.toml");
+    cluster
+}
+
+fn write_fixture(node_count: usize) {
+    let mut cluster = start_small_world(node_count);
+    for arguments in ["quantity add gems", "token create reader --scope read"] {
         cluster.workspace.run_command(arguments);
     }
     let api = cluster.connect_api();
@@ -208,6 +218,13 @@ fn write_fixture(node_count: usize) {
         let mut amounts = totals["escrow"].as_object().unwrap().values();
         amounts.any(|amount| parse_amount(amount) > 0)
     });
+    archive_cluster(cluster, FIXTURE_NAMES.last().unwrap(), node_count, &[]);
+}
+
+/// Exports a cut, takes a backup, kills the nodes, and archives the results with `file_names`.
+fn archive_cluster(mut cluster: Cluster, name: &str, node_count: usize, file_names: &[&str]) {
+    let archive_path = get_archive_path(name, node_count);
+    assert!(!archive_path.exists(), "{archive_path:?} already exists");
     cluster
         .workspace
         .run_command(&format!("audit --export {EXPORT_FILE_NAME}"));
@@ -218,6 +235,7 @@ fn write_fixture(node_count: usize) {
     cluster.stop_nodes(&nodes, Signal::KILL);
 
     let mut members = vec![EXPORT_FILE_NAME.to_owned(), BACKUP_FILE_NAME.to_owned()];
+    members.extend(file_names.iter().map(|&name| name.to_owned()));
     members.extend(
         nodes
             .iter()
@@ -230,7 +248,7 @@ fn write_fixture(node_count: usize) {
 #[test]
 fn data_directories_of_every_version_open() {
     let _lock = lock_peer_ports();
-    for (node_count, workspace) in extract_fixtures() {
+    for (node_count, workspace) in extract_fixtures(&FIXTURE_NAMES) {
         let mut cluster = start_nodes(workspace, node_count);
         let api = cluster.connect_api();
         (0..node_count).for_each(|node| api.wait_until_ready(node));
@@ -246,11 +264,8 @@ fn data_directories_of_every_version_open() {
 
 #[test]
 fn backups_of_every_version_restore() {
-    for (node_count, workspace) in extract_fixtures() {
-        let arguments = format!("--restore {BACKUP_FILE_NAME} --nodes {node_count}");
-        fs::remove_dir_all(workspace.get_path("zinc-flux-data")).unwrap();
-        reset_export_epoch(&workspace);
-        check_world(&mut Cluster::start_in(workspace, &arguments));
+    for (node_count, workspace) in extract_fixtures(&FIXTURE_NAMES) {
+        check_world(&mut restore_backup(workspace, node_count));
     }
 }
 
