@@ -28,6 +28,10 @@ impl Replica {
             return Err(MessageError::InvalidField("sender"));
         }
         self.has_received_message = true;
+        if self.is_stranded(context) {
+            // The sender may hold a later configuration, even if it cannot campaign.
+            self.rejoin.add_query_target(sender.node);
+        }
         self.writer.observe_syncs(context, &mut self.consensus);
         match message {
             ReplicaMessage::Raft { .. } if self.rejoin.is_probing() => {

@@ -20,12 +20,12 @@ fn get_leader_status(cluster: &Cluster) -> GroupStatus {
         .1
 }
 
-fn has_voters(cluster: &Cluster, nodes: &[NodeId]) -> bool {
+pub fn has_voters(cluster: &Cluster, nodes: &[NodeId]) -> bool {
     (cluster.find_leader(GROUP)).is_some_and(|(_, status)| status.voter_sets == [nodes])
 }
 
 /// Starts a group on nodes 0 to 2, isolates node 2 and waits until it is demoted.
-fn start_demoted_cluster(seed: u64, node_count: u32) -> Cluster {
+pub fn start_demoted_cluster(seed: u64, node_count: u32) -> Cluster {
     let mut cluster = Cluster::start(seed, node_count, 1, LAZY_DELAY);
     cluster.isolate_nodes(1 << 2);
     cluster.wait_until(|cluster| has_voters(cluster, &NODES[..2]));
@@ -33,7 +33,7 @@ fn start_demoted_cluster(seed: u64, node_count: u32) -> Cluster {
     cluster
 }
 
-fn restart_with_disk(cluster: &mut Cluster, node: NodeId, disk: SimulatedFileSystem) {
+pub fn restart_with_disk(cluster: &mut Cluster, node: NodeId, disk: SimulatedFileSystem) {
     cluster.stop_node(node, true);
     cluster.get_machine(node).disk = disk;
     cluster.start_node(node);

@@ -6,6 +6,7 @@ use zinc_flux_replication::{GroupId, NodeId};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
+use crate::demotion::{has_voters, restart_with_disk, start_demoted_cluster};
 
 const GROUP: GroupId = GroupId(0);
 const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
@@ -89,25 +90,6 @@ fn survivor_of_two_voters_restores_the_other_over_an_obsolete_replica() {
         SimulatedFileSystem::from_image(old_disk),
     );
     cluster.wait_for_commits(3);
-}
-
-fn has_voters(cluster: &Cluster, nodes: &[NodeId]) -> bool {
-    (cluster.find_leader(GROUP)).is_some_and(|(_, status)| status.voter_sets == [nodes])
-}
-
-/// Starts a group on nodes 0 to 2, isolates node 2 and waits until it is demoted.
-fn start_demoted_cluster(seed: u64, node_count: u32) -> Cluster {
-    let mut cluster = Cluster::start(seed, node_count, 1, Duration::from_millis(100));
-    cluster.isolate_nodes(1 << 2);
-    cluster.wait_until(|cluster| has_voters(cluster, &NODES[..2]));
-    cluster.wait_for_commits(3);
-    cluster
-}
-
-fn restart_with_disk(cluster: &mut Cluster, node: NodeId, disk: SimulatedFileSystem) {
-    cluster.stop_node(node, true);
-    cluster.get_machine(node).disk = disk;
-    cluster.start_node(node);
 }
 
 #[test]
