@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::NodeId;
+use crate::{MAX_PAYLOAD_BYTES, NodeId};
 
 /// The period of retransmissions, and of the other checks that run while something is outstanding.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,6 +36,8 @@ pub struct ReplicationConfig {
     pub is_host_initially_ready: bool,
     /// Whether no other node can hold a replica, so that an only voter may trust its disk.
     pub is_one_node_world: bool,
+    /// A larger snapshot is sent in chunks. It must be in `1..=MAX_PAYLOAD_BYTES`.
+    pub max_whole_snapshot_bytes: usize,
 }
 
 impl ReplicationConfig {
@@ -52,6 +54,7 @@ impl ReplicationConfig {
             }),
             is_host_initially_ready: true,
             is_one_node_world: false,
+            max_whole_snapshot_bytes: MAX_PAYLOAD_BYTES,
         }
     }
 }

@@ -192,6 +192,19 @@ pub(crate) enum ReplicaMessage<Data = Bytes> {
     /// Asks a voter whether its rejoin still waits for a peer.
     ProbingQuery,
     ProbingConfirmation,
+    /// A part of an encoded `Raft` message with a snapshot.
+    SnapshotChunk {
+        position: ChunkPosition,
+        is_last: bool,
+        data: Data,
+    },
+    ChunkRequest(ChunkPosition),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChunkPosition {
+    pub transfer_id: u64,
+    pub index: u64,
 }
 
 /// How much of a replica's role it can fulfil, in increasing order.

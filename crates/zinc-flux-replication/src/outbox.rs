@@ -13,9 +13,9 @@ use crate::{MessageError, NodeId};
 
 /// The channel whose payloads belong to [`Replication::handle_message`](crate::Replication::handle_message).
 pub const REPLICATION_CHANNEL: u8 = 0;
-/// The size limit of a packet. A snapshot travels in one, so it must exceed the largest state.
+/// The size limit of a packet.
 pub const MAX_PACKET_BYTES: usize = 1 << 30;
-/// The size limit of an entry, a snapshot or another payload.
+/// The size limit of an entry, an undivided snapshot or another payload.
 pub const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES - 2 * FULL_PACKET_BYTES;
 
 /// A packet of at least this size takes no further message.

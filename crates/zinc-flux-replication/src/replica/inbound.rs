@@ -57,6 +57,34 @@ impl Replica {
                     self.consensus.send_heartbeat(sender.replica);
                 }
             }
+            ReplicaMessage::SnapshotChunk {
+                position,
+                is_last,
+                data,
+            } => match (self.chunk_receiver).append_chunk(context.now, sender, position, data) {
+                Some(_) if is_last => {
+                    let data = self.chunk_receiver.take_data();
+                    let message @ ReplicaMessage::Raft { .. } = postcard::from_bytes(&data)? else {
+                        return Err(MessageError::InvalidField("chunked message"));
+                    };
+                    self.handle_message(context, sender, message)?;
+                }
+                Some(next_position) => {
+                    let message = ReplicaMessage::ChunkRequest(next_position);
+                    self.consensus.send_message(context, 0, sender, message);
+                }
+                None => {}
+            },
+            ReplicaMessage::ChunkRequest(position) => {
+                if let Some(leadership) = &mut self.leadership {
+                    (leadership.followers).send_chunk(
+                        context,
+                        &self.consensus,
+                        sender.replica,
+                        position,
+                    );
+                }
+            }
             ReplicaMessage::NotLeader => {
                 (self.election_timer).clear_leader_if(&mut self.consensus, sender.replica)
             }

@@ -5,6 +5,7 @@
 //! it, in the order that Raft requires. `Raft::tick` is never called: elections follow the liveness
 //! of the leader's node, so an idle group has no timer.
 
+mod chunks;
 mod consensus;
 mod demotion;
 mod election;
@@ -23,6 +24,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use zinc_flux_prefetch::RecordArena;
 
+use self::chunks::ChunkReceiver;
 use self::consensus::Consensus;
 use self::demotion::find_demotion;
 use self::election::ElectionTimer;
@@ -49,6 +51,7 @@ pub(crate) struct Replica {
     recovery_nodes: Box<[NodeId]>,
     handover: Option<Box<Handover>>,
     snapshotter: Snapshotter,
+    chunk_receiver: ChunkReceiver,
     reporter: Reporter,
     received_entries: RecordArena,
     is_host_ready: bool,
@@ -73,6 +76,7 @@ impl Replica {
             recovery_nodes: Box::default(),
             handover: None,
             snapshotter: Snapshotter::default(),
+            chunk_receiver: ChunkReceiver::default(),
             reporter: Reporter::default(),
             received_entries: RecordArena::default(),
             has_received_message: true,
@@ -106,6 +110,10 @@ impl Replica {
         if self.writer.has_unsynced_writes() && self.depends_on_sync() {
             self.writer.await_syncs(context, self.consensus.group);
         }
+    }
+
+    pub fn drop_stalled_snapshot(&mut self, context: &Context) {
+        self.chunk_receiver.drop_stalled_message(context);
     }
 
     /// Whether a sync could let this replica progress without any further input.

@@ -9,7 +9,10 @@ use super::consensus::Consensus;
 use super::leader::Followers;
 use crate::context::Context;
 use crate::message::{build_snapshot, encode_value, is_membership_entry};
-use crate::{GroupEvent, LogId, MAX_PAYLOAD_BYTES, SnapshotRequest};
+use crate::{GroupEvent, LogId, SnapshotRequest};
+
+/// A follower stores its snapshot in one record of the write-ahead log.
+const MAX_SNAPSHOT_BYTES: usize = u32::MAX as usize;
 
 #[derive(Debug, Default)]
 pub(super) struct Snapshotter {
@@ -99,11 +102,11 @@ impl Snapshotter {
             header: encode_value(&request.membership),
             data,
         };
-        if snapshot.data.len() > MAX_PAYLOAD_BYTES {
+        if snapshot.data.len() > MAX_SNAPSHOT_BYTES {
             tracing::error!(
                 group = consensus.group.0,
                 size_bytes = snapshot.data.len(),
-                "the snapshot exceeds {MAX_PAYLOAD_BYTES} bytes, so no follower can receive it"
+                "the snapshot exceeds {MAX_SNAPSHOT_BYTES} bytes, so no follower can receive it"
             );
         } else if let Some(followers) = followers {
             send_snapshot(context, consensus, followers, request, &snapshot);
@@ -122,7 +125,7 @@ impl Snapshotter {
 }
 
 fn send_snapshot(
-    context: &Context,
+    context: &mut Context,
     consensus: &mut Consensus,
     followers: &mut Followers,
     request: &SnapshotRequest,
@@ -138,4 +141,9 @@ fn send_snapshot(
         message.context = snapshot.header.clone();
     }
     consensus.raft.mut_store().outgoing_snapshot = None;
+    if snapshot.data.len() > context.config.max_whole_snapshot_bytes {
+        for message in consensus.raft.msgs.split_off(message_count) {
+            followers.start_chunked_transfer(context, consensus, message);
+        }
+    }
 }

@@ -80,6 +80,7 @@ impl Replication {
             shrink_queue(&mut context.events);
             let start_time = now.saturating_sub(IDLE_CHECK_INTERVAL);
             (self.groups.replicas).retain(|_, replica| {
+                replica.drop_stalled_snapshot(context);
                 !replica.check_idle(context, start_time) || replica.is_initialized()
             });
             if !context.peers.stall_allowance.is_zero() {

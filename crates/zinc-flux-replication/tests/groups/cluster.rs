@@ -40,7 +40,7 @@ pub struct Cluster {
     pub proposal_probability: f64,
     pub max_sent_message_bytes: usize,
     /// The settings of every node, apart from its ID and seed.
-    config: ReplicationConfig,
+    pub config: ReplicationConfig,
     messages: BTreeMap<Duration, Vec<(NodeId, NodeId, Bytes)>>,
 }
 

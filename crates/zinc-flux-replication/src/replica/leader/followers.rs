@@ -11,8 +11,9 @@ use raft::eraftpb::{Message, MessageType};
 use crate::context::Context;
 use crate::lazy::CommitCheck;
 use crate::membership::{FULL_VOTER_COUNT, Member};
-use crate::message::Readiness;
+use crate::message::{ChunkPosition, Readiness, ReplicaMessage};
 use crate::peers::PeerChange;
+use crate::replica::chunks::ChunkSender;
 use crate::replica::consensus::Consensus;
 use crate::{NodeId, ReplicaId};
 
@@ -34,6 +35,8 @@ struct Follower {
     deferred_index: Option<u64>,
     /// When its snapshot counts as lost, if it answers heartbeats without acknowledging it.
     snapshot_deadline: Duration,
+    /// The part of its snapshot that it has not requested yet.
+    chunk_sender: Option<Box<ChunkSender>>,
     /// The matched index at the last retransmission check, if a reply was outstanding then.
     stalled_index: Option<u64>,
     /// The first of the consecutive retransmission checks at which it was probing.
@@ -47,9 +50,15 @@ impl Follower {
             readiness: Readiness::Lagging,
             deferred_index: None,
             snapshot_deadline: Duration::ZERO,
+            chunk_sender: None,
             stalled_index: None,
             probing_start_time: None,
         }
+    }
+
+    fn renew_snapshot_deadline(&mut self, context: &Context) {
+        let response_time = (context.peers).get_response_time(context.now, self.member.node);
+        self.snapshot_deadline = context.now + SNAPSHOT_TIMEOUT + 2 * response_time;
     }
 
     fn accepts_entries(&self, context: &Context) -> bool {
@@ -339,13 +348,45 @@ impl Followers {
                 && follower.accepts_entries(context)
                 && is_receiver(replica)
             {
-                follower.snapshot_deadline = context.now
-                    + SNAPSHOT_TIMEOUT
-                    + 2 * context
-                        .peers
-                        .get_response_time(context.now, follower.member.node);
+                follower.renew_snapshot_deadline(context);
                 consensus.raft.send_append(replica.0);
             }
+        }
+    }
+
+    /// Starts to send `message`, which holds a snapshot, in chunks.
+    pub fn start_chunked_transfer(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        message: Message,
+    ) {
+        let replica = ReplicaId(message.to);
+        if let Some(follower) = self.find_follower_mut(replica) {
+            let message = ReplicaMessage::Raft {
+                // Only a leader reads its peers' readiness.
+                readiness: Readiness::ReadyToLead,
+                message: message.into(),
+            };
+            let sender = Box::new(ChunkSender::new(context, &message));
+            follower.chunk_sender = sender.send_chunk(context, consensus, follower.member);
+        }
+    }
+
+    /// Answers a request for a chunk, unless it is a duplicate or for an abandoned transfer.
+    pub fn send_chunk(
+        &mut self,
+        context: &mut Context,
+        consensus: &Consensus,
+        replica: ReplicaId,
+        position: ChunkPosition,
+    ) {
+        if let Some(follower) = self.find_follower_mut(replica)
+            && let Some(sender) =
+                (follower.chunk_sender).take_if(|sender| sender.get_next_position() == position)
+        {
+            follower.renew_snapshot_deadline(context);
+            follower.chunk_sender = sender.send_chunk(context, consensus, follower.member);
         }
     }
 
@@ -387,6 +428,7 @@ impl Followers {
         } else if progress.state == ProgressState::Snapshot
             && context.now >= follower.snapshot_deadline
         {
+            follower.chunk_sender = None;
             progress.snapshot_failure();
             progress.become_probe();
         }
