@@ -181,8 +181,7 @@ pub(crate) enum Event {
     Topology(StepPosition, TopologyEvent),
     /// Follows the `AddQuantity` of this quantity and bound.
     SetDefaultBound(QuantityId, u64),
-    /// Adds units that the world has lost to the initial total and to the sinks.
-    LostInitialTotal(QuantityId, u128),
+    LostTotal(QuantityId, crate::audit::LostTotal),
     /// The idempotency key of an administrative request.
     RequestKey {
         key: CommandKey,

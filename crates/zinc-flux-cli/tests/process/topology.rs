@@ -155,3 +155,24 @@ fn restore_at_topology_version_0_keeps_the_topology_of_the_backup() {
     let (_, topology) = restored.connect_api().get_resource("/v1/topology");
     assert_eq!(topology["removed_regions"], json!([[700, 700]]));
 }
+
+#[test]
+fn sources_count_each_region_once_during_removals() {
+    let cluster = Cluster::start("world.toml --nodes 1");
+    let (workspace, api) = (&cluster.workspace, cluster.connect_api());
+    api.apply_command(0, json!([build_source(1, "gold", 5, "quest")]));
+    std::thread::scope(|scope| {
+        let remover = scope.spawn(|| {
+            for region in 0..8 {
+                workspace.run_command(&format!("region remove {region} --into {}", region + 1));
+            }
+        });
+        let check_reports = || {
+            while !remover.is_finished() {
+                let report = workspace.run_json_command("sources --by region --quantity gold");
+                assert_eq!(report["rows"].as_array().unwrap().len(), 1, "{report}");
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(check_reports))));
+    });
+}

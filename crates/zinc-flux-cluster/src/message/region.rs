@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::audit::CutReport;
+use zinc_flux_ledger::audit::{CutReport, LostTotal};
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
     CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount,
@@ -138,8 +138,8 @@ pub(crate) enum RegionPeerRequest {
     TakeCut(CutMarker, u64),
     /// Returns `Receipt`.
     Deliver(DeliveryBatch),
-    /// Logs the delivery surpluses and lost initial totals of the audit at an epoch. Returns `Committed`.
-    ReconcileDeliveries(u64, Vec<(QuantityId, i128)>, Vec<(QuantityId, u128)>),
+    /// Logs the delivery surpluses and lost totals of the audit at an epoch. Returns `Committed`.
+    ReconcileDeliveries(u64, Vec<(QuantityId, i128)>, Vec<(QuantityId, LostTotal)>),
     /// Returns `Cut` for the current state. These form a cut only before the world runs.
     ReadInitialCut,
     /// Returns `Quantities`.

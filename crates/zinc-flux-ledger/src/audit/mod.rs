@@ -19,8 +19,8 @@ pub use report::{
     TopologyCut,
 };
 pub use result::{
-    AuditResult, AuditVerdict, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
+    AuditResult, AuditVerdict, LostTotal, MAX_LISTED_VIOLATION_COUNT, QuantityBalance, Violation,
 };
 
-/// The reason of the sink that replaces the initial units of a lost region.
+/// The reason of the sources and sinks that replace the totals of a lost region.
 pub(crate) const LOST_REGION_REASON: &str = "lost_regions";

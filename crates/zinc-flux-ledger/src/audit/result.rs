@@ -54,14 +54,30 @@ impl AuditResult {
         surpluses.collect()
     }
 
-    /// Returns the units of the world's initial totals that no region accounts for.
-    pub fn list_lost_initial_totals(&self) -> Vec<(QuantityId, u128)> {
+    /// Returns the totals that no region accounts for.
+    pub fn list_lost_totals(&self) -> Vec<(QuantityId, LostTotal)> {
+        // If all regions, links and deliveries balance, only retired links can cause a drift.
+        let is_drift_retired = self.violations.iter().all(|violation| {
+            matches!(
+                violation,
+                Violation::WorldDrift { .. }
+                    | Violation::InitialTotalMismatch { .. }
+                    | Violation::WorldRegression { .. }
+                    | Violation::CounterRegression { .. }
+            )
+        });
         let find_loss = |violation: &Violation| match *violation {
             Violation::InitialTotalMismatch {
                 quantity,
                 expected_total,
                 actual_total,
-            } => Some((quantity, expected_total.checked_sub(actual_total)?)),
+            } => {
+                let total = expected_total.checked_sub(actual_total)?;
+                Some((quantity, LostTotal::Initial(total)))
+            }
+            Violation::WorldDrift { quantity, drift } if is_drift_retired => {
+                Some((quantity, LostTotal::NetOutflow(drift)))
+            }
             _ => None,
         };
         self.violations.iter().filter_map(find_loss).collect()
@@ -79,6 +95,15 @@ impl AuditResult {
             },
         );
     }
+}
+
+/// The terms of the world's balance that were lost with a removed region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LostTotal {
+    /// The units with which the region was created.
+    Initial(u128),
+    /// The units that it sent over its former borders, minus those that it received.
+    NetOutflow(i128),
 }
 
 /// The world totals of one quantity.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::RegionLeader;
+use crate::audit::LostTotal;
 use crate::limits::{ARRIVAL_LIMIT_MULTIPLE, MAX_HELD_MESSAGE_BYTES};
 use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
@@ -117,20 +118,19 @@ impl RegionLeader {
     }
 
     /// Logs the `surpluses` that the audit at `epoch` found in the world's deliveries, and its
-    /// `lost_initial_totals`, unless that cut lacks an earlier reconciliation.
+    /// `lost_totals`, unless that cut lacks an earlier reconciliation.
     pub fn reconcile_deliveries(
         &mut self,
         epoch: u64,
         surpluses: &[(QuantityId, i128)],
-        lost_initial_totals: &[(QuantityId, u128)],
+        lost_totals: &[(QuantityId, LostTotal)],
     ) {
         let reconciled_epoch = self.logged.deliveries.reconciled_epoch;
         // A restore of format 2 kept the old world's value, which this world has not reached.
         if epoch > reconciled_epoch || reconciled_epoch > self.logged.marker.epoch {
             let surpluses =
                 (surpluses.iter()).map(|&(id, surplus)| (id, Event::DeliverySurplus(id, surplus)));
-            let losses = (lost_initial_totals.iter())
-                .map(|&(id, total)| (id, Event::LostInitialTotal(id, total)));
+            let losses = (lost_totals.iter()).map(|&(id, total)| (id, Event::LostTotal(id, total)));
             for (quantity, event) in surpluses.chain(losses) {
                 if self.check_quantity(quantity).is_ok() {
                     self.append_event(&event);

@@ -278,9 +278,7 @@ impl RegionState {
             Event::DeliverySurplus(quantity, surplus) => {
                 self.log_delivery_surplus(quantity, surplus)?
             }
-            Event::LostInitialTotal(quantity, total) => {
-                self.log_lost_initial_total(quantity, total)?
-            }
+            Event::LostTotal(quantity, total) => self.log_lost_total(quantity, total)?,
             Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch),
             Event::Format1Arrival { link, parcel } => {
                 let parcel = parcel.into();

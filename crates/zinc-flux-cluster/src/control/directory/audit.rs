@@ -489,7 +489,7 @@ fn send_delivery_surpluses(context: &mut Context, view: &ClusterView, result: &A
         let request = RegionPeerRequest::ReconcileDeliveries(
             result.epoch,
             result.list_delivery_surpluses(),
-            result.list_lost_initial_totals(),
+            result.list_lost_totals(),
         );
         let request = AnyRequest::Region(RegionId(group.0), request.into());
         context.send_request(Destination::Leader(group), request, REPORT_TIMEOUT);

@@ -63,6 +63,50 @@ fn start_world_with_separate_directory() -> TestCluster {
 }
 
 #[test]
+fn audits_fail_after_the_loss_of_an_inheritance_until_it_is_logged() {
+    let mut cluster = start_world(6, 2);
+    cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    let lost_units = cluster
+        .get_leader_state(REGION_0)
+        .build_cut_report()
+        .cell_totals[0];
+    assert_ne!(lost_units, REGION_TOTAL, "the border had no net flow");
+    cluster.discard_changes(REGION_1_NODES, |cluster| {
+        cluster.apply_change(build_removal(REGION_0, REGION_1));
+    });
+    let expected_violation = Violation::InitialTotalMismatch {
+        quantity: ORE,
+        expected_total: 2 * REGION_TOTAL,
+        actual_total: REGION_TOTAL,
+    };
+    for _ in 0..2 {
+        let violations = cluster.run_audit(0, false).result.violations;
+        assert!(violations.contains(&expected_violation), "{violations:?}");
+        DIRECTORY_NODES
+            .into_iter()
+            .for_each(|node| cluster.kill_node(node));
+        DIRECTORY_NODES
+            .into_iter()
+            .for_each(|node| cluster.start_node(node));
+    }
+    for _ in 0..2 {
+        cluster
+            .execute_control(0, ControlRequest::ReconcileDeliveries)
+            .unwrap();
+    }
+    let result = cluster.run_audit(0, false).result;
+    let ore = &result.quantities[0];
+    assert_eq!(
+        (
+            result.verdict,
+            ore.initial_total,
+            ore.sink_total - ore.source_total
+        ),
+        (AuditVerdict::Balanced, 2 * REGION_TOTAL, lost_units)
+    );
+}
+
+#[test]
 fn audit_fails_after_the_loss_of_an_inherited_addition() {
     let mut cluster = start_world(6, 2);
     cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));

@@ -132,3 +132,17 @@ fn first_audit_of_a_restored_world_has_the_sources_of_the_backup() {
     let audits = expect_variant!(response.unwrap(), ControlResponse::Audits);
     assert_eq!(audits[0].result.quantities[0].source_total, 1000);
 }
+
+#[test]
+fn result_lists_every_skipped_account() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let ids = Vec::from_iter((0..1500).map(AccountId));
+    let skipped_accounts = [700, 701].map(|region| {
+        let mut region = build_region(RegionId(region));
+        region.contents.accounts = ids.iter().map(|&id| (id, Account::default())).collect();
+        cluster
+            .apply_change(build_addition(vec![region], &[]))
+            .skipped_accounts
+    });
+    assert!(skipped_accounts == [Vec::new(), ids]);
+}

@@ -62,13 +62,19 @@ pub async fn reconcile_deliveries(
         let detail = format!("region {region} did not answer the audit");
         return Err(ApiError::from_unavailable(detail));
     }
-    let surpluses = record.result.list_delivery_surpluses().into_iter();
-    let surpluses = surpluses.map(|(quantity, surplus)| (quantity, Drift(surplus)));
-    let lost_totals = record.result.list_lost_initial_totals().into_iter();
-    let lost_totals = lost_totals.map(|(quantity, total)| (quantity, total.into()));
+    let (mut surpluses, mut lost_totals) = (record.result.list_delivery_surpluses(), Vec::new());
+    for (quantity, total) in record.result.list_lost_totals() {
+        match total {
+            audit::LostTotal::Initial(units) => lost_totals.push((quantity, units.into())),
+            audit::LostTotal::NetOutflow(units) => surpluses.push((quantity, units)),
+        }
+    }
+    let surpluses = (surpluses.into_iter()).map(|(quantity, surplus)| (quantity, Drift(surplus)));
     Ok(Json(DeliveryReconciliation {
         surpluses: session.get_registry().key_by_name(surpluses)?,
-        lost_initial_totals: session.get_registry().key_by_name(lost_totals)?,
+        lost_initial_totals: session
+            .get_registry()
+            .key_by_name(lost_totals.into_iter())?,
     }))
 }
 
