@@ -59,6 +59,11 @@ pub struct GroupStatus {
     pub healthy_voters: Vec<NodeId>,
     /// The subset of `healthy_voters` that can take over leadership now.
     pub ready_voters: Vec<NodeId>,
+    /// Whether this replica, as far as it knows, can stand in for another voter: it has rejoined, its
+    /// disk keeps up, its promotion is complete and its log holds no pending demotion of it.
+    pub is_healthy_voter: bool,
+    /// The other voters' nodes to which this node has no direct path.
+    pub unreachable_voters: Vec<NodeId>,
     /// The progress of this replica's rejoin.
     pub rejoin: RejoinStatus,
     /// The last entry in this replica's log.

@@ -13,8 +13,9 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::access::AccessMonitor;
 use super::executor::DirectiveExecutor;
-use super::protocol::{ControlResult, DIRECTORY_LEADER, describe_group};
-use super::replica::{can_vote, proves_existence, summarize_replica};
+use super::protocol::{ControlResult, DIRECTORY_LEADER};
+use super::readiness::RequiredGroups;
+use super::replica::{proves_existence, summarize_replica};
 use super::tick_meter::TickMeter;
 use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
@@ -53,8 +54,7 @@ pub(super) struct Agent {
     /// The whole views that peers have fetched, and when that count is reset.
     shared_view_count: u32,
     shared_view_reset_time: Duration,
-    /// Latched, so that a replica which moves here later does not make the node unready.
-    has_been_ready: bool,
+    pub required_groups: RequiredGroups,
     is_stopping: bool,
     has_started_regions: bool,
 }
@@ -73,7 +73,7 @@ impl Agent {
             pending_report: None,
             shared_view_count: 0,
             shared_view_reset_time: Duration::ZERO,
-            has_been_ready: false,
+            required_groups: RequiredGroups::default(),
             is_stopping: false,
             has_started_regions: false,
         }
@@ -303,6 +303,10 @@ impl Agent {
                 report.lagging_groups.push(group);
                 continue;
             };
+            if !replica.is_healthy_voter {
+                report.lagging_groups.push(group);
+            }
+            report.unreachable_nodes.extend(replica.unreachable_voters);
             if replica.is_leader {
                 let region = RegionId(group.0);
                 report.max_epoch = report.max_epoch.max(regions.get_epoch(region));
@@ -312,6 +316,7 @@ impl Agent {
                     voter_nodes: replica.voter_nodes,
                     is_reconfiguring: replica.is_reconfiguring,
                     reaches_all_voters: replica.reaches_all_voters,
+                    unhealthy_nodes: replica.unhealthy_nodes,
                     shard_status: (ShardId::from_group(group)
                         .and_then(|shard| shards.get_status(shard)))
                     .map(Box::new),
@@ -327,7 +332,7 @@ impl Agent {
         report
     }
 
-    /// Returns the reasons why this node is not ready.
+    /// Returns the reasons why this node is not ready, as far as it knows.
     pub fn check_readiness(&mut self, context: &Context) -> Vec<String> {
         if self.is_stopping {
             return vec!["the node is shutting down".to_owned()];
@@ -335,21 +340,8 @@ impl Agent {
         if let Err(error) = self.cache.view.require_running() {
             return vec![error.to_string()];
         }
-        if !self.has_been_ready {
-            let mut lagging_groups = self
-                .cache
-                .assigned_groups
-                .iter()
-                .filter(|&&group| !can_vote(context, group));
-            if let Some(&group) = lagging_groups.next() {
-                let (name, other_count) = (describe_group(group), lagging_groups.count());
-                return vec![format!(
-                    "the replicas of {name} and {other_count} other groups have not caught up"
-                )];
-            }
-            self.has_been_ready = true;
-        }
-        Vec::new()
+        self.required_groups
+            .check_replicas(context, &self.cache.assigned_groups)
     }
 
     pub fn probe_replica(&self, context: &Context, group: GroupId) -> ReplicaProbe {

@@ -169,7 +169,7 @@ fn describe_missing_world(node: NodeId, broadcast: &BroadcastResult) -> Option<S
     }
 }
 
-fn collect_observations(broadcast: BroadcastResult) -> Observations {
+pub(super) fn collect_observations(broadcast: BroadcastResult) -> Observations {
     let mut observations = Observations::default();
     for (node, response) in broadcast.responses {
         if let PeerResponse::Report(report) = response {

@@ -15,6 +15,7 @@ mod operation;
 mod overview;
 mod placement;
 mod protocol;
+mod readiness;
 mod recovery;
 mod replica;
 mod restart_check;
@@ -49,6 +50,7 @@ use agent::Agent;
 use directory::Directory;
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
+use readiness::ReadinessChecks;
 use view_refresh::ViewRefresher;
 
 /// One node's part of the control plane.
@@ -57,6 +59,7 @@ pub(crate) struct Control {
     directory: Directory,
     operations: Operations,
     status_waiters: Vec<ReplyTo>,
+    readiness_checks: ReadinessChecks,
     view_refresher: ViewRefresher,
 }
 
@@ -67,6 +70,7 @@ impl Control {
             directory: Directory::default(),
             operations: Operations::default(),
             status_waiters: Vec::new(),
+            readiness_checks: ReadinessChecks::default(),
             view_refresher: ViewRefresher::default(),
         }
     }
@@ -80,6 +84,7 @@ impl Control {
     ) {
         self.agent.process(context, regions, shards);
         self.directory.process(context);
+        self.start_readiness_broadcast(context);
         self.view_refresher.send_due_read(context, &self.agent);
     }
 
@@ -97,6 +102,7 @@ impl Control {
             .get_next_timeout()
             .into_iter()
             .chain(self.directory.get_next_timeout())
+            .chain(self.readiness_checks.get_next_timeout())
             .chain(self.view_refresher.get_next_timeout())
             .min()
     }
@@ -218,9 +224,7 @@ impl Control {
                 return self.view_refresher.enqueue_caller(context, reply_to);
             }
             Public(ControlRequest::GetStatus) => self.begin_status(context, reply_to),
-            Public(ControlRequest::CheckReadiness) => Ok(Some(ControlResponse::Blockers(
-                self.agent.check_readiness(context),
-            ))),
+            Public(ControlRequest::CheckReadiness) => self.begin_readiness_check(context, reply_to),
             Public(ControlRequest::CheckRestart(node)) => {
                 self.begin_restart_check(context, reply_to, node)
             }
@@ -328,6 +332,9 @@ impl Control {
         let (reply_to, outcome) = match purpose {
             BroadcastPurpose::CreateShard(plan) => {
                 return self.finish_shard_broadcast(context, &plan, &broadcast);
+            }
+            BroadcastPurpose::CheckReadiness(waiters) => {
+                return self.finish_readiness_broadcast(context, waiters, broadcast);
             }
             BroadcastPurpose::BuildStatus => {
                 return self.finish_status_broadcast(context, broadcast);

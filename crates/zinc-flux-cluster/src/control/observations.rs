@@ -141,11 +141,26 @@ impl Observations {
         })
     }
 
-    /// Returns whether the voter of `group` on `node` is live and has caught up.
+    /// Returns whether the voter of `group` on `node` is live and has caught up, by its own report and
+    /// by that of its leader, if there is one.
     pub fn is_healthy(&self, group: GroupId, node: NodeId) -> bool {
+        let leader_report = self.get_leader(group).and(self.get_group_report(group));
+        if leader_report.is_some_and(|report| report.unhealthy_nodes.contains(&node)) {
+            return false;
+        }
         // A node with an empty disk has no view, so it cannot list the replicas that it lacks.
         self.get_live_report(node).is_some_and(|report| {
             report.view_version.index > 0 && report.lagging_groups.binary_search(&group).is_err()
+        })
+    }
+
+    /// Returns two live `nodes` of which the first has no direct path to the second.
+    pub fn find_cut_path(&self, nodes: &[NodeId]) -> Option<(NodeId, NodeId)> {
+        nodes.iter().find_map(|&node| {
+            let mut peers = self.get_live_report(node)?.unreachable_nodes.iter();
+            let peer = peers
+                .find(|&&peer| nodes.contains(&peer) && self.get_live_report(peer).is_some())?;
+            Some((node, *peer))
         })
     }
 

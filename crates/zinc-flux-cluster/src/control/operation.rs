@@ -43,6 +43,7 @@ pub(super) enum BroadcastPurpose {
     CreateRegion(ReplyTo, RegionId, Bytes),
     CreateShard(ShardPlan),
     BuildStatus,
+    CheckReadiness(Vec<(ReplyTo, Duration)>),
     CheckRestart(ReplyTo, NodeId),
     RecoverGroup(ReplyTo, RecoveryOptions),
     ConfirmRecovery(ReplyTo, RecoveryReport),

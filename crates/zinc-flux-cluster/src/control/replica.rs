@@ -21,6 +21,12 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
                 context.config.node_id,
                 status.replica,
             ),
+        is_healthy_voter: status.is_healthy_voter,
+        unreachable_voters: status.unreachable_voters,
+        unhealthy_nodes: (status.voter_sets.iter().take(1).flatten().copied())
+            .filter(|node| !status.healthy_voters.contains(node))
+            .chain(status.demoted_node)
+            .collect(),
         id: status.replica,
         // A node measures no silence of its own.
         demotion: (status
@@ -52,10 +58,6 @@ pub(super) fn holds_voter(
         .iter()
         .filter(|voter| voter.0 == node)
         .eq([&(node, replica)])
-}
-
-pub(super) fn can_vote(context: &Context, group: GroupId) -> bool {
-    summarize_replica(context, group).is_some_and(|replica| replica.can_vote)
 }
 
 /// Whether this node's replica proves that `group` exists. A copy from a first voter does not,

@@ -65,6 +65,11 @@ fn find_effect(
         .filter(|&&peer| peer != node && Some(peer) != demoted_node)
         .filter(|&&peer| !observations.is_healthy(group, peer))
         .collect();
+    let mut required_nodes = voter_nodes.clone();
+    required_nodes.retain(|peer| Some(*peer) != demoted_node);
+    if let Some((first, second)) = observations.find_cut_path(&required_nodes) {
+        return RestartEffect::Blocker(format!("node {first} has no direct path to node {second}"));
+    }
     RestartEffect::Blocker(match demotion.filter(|demotion| demotion.node != node) {
         _ if voter_nodes.len() == 1 => "there is only one replica".to_owned(),
         _ if !unhealthy_nodes.is_empty() => format!(

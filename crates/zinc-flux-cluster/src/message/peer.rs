@@ -1,5 +1,6 @@
 //! Control messages between nodes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -80,8 +81,10 @@ pub struct NodeReport {
     pub(crate) start_error: Option<String>,
     pub(crate) certificate_expiry: Option<CertificateExpiry>,
     pub(crate) replica_count: u32,
-    /// In ascending order, the groups whose replica on this node is missing or cannot vote yet.
+    /// In ascending order, the groups whose replica on this node is missing or no healthy voter.
     pub(crate) lagging_groups: Vec<GroupId>,
+    /// The nodes with a voter of one of this node's groups to which it has no direct path.
+    pub(crate) unreachable_nodes: BTreeSet<NodeId>,
     /// In ascending order, the groups whose replica on this node knows of a demotion.
     pub(crate) demotions: Vec<(GroupId, Demotion)>,
     pub(crate) led_groups: Vec<GroupReport>,
@@ -106,6 +109,7 @@ pub(crate) struct GroupReport {
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.
     pub reaches_all_voters: bool,
+    pub unhealthy_nodes: ReplicaNodes,
     /// `None` unless the group is a region.
     pub status: Option<RegionStatus>,
     pub shard_status: Option<Box<ShardStatus>>,
@@ -147,6 +151,10 @@ pub(crate) struct ReplicaSummary {
     pub is_leader: bool,
     /// Whether the replica is a voter that has finished its rejoin.
     pub can_vote: bool,
+    pub is_healthy_voter: bool,
+    pub unreachable_voters: Vec<NodeId>,
+    /// On the leader, the demoted node and the incoming voters that are not rejoined and replicating.
+    pub unhealthy_nodes: ReplicaNodes,
     pub id: ReplicaId,
     pub demotion: Option<Demotion>,
     pub quorums: Quorums,

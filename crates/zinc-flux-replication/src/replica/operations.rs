@@ -84,6 +84,13 @@ impl Replica {
         let latest = consensus.find_latest_membership();
         let added_voters = (latest.voters.iter())
             .filter(|&voter| membership.iter_voters().all(|other| other != voter));
+        let is_local = |voter: &Member| voter.replica == self.get_id();
+        // The outgoing voters keep their quorum until a joint configuration is left.
+        let established_voters = if membership.is_joint() {
+            &membership.outgoing_voters
+        } else {
+            &membership.voters
+        };
         GroupStatus {
             route: self.get_route(),
             learners: collect_nodes(&membership.learners),
@@ -101,6 +108,12 @@ impl Replica {
                 }),
             healthy_voters: collect_voters(Readiness::Following),
             ready_voters: collect_voters(Readiness::ReadyToLead),
+            is_healthy_voter: established_voters.iter().any(is_local)
+                && latest.find_demoted_node() != Some(context.config.node_id)
+                && self.get_readiness(context) >= Readiness::Following,
+            unreachable_voters: collect_nodes(membership.iter_voters().filter(|voter| {
+                voter.node != context.config.node_id && !context.peers.is_reachable(voter.node)
+            })),
             rejoin: self.rejoin.get_status(context, consensus),
             last_log_id: consensus.get_last_log_id(),
             applied_index: consensus.raft.raft_log.applied,

@@ -1,0 +1,146 @@
+//! Whether this node's replicas can stand in for another node.
+//!
+//! Invariant: a check passes only on reports that were requested after it began, because a replica
+//! that was paused or cut off does not know of its demotion.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zinc_flux_replication::GroupId;
+
+use super::Control;
+use super::inspection::collect_observations;
+use super::operation::{BroadcastPurpose, BroadcastResult};
+use super::protocol::{Outcome, describe_group};
+use crate::context::Context;
+use crate::message::ControlResponse;
+use crate::message::peer::PeerRequest;
+use crate::request::ReplyTo;
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A failed check is repeated for this long, because a handover briefly leaves a group without a leader.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The groups in which this node must be a healthy voter.
+#[derive(Default)]
+pub(super) struct RequiredGroups {
+    groups: BTreeSet<GroupId>,
+    /// From then on, a replica that is placed here is required only after its promotion.
+    has_been_ready: bool,
+}
+
+impl RequiredGroups {
+    /// Follows the placement, and returns why the local replicas are not ready.
+    pub fn check_replicas(
+        &mut self,
+        context: &Context,
+        assigned_groups: &[GroupId],
+    ) -> Vec<String> {
+        let previous_groups = std::mem::take(&mut self.groups);
+        let mut lagging_groups = Vec::new();
+        for &group in assigned_groups {
+            let is_healthy = (context.replication.get_group_status(group))
+                .is_some_and(|status| status.is_healthy_voter && status.route.leader.is_some());
+            if is_healthy || !self.has_been_ready || previous_groups.contains(&group) {
+                self.groups.insert(group);
+                lagging_groups.extend((!is_healthy).then_some(group));
+            }
+        }
+        self.has_been_ready |= lagging_groups.is_empty();
+        describe_lagging_groups(lagging_groups.into_iter())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ReadinessChecks {
+    is_broadcasting: bool,
+    /// The callers that share the next broadcast, each with its deadline.
+    waiters: Vec<(ReplyTo, Duration)>,
+    next_broadcast_time: Duration,
+}
+
+impl ReadinessChecks {
+    pub fn get_next_timeout(&self) -> Option<Duration> {
+        (!self.is_broadcasting && !self.waiters.is_empty()).then_some(self.next_broadcast_time)
+    }
+}
+
+impl Control {
+    pub(super) fn begin_readiness_check(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+    ) -> Outcome {
+        let blockers = self.agent.check_readiness(context);
+        if !blockers.is_empty() && !self.agent.required_groups.has_been_ready {
+            return Ok(Some(ControlResponse::Blockers(blockers)));
+        }
+        let deadline = context.now.monotonic + HANDOVER_TIMEOUT;
+        self.readiness_checks.waiters.push((reply_to, deadline));
+        self.start_readiness_broadcast(context);
+        Ok(None)
+    }
+
+    pub(super) fn start_readiness_broadcast(&mut self, context: &mut Context) {
+        let checks = &mut self.readiness_checks;
+        if checks
+            .get_next_timeout()
+            .is_none_or(|time| context.now.monotonic < time)
+        {
+            return;
+        }
+        checks.is_broadcasting = true;
+        let mut nodes = BTreeSet::from([context.config.node_id]);
+        let groups = self.agent.required_groups.groups.iter();
+        for status in groups.filter_map(|&group| context.replication.get_group_status(group)) {
+            let voters = status.route.voters.iter();
+            nodes.extend(voters.filter(|node| !status.unreachable_voters.contains(node)));
+        }
+        self.operations.start_broadcast(
+            context,
+            &Vec::from_iter(nodes),
+            &PeerRequest::GetReport,
+            CONFIRMATION_TIMEOUT,
+            BroadcastPurpose::CheckReadiness(std::mem::take(&mut checks.waiters)),
+        );
+    }
+
+    pub(super) fn finish_readiness_broadcast(
+        &mut self,
+        context: &mut Context,
+        waiters: Vec<(ReplyTo, Duration)>,
+        broadcast: BroadcastResult,
+    ) {
+        let mut blockers = self.agent.check_readiness(context);
+        if blockers.is_empty() {
+            let observations = collect_observations(broadcast);
+            let groups = self.agent.required_groups.groups.iter().copied();
+            blockers = describe_lagging_groups(groups.filter(|&group| {
+                observations.get_leader(group).is_none()
+                    || !observations.is_healthy(group, context.config.node_id)
+            }));
+        }
+        let (checks, now) = (&mut self.readiness_checks, context.now.monotonic);
+        checks.is_broadcasting = false;
+        for (reply_to, deadline) in waiters {
+            if blockers.is_empty() || now >= deadline {
+                let response = ControlResponse::Blockers(blockers.clone());
+                context.send_control_response(reply_to, Ok(response));
+            } else {
+                checks.waiters.push((reply_to, deadline));
+                checks.next_broadcast_time = now + RETRY_INTERVAL;
+            }
+        }
+        self.start_readiness_broadcast(context);
+    }
+}
+
+fn describe_lagging_groups(mut groups: impl Iterator<Item = GroupId>) -> Vec<String> {
+    Vec::from_iter(groups.next().map(|group| {
+        let (name, other_count) = (describe_group(group), groups.count());
+        format!(
+            "the replicas of {name} and {other_count} other groups have not caught up, or no leader counts them as voters"
+        )
+    }))
+}

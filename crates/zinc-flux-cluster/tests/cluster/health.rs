@@ -1,0 +1,105 @@
+//! Readiness, the restart check and the status agree with what a group can survive.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::NodeId;
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+
+use crate::harness::TestCluster;
+use crate::operator::start_world;
+
+fn is_ready(cluster: &mut TestCluster, node: u32) -> bool {
+    (cluster.list_blockers(node, ControlRequest::CheckReadiness)).is_empty()
+}
+
+fn permits_restart(cluster: &mut TestCluster, node: u32) -> bool {
+    match cluster.execute_control(node, ControlRequest::CheckRestart(NodeId(node))) {
+        Ok(ControlResponse::RestartCheck(check)) => check.blockers.is_empty(),
+        other => panic!("expected a restart check: {other:?}"),
+    }
+}
+
+/// Kills `failed_node` as soon as node 2, which has just returned, is ready.
+fn check_failure_after_readiness(cluster: &mut TestCluster, failed_node: u32) {
+    cluster.wait_until(10, |cluster| is_ready(cluster, 2));
+    cluster.kill_process(failed_node);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.wait_for_ticks(5);
+}
+
+fn start_world_with_sync_latency() -> TestCluster {
+    let mut cluster = start_world(3, 3);
+    (cluster.nodes.iter_mut()).for_each(|node| node.sync_latency = Duration::from_millis(20));
+    cluster
+}
+
+#[test]
+fn a_restarted_node_is_ready_only_once_it_can_replace_another() {
+    for downtime_ms in (100_u32..700).step_by(50) {
+        let mut cluster = start_world_with_sync_latency();
+        cluster.kill_process(2);
+        cluster.run_for(Duration::from_millis(downtime_ms.into()));
+        cluster.start_node(2);
+        check_failure_after_readiness(&mut cluster, downtime_ms / 50 % 2);
+    }
+}
+
+#[test]
+fn a_reconnected_node_is_ready_only_once_it_can_replace_another() {
+    for failed_node in 0..2 {
+        let mut cluster = start_world_with_sync_latency();
+        cluster.wait_until(10, |cluster| is_ready(cluster, 2));
+        cluster.nodes[2].partition_index = 1;
+        cluster.run_for(Duration::from_secs(3));
+        cluster.nodes[2].partition_index = 0;
+        check_failure_after_readiness(&mut cluster, failed_node);
+    }
+}
+
+#[test]
+fn the_partners_of_a_lost_node_stay_ready_while_they_receive_its_replicas() {
+    let mut cluster = start_world(5, 10);
+    cluster.wait_until(10, |cluster| (0..5).all(|node| is_ready(cluster, node)));
+    cluster.kill_process(4);
+    cluster.run_for(Duration::from_secs(3));
+    let end_time = cluster.time + Duration::from_secs(15);
+    while cluster.time < end_time {
+        for node in 0..4 {
+            let blockers = cluster.list_blockers(node, ControlRequest::CheckReadiness);
+            assert!(blockers.is_empty(), "node {node}: {blockers:?}");
+        }
+        cluster.run_step();
+    }
+    cluster.wait_for_full_replication(0, 10);
+}
+
+#[test]
+fn a_hung_disk_is_unhealthy_and_does_not_block_a_rejoin() {
+    let mut cluster = start_world(3, 3);
+    cluster.nodes[2].is_disk_stalled = true;
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!permits_restart(&mut cluster, 1));
+    assert!(!is_ready(&mut cluster, 2));
+    let status = cluster.get_status(0);
+    assert!(!status.nodes[2].is_ready);
+    assert_eq!(status.regions[0].group.healthy_replica_count, 2);
+
+    cluster.run_for(Duration::from_secs(7));
+    cluster.kill_process(1);
+    cluster.start_node(1);
+    cluster.wait_for_ticks(5);
+}
+
+#[test]
+fn a_voter_that_its_leader_cannot_reach_is_unhealthy() {
+    let mut cluster = start_world(3, 3);
+    cluster.nodes[1].blocked_peers = vec![2];
+    cluster.nodes[2].blocked_peers = vec![1];
+    cluster.run_for(Duration::from_secs(5));
+    assert!((0..3).all(|node| !permits_restart(&mut cluster, node)));
+    let status = cluster.get_status(0);
+    assert!((status.regions.iter()).any(|region| region.group.healthy_replica_count == 2));
+
+    (cluster.nodes.iter_mut()).for_each(|node| node.blocked_peers.clear());
+    cluster.wait_until(10, |cluster| permits_restart(cluster, 0));
+}
