@@ -13,7 +13,7 @@ use crate::local_regions::LocalRegions;
 use crate::message::RegionStatus;
 use crate::region::{RegionCheckout, RegionTick, SealedRegionTick, TickError};
 
-/// A shutdown ends after this time even if a tick is open or a record cannot commit.
+/// A shutdown ends this long after its start and its last tick, even if a record cannot commit.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl NodeCore {
@@ -49,6 +49,7 @@ impl NodeCore {
     /// in the middle of a host's frame then does not split the frame into several syncs.
     pub fn stage_tick(&mut self, now: Now, tick: SealedRegionTick) -> Result<CommitId, TickError> {
         self.context.set_time(now);
+        self.extend_shutdown();
         self.regions.stage_tick(&mut self.context, tick)
     }
 
@@ -60,8 +61,16 @@ impl NodeCore {
     /// Rolls `tick` back. Repeated calls with `has_panicked` pause the region.
     pub fn abort_tick(&mut self, now: Now, tick: RegionTick, has_panicked: bool) {
         self.context.set_time(now);
+        self.extend_shutdown();
         self.regions
             .abort_tick(&mut self.context, tick, has_panicked);
+    }
+
+    /// Restarts the timeout of a shutdown, because a region's handover begins when its tick returns.
+    fn extend_shutdown(&mut self) {
+        if let Some(deadline) = &mut self.shutdown_deadline {
+            *deadline = self.context.now.monotonic + SHUTDOWN_TIMEOUT;
+        }
     }
 
     /// Sets whether the host can tick `region`. It has no effect unless this node holds a replica.
@@ -130,7 +139,7 @@ impl NodeCore {
     /// Whether the driver may end the node after [`begin_shutdown`](Self::begin_shutdown).
     pub fn is_shutdown_complete(&self) -> bool {
         self.shutdown_deadline.is_some_and(|deadline| {
-            self.context.now.monotonic >= deadline
+            (self.context.now.monotonic >= deadline && !self.regions.has_open_tick())
                 || self.fatal_error.is_some()
                 || (self.context.replication.is_synced()
                     && self.regions.is_drained()

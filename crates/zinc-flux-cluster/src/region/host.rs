@@ -137,6 +137,11 @@ impl RegionHost {
         (replica.leadership.as_ref()?.term == checkout.term).then_some(replica)
     }
 
+    /// Whether a tick is open and has not exceeded `open_tick_timeout`.
+    pub fn has_open_tick(&self) -> bool {
+        self.checkouts.has_open_tick()
+    }
+
     /// Whether a tick is open, or the node's latest tick is uncommitted.
     pub fn is_tick_in_progress(&self) -> bool {
         let replica = self.replicas.get(self.checkouts.get_last_region());
@@ -379,12 +384,17 @@ impl RegionHost {
     }
 
     /// A hung tick usually blocks the loop that ticks the node's other regions too, so the node
-    /// becomes unelectable for all of them, and replication moves their leadership.
+    /// becomes unelectable for all of them, and hands them over with their deferred flow.
     fn detect_hung_ticks(&mut self, context: &mut Context) {
         while let Some(checkout) = self.checkouts.poll_hung_tick(context) {
             if let Some(replica) = self.find_leader(checkout) {
                 replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
                 self.replicas.mark_dirty(checkout.region);
+            }
+            for region in self.get_region_ids() {
+                if region != checkout.region {
+                    self.begin_handover(context, region, None);
+                }
             }
         }
         self.set_condition(NodeCondition {

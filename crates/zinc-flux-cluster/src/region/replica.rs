@@ -193,6 +193,9 @@ impl Replica {
         if let Some((deadline, leadership)) = deadline.zip(self.leadership.as_mut()) {
             leadership.schedule.pause_deadline = Some(deadline);
         }
+        if failure == TickFailure::Hang {
+            self.set_electable(context, false);
+        }
     }
 
     pub fn set_host_ready(&mut self, is_ready: bool) {
@@ -335,7 +338,14 @@ impl Replica {
             .as_ref()
             .is_some_and(|leadership| leadership.leader.is_none());
         let is_available = self.is_host_ready && !condition.is_shutting_down;
-        let is_electable = !condition.has_hung_tick && (is_available || has_open_tick);
+        let is_electable = match condition.has_hung_tick {
+            true => self.is_electable && has_open_tick,
+            false => is_available || has_open_tick,
+        };
+        self.set_electable(context, is_electable);
+    }
+
+    fn set_electable(&mut self, context: &mut Context, is_electable: bool) {
         if std::mem::replace(&mut self.is_electable, is_electable) != is_electable {
             context
                 .replication

@@ -4,8 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, RegionTick, TickError};
+use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::AuditVerdict;
 
+use crate::failover::assert_nothing_rewound;
 use crate::harness::{TestCluster, spread_ore};
 use crate::player::{REGION_0, mine_ore};
 
@@ -85,6 +87,57 @@ fn panic_inside_a_write_ends_the_leadership() {
         let (_, tick) = begin_tick_on_leader(&mut cluster, None);
         assert!(tick.get_term() > term, "the leader of term {term} remains");
         assert_eq!(tick.get_tick(), number);
+    }
+}
+
+#[test]
+fn shutdown_during_a_slow_tick_rewinds_nothing() {
+    let mut cluster = TestCluster::with_world(3, 1, 60.0);
+    cluster.run_for(Duration::from_millis(100));
+    cluster.is_ticking = false;
+    let ((leader, tick), now) = (begin_tick_on_leader(&mut cluster, None), cluster.get_now());
+    cluster.get_core(leader).begin_shutdown(now);
+    cluster.run_for(Duration::from_secs(3));
+    assert!(!cluster.get_core(leader).is_shutdown_complete());
+    let now = cluster.get_now();
+    (cluster
+        .get_core(leader)
+        .commit_tick(now, tick.seal(Duration::ZERO)))
+    .unwrap();
+    cluster.wait_for(|cluster| {
+        cluster
+            .get_core(leader)
+            .is_shutdown_complete()
+            .then_some(())
+    });
+    cluster.kill_process(leader);
+    let successor = cluster.wait_for_leader(REGION_0);
+    assert_nothing_rewound(&mut cluster, successor);
+}
+
+#[test]
+fn hung_tick_rewinds_no_other_region_of_its_node() {
+    for has_open_tick in [false, true] {
+        let mut cluster = TestCluster::with_world(3, 9, 60.0);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.is_ticking = false;
+        let (leader, now) = (cluster.wait_for_leader(REGION_0), cluster.get_now());
+        let begin_tick = |id| cluster.get_core(leader).begin_tick(now, RegionId(id)).ok();
+        let _hung_tick = (1..9).find_map(begin_tick).unwrap();
+        cluster.is_ticking = true;
+        cluster.run_for(Duration::from_millis(4900));
+        cluster.is_ticking = false;
+        if has_open_tick {
+            let (_, tick) = begin_tick_on_leader(&mut cluster, None);
+            cluster.run_for(Duration::from_millis(500));
+            let now = cluster.get_now();
+            (cluster
+                .get_core(leader)
+                .commit_tick(now, tick.seal(Duration::ZERO)))
+            .unwrap();
+        }
+        let (successor, _) = begin_tick_on_leader(&mut cluster, Some(leader));
+        assert_nothing_rewound(&mut cluster, successor);
     }
 }
 
