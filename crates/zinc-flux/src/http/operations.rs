@@ -171,8 +171,16 @@ pub(super) fn encode_amounts(
     registry: Registry<'_>,
     amounts: &BTreeMap<QuantityId, u64>,
 ) -> ApiResult<api::Amounts> {
-    let amounts = (amounts.iter()).map(|(&quantity, &amount)| (quantity, amount.into()));
-    registry.key_by_name(amounts).map(api::Amounts)
+    name_amounts(&|quantity| registry.get_name(quantity), amounts)
+}
+
+fn name_amounts(
+    get_name: &impl Fn(QuantityId) -> ApiResult<String>,
+    amounts: &BTreeMap<QuantityId, u64>,
+) -> ApiResult<api::Amounts> {
+    let amounts =
+        (amounts.iter()).map(|(&quantity, &amount)| Ok((get_name(quantity)?, amount.into())));
+    amounts.collect::<ApiResult<_>>().map(api::Amounts)
 }
 
 pub(super) fn encode_selectors(assets: &AssetSelection) -> Vec<api::EntrySelector> {
@@ -183,8 +191,9 @@ pub(super) fn encode_selectors(assets: &AssetSelection) -> Vec<api::EntrySelecto
     assets.entries.iter().map(encode_selector).collect()
 }
 
+/// Encodes `operation`, with the quantity names that `get_name` returns.
 pub(super) fn encode_operation(
-    registry: Registry<'_>,
+    get_name: &impl Fn(QuantityId) -> ApiResult<String>,
     operation: Operation,
 ) -> ApiResult<api::Operation> {
     let encode_account = |account: AccountId| api::AccountKey(account.0);
@@ -201,7 +210,7 @@ pub(super) fn encode_operation(
         } => api::Operation::Move {
             from: encode_location(from),
             to: encode_location(to),
-            quantity: registry.get_name(quantity)?,
+            quantity: get_name(quantity)?,
             amount: amount.into(),
         },
         Operation::Source {
@@ -211,7 +220,7 @@ pub(super) fn encode_operation(
             reason,
         } => api::Operation::Source {
             to: encode_location(to),
-            quantity: registry.get_name(quantity)?,
+            quantity: get_name(quantity)?,
             amount: amount.into(),
             reason,
         },
@@ -222,7 +231,7 @@ pub(super) fn encode_operation(
             reason,
         } => api::Operation::Sink {
             from: encode_location(from),
-            quantity: registry.get_name(quantity)?,
+            quantity: get_name(quantity)?,
             amount: amount.into(),
             reason,
         },
@@ -272,7 +281,7 @@ pub(super) fn encode_operation(
         } => api::Operation::Transfer {
             account: encode_account(account),
             to_account: encode_account(to_account),
-            amounts: encode_amounts(registry, &assets.amounts)?,
+            amounts: name_amounts(get_name, &assets.amounts)?,
             entries: encode_selectors(&assets),
         },
         Operation::Offer {
@@ -284,8 +293,8 @@ pub(super) fn encode_operation(
             account: encode_account(account),
             offer: offer.0.into(),
             to_account: encode_account(to_account),
-            give: encode_amounts(registry, &terms.give.amounts)?,
-            take: encode_amounts(registry, &terms.take.amounts)?,
+            give: name_amounts(get_name, &terms.give.amounts)?,
+            take: name_amounts(get_name, &terms.take.amounts)?,
             give_entries: encode_selectors(&terms.give),
             take_entries: encode_selectors(&terms.take),
             timeout_s: terms.timeout_s,
@@ -308,7 +317,7 @@ pub(super) fn encode_operation(
             account: encode_account(notice.account),
             counterparty: notice.counterparty.map(encode_account),
             offer: notice.offer.map(|offer| offer.0.into()),
-            amounts: encode_amounts(registry, &notice.amounts)?,
+            amounts: name_amounts(get_name, &notice.amounts)?,
             entries: notice.entries,
         },
     })

@@ -38,10 +38,7 @@ pub async fn read_feed(
         max_count: query.limit.unwrap_or(MAX_FEED_PAGE_ENTRY_COUNT),
     };
     expect_response!(RegionResponse::Feed(page) = session.call_region_bulk(region, request).await?);
-    session
-        .translate_quantities(|registry| encode_page(registry, &page))
-        .await
-        .map(Json)
+    encode_page(&mut session, &page).await.map(Json)
 }
 
 /// Streams the region's committed changes as JSON Lines, at least one line per second.
@@ -94,9 +91,10 @@ impl ChangeReader {
         let response = self.session.call_region(self.region, request).await?;
         expect_response!(RegionResponse::Changes(changes) = response);
         self.cursor = Some(changes.cursor);
+        let commands = encode_page(&mut self.session, &changes.commands).await?;
         let changes = self
             .session
-            .translate_quantities(|registry| encode_changes(registry, &changes))
+            .translate_quantities(|registry| encode_changes(registry, &changes, commands.clone()))
             .await?;
         let mut line = serde_json::to_vec(&changes).map_err(ApiError::from_internal)?;
         line.push(b'\n');
@@ -117,7 +115,11 @@ fn parse_cursor(text: &str) -> ApiResult<ChangeCursor> {
     }
 }
 
-fn encode_changes(registry: Registry<'_>, changes: &cluster::ChangeSet) -> ApiResult<ChangeSet> {
+fn encode_changes(
+    registry: Registry<'_>,
+    changes: &cluster::ChangeSet,
+    commands: FeedPage,
+) -> ApiResult<ChangeSet> {
     let ChangeCursor {
         tracker_id,
         log_index,
@@ -137,7 +139,7 @@ fn encode_changes(registry: Registry<'_>, changes: &cluster::ChangeSet) -> ApiRe
         tick: changes.tick,
         is_snapshot: changes.is_snapshot,
         cells: registry.key_by_name(columns)?,
-        commands: encode_page(registry, &changes.commands)?,
+        commands,
         arrived_accounts: changes
             .arrived_accounts
             .iter()
@@ -146,13 +148,19 @@ fn encode_changes(registry: Registry<'_>, changes: &cluster::ChangeSet) -> ApiRe
     })
 }
 
-fn encode_page(registry: Registry<'_>, page: &ledger::FeedPage) -> ApiResult<FeedPage> {
+async fn encode_page(session: &mut Session, page: &ledger::FeedPage) -> ApiResult<FeedPage> {
+    let registry = session.get_registry();
+    let entries = match encode_entries(registry, |quantity| registry.get_name(quantity), page) {
+        Ok(entries) => entries,
+        // A current registry lacks only the IDs that no quantity has, as in a host's refused command.
+        Err(_) => {
+            session.refresh_view().await?;
+            let registry = session.get_registry();
+            encode_entries(registry, |quantity| Ok(registry.get_label(quantity)), page)?
+        }
+    };
     Ok(FeedPage {
-        entries: page
-            .entries
-            .iter()
-            .map(|entry| encode_entry(registry, entry.clone()))
-            .collect::<ApiResult<_>>()?,
+        entries,
         first_retained_sequence: page.first_retained_sequence,
         last_sequence: page.last_sequence,
         skipped_ranges: (page.skipped_ranges.iter())
@@ -164,7 +172,21 @@ fn encode_page(registry: Registry<'_>, page: &ledger::FeedPage) -> ApiResult<Fee
     })
 }
 
-fn encode_entry(registry: Registry<'_>, entry: ledger::FeedEntry) -> ApiResult<FeedEntry> {
+fn encode_entries(
+    registry: Registry<'_>,
+    get_name: impl Fn(QuantityId) -> ApiResult<String>,
+    page: &ledger::FeedPage,
+) -> ApiResult<Vec<FeedEntry>> {
+    (page.entries.iter())
+        .map(|entry| encode_entry(registry, &get_name, entry.clone()))
+        .collect()
+}
+
+fn encode_entry(
+    registry: Registry<'_>,
+    get_name: &impl Fn(QuantityId) -> ApiResult<String>,
+    entry: ledger::FeedEntry,
+) -> ApiResult<FeedEntry> {
     let operations = entry.command.operations.into_iter();
     Ok(FeedEntry {
         sequence: entry.sequence,
@@ -173,7 +195,7 @@ fn encode_entry(registry: Registry<'_>, entry: ledger::FeedEntry) -> ApiResult<F
         key: entry.command.key,
         caller: entry.command.caller,
         operations: operations
-            .map(|operation| encode_operation(registry, operation))
+            .map(|operation| encode_operation(get_name, operation))
             .collect::<ApiResult<_>>()?,
         refusal: match entry.outcome {
             CommandOutcome::Applied { .. } => None,

@@ -1,5 +1,6 @@
 //! Reads, streams, audits and metrics.
 
+use zinc_flux::{Command, Location, QuantityId, RegionRequest, Request};
 use zinc_flux_client::api::{Amount, AuditVerdict, ChangeQuery, Quantity};
 
 use super::*;
@@ -259,4 +260,25 @@ async fn large_snapshot_is_streamed_whole_by_every_node() {
         let state = zinc_flux::RegionState::decode_snapshot(&response.bytes().await.unwrap());
         assert_eq!(state.unwrap().get_application_state().len(), 30);
     }
+}
+
+#[tokio::test]
+async fn feed_shows_the_refusal_of_an_unknown_quantity() {
+    let cluster = HttpCluster::start(1);
+    let command = Command {
+        key: generate_command_key(),
+        caller: "host".to_owned(),
+        operations: vec![zinc_flux::Operation::Move {
+            from: Location::Cell(0),
+            to: Location::Cell(1),
+            quantity: QuantityId(7),
+            amount: 1,
+        }],
+    };
+    let request = Request::Region(RegionId(0), RegionRequest::ExecuteCommands(vec![command]));
+    poll_until(async || cluster.nodes[0].send_request(request.clone()).await.is_ok()).await;
+    let (status, page) = cluster.get_json("/v1/regions/0/feed").await;
+    assert_eq!(status, 200, "{page}");
+    assert_eq!(page["entries"][0]["operations"][0]["quantity"], "#7");
+    assert!(!page["entries"][0]["refusal"].is_null());
 }
