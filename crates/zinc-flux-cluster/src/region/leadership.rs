@@ -39,6 +39,8 @@ use crate::request::ReplyTo;
 /// `begin_tick` reports backpressure while this many records, or bytes, are uncommitted.
 const MAX_UNCOMMITTED_RECORD_COUNT: usize = 64;
 const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
+/// The acknowledgement of a parcel does not wait for a tick that is overdue by this much.
+const MAX_TICK_LATENESS: Duration = Duration::from_millis(100);
 
 pub(super) struct Leadership {
     region: RegionId,
@@ -275,10 +277,14 @@ impl Leadership {
         while !self.handover.is_active()
             && let Some(leader) = &mut self.leader
         {
-            if self.writes.marker_gate.is_open() && leader.has_urgent_input(&self.exchange) {
+            let tick_time = self.schedule.next_tick_time;
+            let expects_tick = tick_time
+                .is_some_and(|time| context.now.monotonic.saturating_sub(time) < MAX_TICK_LATENESS);
+            let has_input = leader.has_urgent_input(&self.exchange)
+                || (!expects_tick && leader.has_acknowledged_parcel(&self.exchange));
+            if self.writes.marker_gate.is_open() && has_input {
                 leader.apply_urgent_input(&mut self.exchange);
             }
-            let tick_time = self.schedule.next_tick_time;
             (self.writes).execute_writes(context, leader, state, &mut self.commit_queue, tick_time);
             if std::mem::take(&mut self.writes.has_closed_links) {
                 leader.drain_closed_links(&mut self.exchange);

@@ -4,12 +4,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use zinc_flux_cluster::{RegionRequest, RegionTick, TickError};
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::audit::AuditVerdict;
+use zinc_flux_ledger::{AccountId, CommandOutcome, Location, Operation, RegionId};
 
 use crate::failover::assert_nothing_rewound;
-use crate::harness::{TestCluster, spread_ore};
-use crate::player::{REGION_0, mine_ore};
+use crate::harness::{ORE, TestCluster, spread_ore};
+use crate::player::{REGION_0, REGION_1, mine_ore};
 
 fn begin_tick_on_leader(
     cluster: &mut TestCluster,
@@ -183,4 +183,31 @@ fn crashes_before_the_first_tick_pause_the_region_for_a_while() {
         AuditVerdict::Balanced
     );
     cluster.wait_for_leader(REGION_0);
+}
+
+#[test]
+fn fast_region_that_does_not_tick_releases_its_parcels() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    cluster.is_ticking = false;
+    for account in (0..1100).map(AccountId) {
+        let creation = Operation::Move {
+            from: Location::Cell(9),
+            to: Location::Account(account),
+            quantity: ORE,
+            amount: 1,
+        };
+        for operation in [
+            creation,
+            Operation::Carry {
+                account,
+                to_region: REGION_1,
+            },
+        ] {
+            let outcome = cluster.execute_operation(REGION_0, operation).outcome;
+            assert!(
+                matches!(outcome, CommandOutcome::Applied { .. }),
+                "account {account}: {outcome:?}"
+            );
+        }
+    }
 }

@@ -26,17 +26,26 @@ impl RegionLeader {
         if !exchange.may_have_urgent_input {
             return false;
         }
-        let is_slow = self.is_slow();
         let mut links = self.logged.links.iter().zip(&exchange.links).enumerate();
         exchange.marker.epoch > self.logged.marker.epoch
+            || (self.is_slow() && self.has_acknowledged_parcel(exchange))
             || links.any(|(index, (link, session))| {
                 session.belongs_to(link)
                     && (!session.received.parcels.is_empty()
                         || self.has_creditable_parcel(index)
-                        || session.has_unlogged_halt(link)
-                        || (is_slow
-                            && link.outbound.halt_cause.is_none()
-                            && link.has_parcel_up_to(session.acknowledgement.sequence)))
+                        || session.has_unlogged_halt(link))
+            })
+    }
+
+    /// Returns whether `exchange` holds the acknowledgement of a parcel. Unless a tick is imminent,
+    /// [`apply_urgent_input`](Self::apply_urgent_input) must release it.
+    pub fn has_acknowledged_parcel(&self, exchange: &LinkExchange) -> bool {
+        let mut links = self.logged.links.iter().zip(&exchange.links);
+        exchange.may_have_urgent_input
+            && links.any(|(link, session)| {
+                session.belongs_to(link)
+                    && link.outbound.halt_cause.is_none()
+                    && link.has_parcel_up_to(session.acknowledgement.sequence)
             })
     }
 
