@@ -1,6 +1,7 @@
 //! What every request passes through before and after its endpoint.
 //!
-//! Invariant: a body is read only after its token, scope, rate and memory have been admitted.
+//! Invariant: a body is read only after its token, scope, rate and memory have been admitted. The
+//! token is checked again after the body, whose duration the client controls.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -57,19 +58,16 @@ pub(super) async fn admit_request(
 ) -> ApiResult<Response> {
     let server = &policy.server;
     let (mut parts, body) = request.into_parts();
-    let session = Session::authenticate_request(server.clone(), &parts.headers)?;
+    let mut session = Session::authenticate_request(server.clone(), &parts.headers)?;
     if let Some(connection) = parts.extensions.get::<Connection>() {
         connection.exempt_from_eviction();
     }
-    session.require_scope(policy.scope)?;
-    if !DIAGNOSTIC_PATHS.contains(&parts.uri.path()) {
-        session.require_confirmed_token()?;
-    }
+    policy.check_access(&session, parts.uri.path())?;
     session.check_rate()?;
     session.charge_requests(1);
-    parts.extensions.insert(session);
 
     check_content_encoding(&parts.headers)?;
+    let has_body = !body.is_end_stream();
     let io_timeout = server.limits.get_io_timeout();
     let (body, _reservation) =
         (timeout(io_timeout, policy.read_body(body)).await).map_err(|_| {
@@ -79,6 +77,11 @@ pub(super) async fn admit_request(
             );
             ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
         })??;
+    if has_body {
+        session.renew_authentication()?;
+        policy.check_access(&session, parts.uri.path())?;
+    }
+    parts.extensions.insert(session);
     let response = next.run(Request::from_parts(parts, body.into())).await;
     if response.body().size_hint().lower() < MIN_TRACKED_RESPONSE_BYTES {
         return Ok(response);
@@ -105,6 +108,14 @@ fn check_content_encoding(headers: &HeaderMap) -> ApiResult<()> {
 }
 
 impl AdmissionPolicy {
+    fn check_access(&self, session: &Session, path: &str) -> ApiResult<()> {
+        session.require_scope(self.scope)?;
+        if !DIAGNOSTIC_PATHS.contains(&path) {
+            session.require_confirmed_token()?;
+        }
+        Ok(())
+    }
+
     /// Reserves the declared length at once, and the memory of a chunked body as it arrives.
     async fn read_body(&self, mut body: Body) -> ApiResult<(Bytes, OwnedSemaphorePermit)> {
         let check_length = |length: u64| match usize::try_from(length) {

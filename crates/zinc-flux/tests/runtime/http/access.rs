@@ -1,11 +1,13 @@
 //! Tokens, scopes and TLS.
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zinc_flux_client::ClientError;
 use zinc_flux_client::api::{ChangeQuery, NodeState, Scope};
 
+use super::limits::{read_status, send_head};
 use super::*;
 
-async fn create_token(cluster: &HttpCluster, name: &str, scopes: &[Scope]) -> String {
+pub(super) async fn create_token(cluster: &HttpCluster, name: &str, scopes: &[Scope]) -> String {
     let secret = cluster.client.create_token(name, scopes).await.unwrap();
     poll_until(async || {
         cluster
@@ -245,4 +247,39 @@ async fn hashed_bootstrap_token_accepts_the_token_and_not_the_hash() {
     poll_until(async || cluster.get_json("/v1/world").await.0 == 200).await;
     let request = cluster.build_anonymous_request(Method::GET, "/v1/world");
     assert_eq!(fetch_json(request.bearer_auth(hash)).await.0, 401);
+}
+
+const GATEWAY_SECRET: &str = "0123456789abcdef0123456789abcdef";
+
+/// Replaces the token `gateway` with one that has the same secret and only `scope`.
+async fn replace_gateway_token(cluster: &HttpCluster, scope: &str) {
+    cluster.client.revoke_token("gateway").await.unwrap();
+    let token = json!({"name": "gateway", "secret": GATEWAY_SECRET, "scopes": [scope]});
+    let request = (cluster.build_anonymous_request(Method::POST, "/v1/tokens"))
+        .bearer_auth(cluster.get_http_config().bootstrap_token.as_ref().unwrap());
+    assert_eq!(fetch_json(request.body(token.to_string())).await.0, 204);
+}
+
+#[tokio::test]
+async fn token_is_checked_again_after_a_delayed_body() {
+    let mut cluster = HttpCluster::start(1);
+    cluster.client_config.token = GATEWAY_SECRET.into();
+    let body = json!({"name": "late", "secret": "x".repeat(32), "scopes": ["admin"]}).to_string();
+    let headers = format!("Content-Length: {}\r\nExpect: 100-continue", body.len());
+    for expected_status in [401, 403] {
+        replace_gateway_token(&cluster, "admin").await;
+        let mut stream = send_head(&cluster, "POST /v1/tokens", &headers).await;
+        assert_eq!(read_status(&mut stream).await, Some(100));
+        stream
+            .read_exact(&mut [0; " Continue\r\n\r\n".len()])
+            .await
+            .unwrap();
+        match expected_status {
+            401 => cluster.client.revoke_token("gateway").await.unwrap(),
+            _ => replace_gateway_token(&cluster, "read").await,
+        }
+        stream.write_all(body.as_bytes()).await.unwrap();
+        assert_eq!(read_status(&mut stream).await, Some(expected_status));
+    }
+    assert_eq!(cluster.client.list_tokens().await.unwrap().len(), 1);
 }

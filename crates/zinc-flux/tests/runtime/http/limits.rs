@@ -9,7 +9,11 @@ use zinc_flux_client::api::limits::MAX_BODY_BYTES;
 use super::*;
 
 /// Opens a connection with a small receive buffer and sends only the head of a request.
-async fn send_head(cluster: &HttpCluster, request_line: &str, header: &str) -> TcpStream {
+pub(super) async fn send_head(
+    cluster: &HttpCluster,
+    request_line: &str,
+    header: &str,
+) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(4096).unwrap();
     let mut stream = socket
@@ -24,7 +28,7 @@ async fn send_head(cluster: &HttpCluster, request_line: &str, header: &str) -> T
 }
 
 /// Returns `None` if the connection is closed without a response.
-async fn read_status(stream: &mut TcpStream) -> Option<u16> {
+pub(super) async fn read_status(stream: &mut TcpStream) -> Option<u16> {
     let mut prefix = [0; "HTTP/1.1 200".len()];
     tokio::time::timeout(TIMEOUT, stream.read_exact(&mut prefix))
         .await
