@@ -69,8 +69,8 @@ pub(super) async fn admit_request(
     check_content_encoding(&parts.headers)?;
     let has_body = !body.is_end_stream();
     let io_timeout = server.limits.get_io_timeout();
-    let (body, _reservation) =
-        (timeout(io_timeout, policy.read_body(body)).await).map_err(|_| {
+    let (body, _reservation) = (timeout(io_timeout, policy.read_body(&session, body)).await)
+        .map_err(|_| {
             let detail = format!(
                 "the body did not arrive within io_timeout_ms {}",
                 io_timeout.as_millis()
@@ -117,7 +117,11 @@ impl AdmissionPolicy {
     }
 
     /// Reserves the declared length at once, and the memory of a chunked body as it arrives.
-    async fn read_body(&self, mut body: Body) -> ApiResult<(Bytes, OwnedSemaphorePermit)> {
+    async fn read_body(
+        &self,
+        session: &Session,
+        mut body: Body,
+    ) -> ApiResult<(Bytes, OwnedSemaphorePermit)> {
         let check_length = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= self.max_body_bytes => Ok(length),
             _ => Err(ApiError::from_size_limit("body", self.max_body_bytes)),
@@ -126,11 +130,14 @@ impl AdmissionPolicy {
             &self.server.request_bytes,
             check_length(body.size_hint().lower())?,
         );
+        let token_quota = session.get_incomplete_body_quota();
+        let mut token_reservation = token_quota.reserve_amount(declared_length)?;
         let mut reservation = quota.reserve_amount(declared_length)?;
         let mut bytes = Vec::with_capacity(declared_length);
         while let Some(frame) = body.frame().await {
             if let Ok(chunk) = frame.map_err(ApiError::from_invalid)?.into_data() {
                 let length = check_length((bytes.len() + chunk.len()) as u64)?;
+                token_quota.grow_reservation(&mut token_reservation, length)?;
                 quota.grow_reservation(&mut reservation, length)?;
                 bytes.extend_from_slice(&chunk);
             }

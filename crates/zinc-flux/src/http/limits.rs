@@ -111,6 +111,37 @@ impl Quota {
     }
 }
 
+/// Bounds each token's incomplete bodies, so that stalled ones leave memory for other tokens.
+pub(super) struct TokenQuotas {
+    capacity: u32,
+    semaphores: Mutex<HashMap<[u8; 32], Arc<Semaphore>>>,
+}
+
+impl TokenQuotas {
+    pub fn new(max_buffered_bytes: NonZeroU32) -> Self {
+        Self {
+            capacity: max_buffered_bytes.get() - max_buffered_bytes.get() / 4,
+            semaphores: Mutex::default(),
+        }
+    }
+
+    pub fn get_quota(&self, token_hash: [u8; 32]) -> Quota {
+        let mut semaphores = self
+            .semaphores
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        let create_semaphore = || Arc::new(Semaphore::new(self.capacity as usize));
+        Quota {
+            parameter: "this token's share of max_buffered_bytes,",
+            capacity: self.capacity,
+            semaphore: semaphores
+                .entry(token_hash)
+                .or_insert_with(create_semaphore)
+                .clone(),
+        }
+    }
+}
+
 struct TrackedBuffer {
     bytes: Bytes,
     _permit: OwnedSemaphorePermit,

@@ -11,7 +11,7 @@ use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, Cont
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::RegionId;
 
-use super::limits::{HttpLimits, Quota, RateLimiter};
+use super::limits::{HttpLimits, Quota, RateLimiter, TokenQuotas};
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
@@ -33,6 +33,7 @@ pub(super) struct ServerState {
     pub metrics: HttpMetrics,
     bootstrap_token_hash: Option<[u8; 32]>,
     rate_limiter: RateLimiter,
+    incomplete_body_bytes: TokenQuotas,
     bulk_reads: Semaphore,
 }
 
@@ -51,6 +52,7 @@ impl ServerState {
                 .as_deref()
                 .and_then(parse_token_setting),
             rate_limiter: RateLimiter::new(limits.max_requests_per_s),
+            incomplete_body_bytes: TokenQuotas::new(limits.max_buffered_bytes),
             bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
         }
     }
@@ -142,6 +144,10 @@ impl Session {
         }
         let detail = format!("token {:?} lacks the scope {}", self.caller, scope.as_str());
         Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", detail))
+    }
+
+    pub fn get_incomplete_body_quota(&self) -> Quota {
+        self.server.incomplete_body_bytes.get_quota(self.token_hash)
     }
 
     pub fn check_rate(&self) -> ApiResult<()> {

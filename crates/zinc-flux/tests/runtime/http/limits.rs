@@ -4,8 +4,10 @@ use std::num::NonZeroU32;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use zinc_flux_client::api::Scope;
 use zinc_flux_client::api::limits::MAX_BODY_BYTES;
 
+use super::access::create_token;
 use super::*;
 
 /// Opens a connection with a small receive buffer and sends only the head of a request.
@@ -320,4 +322,29 @@ async fn names_the_cause_for_a_compressed_or_utf_16_body() {
             "JSON in UTF-8",
         );
     }
+}
+
+#[tokio::test]
+async fn stalled_bodies_do_not_block_the_commands_of_another_token() {
+    let mut cluster = HttpCluster::start(1);
+    let bootstrap_token = cluster.client_config.token.clone();
+    let headers = format!("Content-Length: {MAX_BODY_BYTES}\r\nExpect: 100-continue");
+    let mut streams = Vec::new();
+    for (name, scope, request_line) in [
+        ("dashboard", Scope::Read, "GET /v1/world"),
+        ("auditor", Scope::Read, "POST /v1/audits"),
+        ("gateway", Scope::Command, "POST /v1/commands"),
+    ] {
+        cluster.client_config.token = create_token(&cluster, name, &[scope]).await;
+        for _ in 0..16 {
+            let mut stream = send_head(&cluster, request_line, &headers).await;
+            read_status(&mut stream).await.unwrap();
+            streams.push(stream);
+        }
+    }
+    cluster.client_config.token = bootstrap_token;
+    let (status, body) = cluster
+        .post_new_command(json!([{"type": "get", "key": "map"}]))
+        .await;
+    assert_eq!(status, 200, "{body}");
 }
