@@ -230,4 +230,7 @@ pub struct Token {
 pub struct TokenList {
     /// The tokens.
     pub tokens: Vec<Token>,
+    /// Whether the request was sent with the node's bootstrap token.
+    #[serde(default)]
+    pub is_bootstrap_caller: bool,
 }

@@ -249,12 +249,17 @@ impl Client {
 
     /// Returns every token except the bootstrap token. The list may lag by a second.
     pub async fn list_tokens(&self) -> Result<Vec<Token>, ClientError> {
+        Ok(self.fetch_token_list().await?.tokens)
+    }
+
+    /// Returns whether this client's token is the `http.bootstrap_token` of the node that answers.
+    pub async fn has_bootstrap_token(&self) -> Result<bool, ClientError> {
+        Ok(self.fetch_token_list().await?.is_bootstrap_caller)
+    }
+
+    async fn fetch_token_list(&self) -> Result<TokenList, ClientError> {
         let request = ApiRequest::new(Method::GET, "/v1/tokens");
-        Ok(self
-            .transport
-            .fetch_json::<TokenList>(request)
-            .await?
-            .tokens)
+        self.transport.fetch_json(request).await
     }
 
     /// Deletes the token `name`, if it exists.

@@ -301,7 +301,7 @@ impl NodeConfig {
 }
 
 impl PeerConfig {
-    fn get_advertised_address(&self) -> String {
+    pub(crate) fn get_advertised_address(&self) -> String {
         self.advertised_address
             .clone()
             .unwrap_or_else(|| self.listen_address.to_string())

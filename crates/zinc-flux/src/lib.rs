@@ -40,9 +40,9 @@ pub use environment::{Clock, Environment, PacketFilter, SystemClock};
 pub use handle::NodeHandle;
 pub use http::HttpLimits;
 pub use layout::{
-    CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeLayout, add_node_config,
-    add_node_with_certificate, build_cluster_file, generate_world_id, get_node_config_path,
-    load_node_configs,
+    BootstrapToken, CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeLayout, add_node_config,
+    add_node_with_certificate, add_node_with_credentials, build_cluster_file, generate_world_id,
+    get_node_config_path, load_node_configs,
 };
 pub use node::{Node, StartError};
 pub use quantizer::{QuantizeError, Quantizer};

@@ -2,21 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use zinc_flux::{
-    CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeCertificate, NodeConfig, NodeLayout,
-    add_node_config, add_node_with_certificate, get_node_config_path, hash_bootstrap_token,
+    BootstrapToken, CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeCertificate, NodeConfig,
+    NodeLayout, add_node_with_credentials, get_node_config_path, hash_bootstrap_token,
     load_node_configs,
 };
 use zinc_flux_api::ClusterFile;
 
 use crate::arguments::{AddNodeArguments, ConfigureArguments, PortArguments};
 use crate::cluster_file::build_cluster_file;
+use crate::connection::create_client;
 use crate::output::{print_line, print_table};
 
 const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_HTTP_PORT: u16 = 7401;
+const TOKEN_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The only path that `deploy/systemd/zinc-flux@.service` lets a node write.
 const SYSTEMD_STATE_DIRECTORY: &str = "/var/lib/zinc-flux";
 
@@ -65,7 +68,7 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     Ok(())
 }
 
-pub fn add_node(arguments: &AddNodeArguments) -> Result<()> {
+pub async fn add_node(arguments: &AddNodeArguments) -> Result<()> {
     let mut cluster_file = ClusterFile::load(&arguments.cluster)?;
     let directory = std::path::absolute(&arguments.cluster)?.with_file_name("");
     let node = match &arguments.host {
@@ -100,15 +103,22 @@ pub fn add_node(arguments: &AddNodeArguments) -> Result<()> {
     let read_pem = |path: &Path| {
         std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
     };
-    let result = match (&arguments.certificate, &arguments.private_key) {
-        (Some(certificate_path), Some(key_path)) => {
-            let certificate = NodeCertificate {
-                certificate_pem: read_pem(certificate_path)?,
-                private_key_pem: read_pem(key_path)?,
-            };
-            add_node_with_certificate(&directory, &node, certificate)
-        }
-        _ => add_node_config(&directory, &node),
+    let certificate = match (&arguments.certificate, &arguments.private_key) {
+        (Some(certificate_path), Some(key_path)) => Some(NodeCertificate {
+            certificate_pem: read_pem(certificate_path)?,
+            private_key_pem: read_pem(key_path)?,
+        }),
+        _ => None,
+    };
+    let write_files =
+        |token| add_node_with_credentials(&directory, &node, certificate.clone(), token);
+    let result = match write_files(BootstrapToken::FromFirstNode) {
+        Err(error @ LayoutError::TokenMismatch(_)) => write_files(
+            confirm_bootstrap_token(&cluster_file)
+                .await
+                .context(error)?,
+        ),
+        result => result,
     };
     let configs = [result.map_err(|error| match error {
         LayoutError::CertificateRequired { .. } => {
@@ -120,6 +130,18 @@ pub fn add_node(arguments: &AddNodeArguments) -> Result<()> {
     cluster_file.nodes.extend(addition.nodes);
     cluster_file.save(&arguments.cluster)?;
     print_next_steps(&directory, &configs)
+}
+
+/// Asks the cluster, because a token of the directory must not gain scopes or become irrevocable.
+async fn confirm_bootstrap_token(cluster_file: &ClusterFile) -> Result<BootstrapToken<'_>> {
+    let client = create_client(cluster_file, TOKEN_CHECK_TIMEOUT)?;
+    if client.has_bootstrap_token().await? {
+        return Ok(BootstrapToken::Secret(&cluster_file.token));
+    }
+    print_line(
+        "The cluster file's token is not the bootstrap token, so the new node has no http.bootstrap_token.",
+    )?;
+    Ok(BootstrapToken::Omitted)
 }
 
 /// Parses `HOST[@RACK]`, and assigns the ports that follow those of the host's earlier nodes.

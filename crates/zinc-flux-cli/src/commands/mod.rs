@@ -64,7 +64,7 @@ pub async fn run_command(command: Command) -> Result<()> {
 async fn run_node_command(command: NodeCommand) -> Result<()> {
     match command {
         NodeCommand::Run(arguments) => run_node::run_node(&arguments),
-        NodeCommand::Add(arguments) => configure::add_node(&arguments),
+        NodeCommand::Add(arguments) => configure::add_node(&arguments).await,
         NodeCommand::Drain(arguments) => {
             membership::set_node_state(&arguments, NodeState::Draining).await
         }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 
 use rustix::process::Signal;
-use zinc_flux::{CertificateAuthority, NodeId, NodeLayout};
+use zinc_flux::{CertificateAuthority, NodeConfig, NodeId, NodeLayout};
 use zinc_flux_api::ClusterFile;
 
 use crate::harness::{Cluster, Workspace, wait_until};
@@ -129,4 +129,52 @@ fn runbook_restores_into_a_directory_that_the_systemd_unit_can_write() {
 
     let output = workspace.run_command("configure a.invalid --data-dir /srv/world");
     assert!(output.contains("ReadWritePaths=\"/srv/world\""), "{output}");
+}
+
+fn load_node_config(workspace: &Workspace, node: usize) -> NodeConfig {
+    NodeConfig::load(workspace.get_path(&format!("zinc-flux-data/config/node-{node}/node.toml")))
+        .unwrap()
+}
+
+#[test]
+fn node_add_grants_only_the_bootstrap_token_that_is_in_use() {
+    let cluster = Cluster::start("world.toml --nodes 3");
+    let (workspace, token) = (&cluster.workspace, cluster.connect_api().token);
+    // The nodes keep running with `token`, so this file is an operator's outdated copy.
+    let path = load_node_config(workspace, 0).file_path.unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.contains(&token));
+    fs::write(path, text.replace(&token, "a-token-that-was-replaced")).unwrap();
+    let add_node = |node| {
+        workspace.run_command("node add");
+        load_node_config(workspace, node)
+            .http
+            .unwrap()
+            .bootstrap_token
+    };
+    assert_eq!(add_node(3), Some(zinc_flux::hash_bootstrap_token(&token)));
+
+    let cluster_path = workspace.get_path("zinc-flux-data/cluster.json");
+    let mut cluster_file = ClusterFile::load(&cluster_path).unwrap();
+    let secret = workspace.run_command("token create operator --scope admin");
+    cluster_file.token = secret.trim().to_owned();
+    cluster_file.save(&cluster_path).unwrap();
+    assert_eq!(add_node(4), None);
+}
+
+#[test]
+fn node_add_replaces_the_seeds_that_left_the_cluster_file() {
+    let workspace = Workspace::new();
+    workspace.run_command("configure a.invalid,b.invalid,c.invalid,d.invalid,e.invalid");
+    let cluster_path = workspace.get_path("zinc-flux-data/cluster.json");
+    let mut cluster_file = ClusterFile::load(&cluster_path).unwrap();
+    cluster_file.nodes.drain(..2);
+    cluster_file.save(&cluster_path).unwrap();
+    workspace.run_command("node add f.invalid");
+    let seeds = load_node_config(&workspace, 5).peer.unwrap().seeds;
+    let addresses: Vec<_> = seeds.into_iter().map(|seed| seed.address).collect();
+    assert_eq!(
+        addresses,
+        ["c.invalid:7400", "d.invalid:7400", "e.invalid:7400"]
+    );
 }

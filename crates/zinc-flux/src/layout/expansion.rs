@@ -15,27 +15,13 @@ use super::{
     load_node_configs, write_node_files,
 };
 use crate::certificates::Credentials;
-use crate::{CertificateAuthority, CertificateError, NodeCertificate, NodeConfig};
+use crate::token_hash::{hash_bootstrap_token, hash_secret, parse_token_setting};
+use crate::{CertificateAuthority, CertificateError, NodeCertificate, NodeConfig, SeedPeer};
 
 /// Adds `node` to the cluster in `directory`, with an unused ID, the first node's settings and a
 /// certificate from the authority in `directory/config`. It extends `cluster.json`, if that exists.
 pub fn add_node_config(directory: &Path, node: &NodeLayout) -> Result<NodeConfig, LayoutError> {
-    add_node(directory, node, |node_id, trusted_pem| {
-        let [certificate_pem, private_key_pem] = [CA_FILE, CA_KEY_FILE]
-            .map(|name| read_text_file(&directory.join(CONFIG_DIRECTORY).join(name)));
-        if !certificate_pem
-            .as_ref()
-            .is_ok_and(|pem| trusted_pem.contains(pem.trim()))
-        {
-            let host = node.host.clone();
-            return Err(LayoutError::CertificateRequired { node_id, host });
-        }
-        let authority = CertificateAuthority {
-            certificate_pem: certificate_pem?,
-            private_key_pem: private_key_pem?,
-        };
-        Ok(authority.issue_certificate(node_id, &node.host)?)
-    })
+    add_node_with_credentials(directory, node, None, BootstrapToken::FromFirstNode)
 }
 
 /// Like [`add_node_config`], with a `certificate` from the operator's own authority.
@@ -44,13 +30,32 @@ pub fn add_node_with_certificate(
     node: &NodeLayout,
     certificate: NodeCertificate,
 ) -> Result<NodeConfig, LayoutError> {
-    add_node(directory, node, |_, _| Ok(certificate))
+    add_node_with_credentials(
+        directory,
+        node,
+        Some(certificate),
+        BootstrapToken::FromFirstNode,
+    )
 }
 
-fn add_node(
+/// The `http.bootstrap_token` of an added node.
+#[derive(Clone, Copy)]
+pub enum BootstrapToken<'a> {
+    /// That of the first node's local file. It must accept the token in `cluster.json`, because
+    /// the file may be an outdated copy.
+    FromFirstNode,
+    /// The hash of this token.
+    Secret(&'a str),
+    /// None, so the node accepts only the directory's tokens.
+    Omitted,
+}
+
+/// Like [`add_node_config`], with the given `bootstrap_token` and, if any, `certificate`.
+pub fn add_node_with_credentials(
     directory: &Path,
     node: &NodeLayout,
-    issue_certificate: impl FnOnce(NodeId, &str) -> Result<NodeCertificate, LayoutError>,
+    certificate: Option<NodeCertificate>,
+    bootstrap_token: BootstrapToken<'_>,
 ) -> Result<NodeConfig, LayoutError> {
     let configs = load_node_configs(directory)?;
     let [first_config, .., last_config] = &configs[..] else {
@@ -68,10 +73,20 @@ fn add_node(
     let trusted_pem = find_trusted_pem(&config_directory, cluster_file.as_ref(), &configs)?;
     let id_path = config_directory.join(LAST_NODE_ID_FILE);
     let node_id = find_unused_id(&id_path, last_config.node_id);
-    let certificate = issue_certificate(node_id, &trusted_pem)?;
+    let certificate = match certificate {
+        Some(certificate) => certificate,
+        None => issue_certificate(&config_directory, node_id, &node.host, &trusted_pem)?,
+    };
 
     let node_directory = format_node_directory(node_id);
     let mut config = node.build_config(node_id, first_config);
+    if let Some(http) = &mut config.http {
+        http.bootstrap_token =
+            select_token_setting(bootstrap_token, first_config, cluster_file.as_ref())?;
+    }
+    if let Some((peer, cluster_file)) = config.peer.as_mut().zip(cluster_file.as_ref()) {
+        replace_removed_seeds(&mut peer.seeds, cluster_file, &configs);
+    }
     let local_directory = annotate_error(directory, directory.canonicalize())?;
     if first_config.data_dir.parent() != Some(&local_directory) {
         config.data_dir = first_config.data_dir.with_file_name(&node_directory);
@@ -90,6 +105,83 @@ fn add_node(
         cluster_file.save(cluster_path)?;
     }
     Ok(config)
+}
+
+fn issue_certificate(
+    config_directory: &Path,
+    node_id: NodeId,
+    host: &str,
+    trusted_pem: &str,
+) -> Result<NodeCertificate, LayoutError> {
+    let [certificate_pem, private_key_pem] =
+        [CA_FILE, CA_KEY_FILE].map(|name| read_text_file(&config_directory.join(name)));
+    if !certificate_pem
+        .as_ref()
+        .is_ok_and(|pem| trusted_pem.contains(pem.trim()))
+    {
+        let host = host.to_owned();
+        return Err(LayoutError::CertificateRequired { node_id, host });
+    }
+    let authority = CertificateAuthority {
+        certificate_pem: certificate_pem?,
+        private_key_pem: private_key_pem?,
+    };
+    Ok(authority.issue_certificate(node_id, host)?)
+}
+
+fn select_token_setting(
+    bootstrap_token: BootstrapToken<'_>,
+    first_config: &NodeConfig,
+    cluster_file: Option<&ClusterFile>,
+) -> Result<Option<String>, LayoutError> {
+    match bootstrap_token {
+        BootstrapToken::Secret(token) => Ok(Some(hash_bootstrap_token(token))),
+        BootstrapToken::Omitted => Ok(None),
+        BootstrapToken::FromFirstNode => {
+            let setting = first_config
+                .http
+                .clone()
+                .and_then(|http| http.bootstrap_token);
+            if let Some((setting, file)) = setting.as_ref().zip(cluster_file)
+                && parse_token_setting(setting) != Some(hash_secret(&file.token))
+            {
+                return Err(LayoutError::TokenMismatch(first_config.node_id));
+            }
+            Ok(setting)
+        }
+    }
+}
+
+/// Replaces the `seeds` that the operator has deleted from `cluster_file` with nodes that it lists.
+fn replace_removed_seeds(
+    seeds: &mut Vec<SeedPeer>,
+    cluster_file: &ClusterFile,
+    configs: &[NodeConfig],
+) {
+    // A node without the HTTP API is never listed.
+    let is_member = |seed: &SeedPeer| {
+        cluster_file
+            .nodes
+            .iter()
+            .any(|node| node.id == seed.node_id.0)
+            || configs
+                .iter()
+                .any(|config| config.node_id == seed.node_id && config.http.is_none())
+    };
+    let other_nodes = (configs.iter())
+        .filter(|config| seeds.iter().all(|seed| seed.node_id != config.node_id))
+        .filter_map(|config| {
+            Some(SeedPeer {
+                node_id: config.node_id,
+                address: config.peer.as_ref()?.get_advertised_address(),
+            })
+        });
+    let members = seeds.iter().cloned().chain(other_nodes).filter(is_member);
+    let members: Vec<_> = members.take(seeds.len()).collect();
+    // An empty list would declare a one-node world.
+    if !members.is_empty() {
+        *seeds = members;
+    }
 }
 
 /// Returns the authorities that the nodes trust. An operator may have replaced the generated one in

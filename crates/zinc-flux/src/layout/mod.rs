@@ -24,7 +24,9 @@ use zinc_flux_api::{ClusterFile, ClusterFileError, ClusterNode};
 use zinc_flux_ledger::WorldId;
 use zinc_flux_replication::NodeId;
 
-pub use self::expansion::{add_node_config, add_node_with_certificate};
+pub use self::expansion::{
+    BootstrapToken, add_node_config, add_node_with_certificate, add_node_with_credentials,
+};
 use self::files::{create_directory_atomically, read_text_file, write_private_files};
 use self::ports::{LOOPBACK_PORTS, find_free_ports};
 use crate::environment::generate_seed;
@@ -70,6 +72,10 @@ pub enum LayoutError {
         key: &'static str,
         cause: String,
     },
+    #[error(
+        "http.bootstrap_token in config/node-{0}/node.toml is not the token in cluster.json, so it may have been replaced"
+    )]
+    TokenMismatch(NodeId),
     #[error(transparent)]
     ClusterFile(#[from] ClusterFileError),
     #[error("cannot write {path}: {cause}")]

@@ -63,6 +63,7 @@ pub async fn list_tokens(Extension(session): Extension<Session>) -> Json<TokenLi
     });
     Json(TokenList {
         tokens: tokens.collect(),
+        is_bootstrap_caller: session.caller == BOOTSTRAP_TOKEN_NAME,
     })
 }
 
