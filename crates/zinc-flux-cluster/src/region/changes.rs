@@ -10,9 +10,7 @@ use zinc_flux_ledger::{AccountId, QuantityId, RegionState};
 
 use super::cell_reads::select_quantities;
 use crate::context::Context;
-use crate::message::{
-    ChangeCursor, ChangeSet, MAX_FEED_PAGE_ENTRY_COUNT, RegionResponse, RequestError, Response,
-};
+use crate::message::{ChangeCursor, ChangeSet, RegionResponse, RequestError, Response};
 use crate::request::ReplyTo;
 
 /// The shortest time between two comparisons of one region's cells.
@@ -25,11 +23,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READER_COUNT: usize = 64;
 /// A reader that falls behind by more arrivals than this restarts from a snapshot.
 const MAX_ARRIVAL_COUNT: usize = 4096;
+/// A scan serves no further reader once its change sets hold this many commands, which bounds how
+/// long it occupies the node. The remaining readers come first in the next scan.
+const MAX_SCAN_COMMAND_COUNT: usize = 65_536;
 
 struct Reader {
     reply_to: ReplyTo,
     cursor: Option<ChangeCursor>,
-    quantities: Vec<QuantityId>,
+    /// `None` selects the quantities that exist at the scan, which may be more than at the request.
+    quantities: Option<Vec<QuantityId>>,
     deadline: Duration,
 }
 
@@ -83,7 +85,7 @@ impl ChangeTracker {
         cursor: Option<ChangeCursor>,
         quantities: Option<Vec<QuantityId>>,
     ) -> Result<(), RequestError> {
-        let quantities = select_quantities(state, quantities, state.get_cell_count())?;
+        select_quantities(state, quantities.clone(), state.get_cell_count())?;
         if self.readers.len() >= MAX_READER_COUNT {
             return Err(RequestError::Overloaded);
         }
@@ -122,26 +124,28 @@ impl ChangeTracker {
             }
         };
         if now >= self.next_scan_time {
-            let due_readers: Vec<_> = self
-                .readers
-                .extract_if(.., |reader| get_due_time(reader) <= now)
-                .collect();
-            if !due_readers.is_empty() {
+            let (mut command_count, mut scanned_quantities) = (0, BTreeSet::new());
+            while command_count < MAX_SCAN_COMMAND_COUNT
+                && let Some(index) = self
+                    .readers
+                    .iter()
+                    .position(|reader| get_due_time(reader) <= now)
+            {
                 self.next_scan_time = now + SCAN_INTERVAL;
-                self.scan_columns(
-                    state,
-                    due_readers
+                let reader = self.readers.remove(index);
+                let quantities =
+                    select_quantities(state, reader.quantities, state.get_cell_count());
+                let result = quantities.map(|quantities| {
+                    let unscanned = quantities
                         .iter()
-                        .flat_map(|reader| reader.quantities.iter().copied())
-                        .collect(),
-                );
-            }
-            for reader in due_readers {
-                let changes = Box::new(self.build_change_set(state, &reader, latest));
-                context.respond(
-                    reader.reply_to,
-                    Ok(Response::Region(RegionResponse::Changes(changes))),
-                );
+                        .copied()
+                        .filter(|&quantity| scanned_quantities.insert(quantity));
+                    self.scan_columns(state, unscanned.collect());
+                    let changes = self.build_change_set(state, reader.cursor, &quantities, latest);
+                    command_count += changes.commands.entries.len();
+                    Response::Region(RegionResponse::Changes(Box::new(changes)))
+                });
+                context.respond(reader.reply_to, result);
             }
         }
         let due_time = self.readers.iter().map(get_due_time).min();
@@ -196,10 +200,11 @@ impl ChangeTracker {
     fn build_change_set(
         &self,
         state: &RegionState,
-        reader: &Reader,
+        cursor: Option<ChangeCursor>,
+        quantities: &[QuantityId],
         latest: ChangeCursor,
     ) -> ChangeSet {
-        let base_index = (reader.cursor)
+        let base_index = cursor
             .filter(|cursor| cursor.tracker_id == self.id && cursor.log_index >= self.evicted_index)
             .map(|cursor| cursor.log_index);
         let list_changed_cells = |quantity| -> Vec<(u32, u64)> {
@@ -209,15 +214,16 @@ impl ChangeTracker {
                 .map(|(index, cell)| (index, cell.value))
                 .collect()
         };
-        let cells = (reader.quantities.iter())
+        let cells = (quantities.iter())
             .map(|&quantity| (quantity, list_changed_cells(quantity)))
             .filter(|(_, cells)| !cells.is_empty());
         let arrivals = self
             .arrivals
             .iter()
             .filter(|&&(index, _)| base_index.is_some_and(|base| index > base));
-        let after_sequence = reader.cursor.unwrap_or(latest).feed_sequence;
-        let commands = state.read_feed(after_sequence, MAX_FEED_PAGE_ENTRY_COUNT as usize);
+        let after_sequence = cursor.unwrap_or(latest).feed_sequence;
+        // Only its size limits the page, or a busy region would evict commands between two scans.
+        let commands = state.read_feed(after_sequence, usize::MAX);
         let feed_sequence = commands
             .entries
             .last()

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{
     ChangeCursor, ChangeSet, RegionRequest, RegionResponse, Request, RequestError, Response,
 };
-use zinc_flux_ledger::{AccountId, Operation, QuantityId, RegionId};
+use zinc_flux_ledger::{AccountId, Location, Operation, QuantityDefinition, QuantityId, RegionId};
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::INITIAL_CELL_VALUE;
@@ -189,4 +190,96 @@ fn isolated_leader_does_not_rewind_the_cursor_of_a_later_leader() {
     };
     let result = cluster.execute_request(0, Request::Region(REGION_0, request));
     assert_eq!(result.unwrap_err(), RequestError::Timeout);
+}
+
+#[test]
+fn waiting_change_reader_gets_the_cells_of_a_new_quantity() {
+    for scan_offset_ms in (0..30).step_by(5) {
+        check_new_quantity_is_streamed(scan_offset_ms);
+    }
+}
+
+fn check_new_quantity_is_streamed(scan_offset_ms: u64) {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    let addition = ControlRequest::AddQuantity {
+        definition: QuantityDefinition::new("gems"),
+        escrow_bound: 77,
+    };
+    cluster.submit_request(0, Request::Control(addition));
+    cluster.run_for(Duration::from_millis(scan_offset_ms));
+    let mut cursor = read_changes(&mut cluster, None).cursor;
+    let (gems, mut key_bits, mut streamed_value) = (QuantityId(1), 0, 0);
+    for _ in 0..30 {
+        let request = RegionRequest::ReadChanges {
+            cursor: Some(cursor),
+            quantities: None,
+        };
+        let id = cluster.submit_request(0, Request::Region(REGION_0, request));
+        // Credits are repeated until the addition commits, so one commits before the next scan.
+        for _ in 0..30 {
+            if cluster
+                .get_core(0)
+                .get_region_status(REGION_0)
+                .unwrap()
+                .quantity_count
+                == 1
+            {
+                key_bits += 1;
+                let credit = Operation::Source {
+                    to: Location::Cell(3),
+                    quantity: gems,
+                    amount: 5,
+                    reason: "quest".into(),
+                };
+                let request =
+                    RegionRequest::ExecuteCommands(vec![cluster.build_command(key_bits, credit)]);
+                cluster.submit_request(0, Request::Region(REGION_0, request));
+            }
+            cluster.run_step();
+        }
+        let response = expect_variant!(cluster.wait_for_response(id).unwrap(), Response::Region);
+        let changes = expect_variant!(response, RegionResponse::Changes);
+        cursor = changes.cursor;
+        let columns = changes.cells.iter().filter(|column| column.0 == gems);
+        if let Some(&(_, value)) = columns
+            .flat_map(|column| &column.1)
+            .find(|cell| cell.0 == 3)
+        {
+            streamed_value = value;
+        }
+    }
+    assert_ne!(streamed_value, 0, "scan_offset_ms {scan_offset_ms}");
+}
+
+#[test]
+fn change_stream_keeps_up_with_several_feed_pages_per_scan() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    cluster.execute_operation(REGION_0, mine_ore(1));
+    let mut cursor = read_changes(&mut cluster, None).cursor;
+    let mut key_bits = 1..;
+    for _ in 0..3 {
+        for _ in 0..8 {
+            let commands = key_bits
+                .by_ref()
+                .take(1000)
+                .map(|bits| cluster.build_command(bits, mine_ore(1)));
+            let request = RegionRequest::ExecuteCommands(commands.collect());
+            cluster.execute_region_request(REGION_0, request).unwrap();
+        }
+        // Together, these readers exceed the work of one scan.
+        let request_ids = [(); 12].map(|()| {
+            let request = RegionRequest::ReadChanges {
+                cursor: Some(cursor),
+                quantities: None,
+            };
+            cluster.submit_request(0, Request::Region(REGION_0, request))
+        });
+        for id in request_ids {
+            let response =
+                expect_variant!(cluster.wait_for_response(id).unwrap(), Response::Region);
+            let changes = expect_variant!(response, RegionResponse::Changes);
+            assert_eq!(changes.commands.entries.len(), 8000);
+            cursor = changes.cursor;
+        }
+    }
 }
