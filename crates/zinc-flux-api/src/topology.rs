@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_with::rust::maps_duplicate_key_is_error;
 use utoipa::ToSchema;
 use zinc_flux_ledger::world::{RegionSet, WorldTopology};
 
@@ -76,13 +77,13 @@ pub struct NewRegion {
     /// Ticks per second.
     pub tick_hz: f64,
     /// By quantity name, the value of every cell. A missing quantity is zero.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "maps_duplicate_key_is_error::deserialize")]
     pub cells: BTreeMap<String, Vec<Amount>>,
     /// The accounts, whose IDs must be unused.
     #[serde(default)]
     pub accounts: Vec<NewAccount>,
     /// The region's application state.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "maps_duplicate_key_is_error::deserialize")]
     pub state: BTreeMap<String, StateValue>,
 }
 
@@ -93,10 +94,10 @@ pub struct NewAccount {
     /// The account's ID.
     pub id: AccountKey,
     /// The balances, by quantity name.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "maps_duplicate_key_is_error::deserialize")]
     pub balances: BTreeMap<String, Amount>,
     /// The account's application state.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "maps_duplicate_key_is_error::deserialize")]
     pub state: BTreeMap<String, StateValue>,
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_with::rust::maps_duplicate_key_is_error;
 use utoipa::ToSchema;
 pub use zinc_flux_ledger::NoticeKind;
 
@@ -13,15 +14,20 @@ pub const DEFAULT_OFFER_TIMEOUT_S: u32 = 600;
 
 /// Units by quantity name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Amounts(pub BTreeMap<String, Amount>);
+pub struct Amounts(
+    #[serde(deserialize_with = "maps_duplicate_key_is_error::deserialize")]
+    pub  BTreeMap<String, Amount>,
+);
 
+/// Sums the amounts of a repeated name, and panics if that sum exceeds `u64::MAX`.
 impl<Name: Into<String>, const LENGTH: usize> From<[(Name, u64); LENGTH]> for Amounts {
     fn from(amounts: [(Name, u64); LENGTH]) -> Self {
-        Self(
-            amounts
-                .map(|(name, amount)| (name.into(), Amount(amount)))
-                .into(),
-        )
+        let mut totals = BTreeMap::new();
+        for (name, amount) in amounts {
+            let Amount(total) = totals.entry(name.into()).or_insert(Amount(0));
+            *total = total.strict_add(amount);
+        }
+        Self(totals)
     }
 }
 
@@ -42,5 +48,18 @@ impl From<&str> for EntrySelector {
             key: key.to_owned(),
             expected_version: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_of_a_repeated_quantity_are_summed() {
+        assert_eq!(
+            Amounts::from([("gold", 60), ("gold", 1)]),
+            [("gold", 61)].into()
+        );
     }
 }

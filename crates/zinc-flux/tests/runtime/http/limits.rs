@@ -348,3 +348,36 @@ async fn stalled_bodies_do_not_block_the_commands_of_another_token() {
         .await;
     assert_eq!(status, 200, "{body}");
 }
+
+#[tokio::test]
+async fn refuses_a_key_that_occurs_twice_in_a_map() {
+    let cluster = HttpCluster::start(1);
+    let (command_path, change_path) = ("/v1/regions/0/commands", "/v1/topology/changes");
+    let build_command = |mut operation: Value| {
+        (operation["account"], operation["to_account"]) = (json!("1"), json!("2"));
+        (command_path, json!({"operations": [operation]}))
+    };
+    let build_addition = |field: &str, value| {
+        let region = json!({"id": 700, "cell_count": 1, "tick_hz": 1, field: value});
+        (
+            change_path,
+            json!({"add": {"reason": "dungeon", "regions": [region]}}),
+        )
+    };
+    let amounts = json!({"ore": "60", "DUPLICATE": "1"});
+    let state = json!({"ore": "AA==", "DUPLICATE": "AQ=="});
+    for (path, body) in [
+        build_command(json!({"type": "transfer", "amounts": amounts})),
+        build_command(json!({"type": "offer", "offer": "1", "give": amounts})),
+        build_command(json!({"type": "offer", "offer": "1", "take": amounts})),
+        build_addition("cells", json!({"ore": ["60"], "DUPLICATE": ["1"]})),
+        build_addition("accounts", json!([{"id": "1", "balances": amounts}])),
+        build_addition("accounts", json!([{"id": "1", "state": state}])),
+        build_addition("state", state),
+    ] {
+        let request = (cluster.build_request(Method::POST, path))
+            .header("Idempotency-Key", generate_command_key().to_string())
+            .body(body.to_string().replace("DUPLICATE", "ore"));
+        assert_problem(&fetch_json(request).await, 400, "duplicate key");
+    }
+}
