@@ -10,6 +10,8 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT};
 use zinc_flux_api::{
     self as api, BatchRequest, BatchResponse, BatchResult, COMMAND_STREAM_PROTOCOL, CommandRequest,
@@ -50,12 +52,19 @@ pub async fn execute_command(
     Ok((create_leader_header(&session, region), result.map(Json)))
 }
 
+/// A [`BatchRequest`] whose commands are parsed separately, so that a malformed one fails alone.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UnparsedBatch {
+    commands: Vec<Box<RawValue>>,
+}
+
 /// Executes independent commands, each with its own region, key and result.
 #[utoipa::path(post, path = "/v1/commands", request_body = BatchRequest,
     responses((status = OK, body = BatchResponse)))]
 pub async fn execute_batch(
     Extension(session): Extension<Session>,
-    JsonBody(batch): JsonBody<BatchRequest>,
+    JsonBody(batch): JsonBody<UnparsedBatch>,
 ) -> ApiResult<impl IntoResponse> {
     let command_count = batch.commands.len();
     if !(1..=MAX_BATCH_COMMAND_COUNT).contains(&command_count) {
@@ -63,7 +72,14 @@ pub async fn execute_batch(
             "command count {command_count} is outside the range 1 to {MAX_BATCH_COMMAND_COUNT}"
         )));
     }
-    let get_count: usize = batch.commands.iter().map(api::Command::count_gets).sum();
+    let commands: Vec<ApiResult<api::Command>> = (batch.commands.into_iter())
+        .map(|command| serde_json::from_str(command.get()).map_err(ApiError::from_invalid))
+        .collect();
+    let get_count: usize = commands
+        .iter()
+        .flatten()
+        .map(api::Command::count_gets)
+        .sum();
     if get_count > MAX_BATCH_GET_COUNT {
         return Err(ApiError::from_invalid(format!(
             "the batch's get operation count {get_count} exceeds {MAX_BATCH_GET_COUNT}"
@@ -72,7 +88,7 @@ pub async fn execute_batch(
     // The request itself has paid for one command.
     session.charge_requests(command_count as u32 - 1);
     let mut commands_by_region = BTreeMap::<u32, Vec<_>>::new();
-    for command in &batch.commands {
+    for command in commands.iter().flatten() {
         commands_by_region
             .entry(command.region)
             .or_default()
@@ -88,7 +104,11 @@ pub async fn execute_batch(
         .map(|results| results.map(Vec::into_iter));
     let mut results_by_region: BTreeMap<_, _> =
         commands_by_region.keys().zip(region_results).collect();
-    let results = batch.commands.iter().filter_map(|command| {
+    let results = commands.iter().filter_map(|command| {
+        let command = match command {
+            Ok(command) => command,
+            Err(error) => return Some(Err(error.clone())),
+        };
         match results_by_region.get_mut(&command.region)? {
             Ok(results) => results.next(),
             Err(error) => Some(Err(error.clone())),
@@ -100,7 +120,8 @@ pub async fn execute_batch(
         })
         .collect();
     Ok((
-        create_leader_header(&session, batch.commands[0].region),
+        (commands.iter().flatten().next())
+            .and_then(|command| create_leader_header(&session, command.region)),
         Json(BatchResponse { results }),
     ))
 }

@@ -381,3 +381,35 @@ async fn refuses_a_key_that_occurs_twice_in_a_map() {
         assert_problem(&fetch_json(request).await, 400, "duplicate key");
     }
 }
+
+#[tokio::test]
+async fn malformed_command_of_a_batch_fails_alone() {
+    let cluster = HttpCluster::start(1);
+    let build_command = |key: Value| json!({"region": 0, "key": generate_command_key(), "operations": [{"type": "get", "key": key}]});
+    for (commands, expected_statuses) in [
+        (
+            json!([
+                build_command(json!(-1)),
+                build_command(json!("map")),
+                null,
+                build_command(json!("map"))
+            ]),
+            json!([400, null, 400, null]),
+        ),
+        (json!([{"region": "0"}]), json!([400])),
+    ] {
+        let request = cluster.build_request(Method::POST, "/v1/commands");
+        let (status, body) =
+            fetch_json(request.body(json!({"commands": commands}).to_string())).await;
+        assert_eq!(status, 200, "{body}");
+        let results = body["results"].as_array().unwrap().iter();
+        let statuses: Value = results
+            .map(|result| result["problem"]["status"].clone())
+            .collect();
+        assert_eq!(statuses, expected_statuses, "{body}");
+    }
+    assert_eq!(
+        cluster.client.read_feed(0, 0).await.unwrap().entries.len(),
+        2
+    );
+}
