@@ -178,3 +178,36 @@ fn node_add_replaces_the_seeds_that_left_the_cluster_file() {
         ["c.invalid:7400", "d.invalid:7400", "e.invalid:7400"]
     );
 }
+
+#[test]
+fn admin_scope_suffices_for_administrative_commands() {
+    let cluster = Cluster::start("world.toml --nodes 1");
+    let workspace = &cluster.workspace;
+    let mut cluster_file = cluster.read_cluster_file();
+    cluster_file["token"] = workspace
+        .run_command("token create operator --scope admin")
+        .trim()
+        .into();
+    fs::write(
+        workspace.get_path("operator.json"),
+        cluster_file.to_string(),
+    )
+    .unwrap();
+    for arguments in [
+        "backup world.backup",
+        "export world.jsonl",
+        "audit --export cut.jsonl",
+        "quantity add gems",
+        "border close 4 3",
+        "region remove 2 --into 1",
+        "region set-rate 1 2",
+        "region recover all --dry-run",
+        "account rebuild-registry",
+        "token list",
+    ] {
+        workspace.run_command(&format!("{arguments} --cluster operator.json"));
+    }
+    let output = workspace.try_command("node check-restart 0 --cluster operator.json");
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+    workspace.assert_failure("feed 1 --cluster operator.json", 2, "lacks the scope read");
+}

@@ -46,7 +46,8 @@ const CROSS_ORIGIN_HEADERS: [(&str, &str); 3] = [
 #[derive(Clone)]
 pub(super) struct AdmissionPolicy {
     pub server: Arc<ServerState>,
-    pub scope: Scope,
+    /// The token needs one of these. A refusal names the first.
+    pub scopes: &'static [Scope],
     pub max_body_bytes: usize,
 }
 
@@ -109,7 +110,9 @@ fn check_content_encoding(headers: &HeaderMap) -> ApiResult<()> {
 
 impl AdmissionPolicy {
     fn check_access(&self, session: &Session, path: &str) -> ApiResult<()> {
-        session.require_scope(self.scope)?;
+        if !self.scopes.iter().any(|&scope| session.has_scope(scope)) {
+            return session.require_scope(self.scopes[0]);
+        }
         if !DIAGNOSTIC_PATHS.contains(&path) {
             session.require_confirmed_token()?;
         }

@@ -36,19 +36,24 @@ struct BaseDocument;
 
 pub(super) fn build_router(server: &Arc<ServerState>) -> Router {
     let groups = [
-        (list_read_endpoints(), Scope::Read, MAX_READ_BODY_BYTES),
-        (list_command_endpoints(), Scope::Command, MAX_BODY_BYTES),
-        (list_admin_endpoints(), Scope::Admin, MAX_BODY_BYTES),
-        (list_upload_endpoints(), Scope::Admin, MAX_UPLOAD_BYTES),
+        (
+            list_overview_endpoints(),
+            &[Scope::Read, Scope::Admin][..],
+            MAX_READ_BODY_BYTES,
+        ),
+        (list_read_endpoints(), &[Scope::Read], MAX_READ_BODY_BYTES),
+        (list_command_endpoints(), &[Scope::Command], MAX_BODY_BYTES),
+        (list_admin_endpoints(), &[Scope::Admin], MAX_BODY_BYTES),
+        (list_upload_endpoints(), &[Scope::Admin], MAX_UPLOAD_BYTES),
     ];
     let mut endpoints = Endpoints::with_openapi(BaseDocument::openapi())
         .routes(routes!(health::check_liveness))
         .routes(routes!(health::check_readiness));
-    for (mut group, scope, max_body_bytes) in groups {
-        document_scope(&mut group, scope);
+    for (mut group, scopes, max_body_bytes) in groups {
+        document_scope(&mut group, scopes);
         let policy = AdmissionPolicy {
             server: server.clone(),
-            scope,
+            scopes,
             max_body_bytes,
         };
         endpoints = endpoints.merge(group.route_layer(from_fn_with_state(policy, admit_request)));
@@ -70,12 +75,18 @@ pub(super) fn build_router(server: &Arc<ServerState>) -> Router {
         .with_state(server.clone())
 }
 
-fn list_read_endpoints() -> Endpoints {
+/// Backups and other administrative procedures need these too.
+fn list_overview_endpoints() -> Endpoints {
     Endpoints::new()
         .routes(routes!(world::get_world))
         .routes(routes!(topology::get_topology))
         .routes(routes!(topology::await_change))
         .routes(routes!(status::get_status))
+        .routes(routes!(audits::run_audit, audits::list_audits))
+}
+
+fn list_read_endpoints() -> Endpoints {
+    Endpoints::new()
         .routes(routes!(status::list_regions))
         .routes(routes!(reads::get_account))
         .routes(routes!(reads::locate_account))
@@ -84,7 +95,6 @@ fn list_read_endpoints() -> Endpoints {
         .routes(routes!(map::sample_map))
         .routes(routes!(changes::read_feed))
         .routes(routes!(changes::stream_changes))
-        .routes(routes!(audits::run_audit, audits::list_audits))
         .routes(routes!(audits::get_region_cut))
         .routes(routes!(metrics::get_metrics))
 }
@@ -128,8 +138,8 @@ fn list_upload_endpoints() -> Endpoints {
         .routes(routes!(topology::change_topology))
 }
 
-/// Adds the required scope and the error response to every operation of `endpoints`.
-fn document_scope(endpoints: &mut Endpoints, scope: Scope) {
+/// Adds the alternative `scopes` and the error response to every operation of `endpoints`.
+fn document_scope(endpoints: &mut Endpoints, scopes: &[Scope]) {
     let problem = ResponseBuilder::new()
         .description("An RFC 9457 problem document")
         .content(
@@ -147,8 +157,13 @@ fn document_scope(endpoints: &mut Endpoints, scope: Scope) {
         .into_iter()
         .flatten()
         {
-            operation.security = Some(vec![SecurityRequirement::new("token", [scope.as_str()])]);
-            operation.tags = Some(vec![scope.as_str().to_owned()]);
+            operation.security = Some(
+                scopes
+                    .iter()
+                    .map(|scope| SecurityRequirement::new("token", [scope.as_str()]))
+                    .collect(),
+            );
+            operation.tags = Some(vec![scopes[0].as_str().to_owned()]);
             operation
                 .responses
                 .responses

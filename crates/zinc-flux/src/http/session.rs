@@ -138,8 +138,12 @@ impl Session {
         Ok(())
     }
 
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        self.scopes.contains(&scope)
+    }
+
     pub fn require_scope(&self, scope: Scope) -> ApiResult<()> {
-        if self.scopes.contains(&scope) {
+        if self.has_scope(scope) {
             return Ok(());
         }
         let detail = format!("token {:?} lacks the scope {}", self.caller, scope.as_str());

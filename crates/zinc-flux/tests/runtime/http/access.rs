@@ -38,6 +38,9 @@ async fn every_documented_endpoint_enforces_its_scope() {
     }
     let (_, document) =
         fetch_json(cluster.build_anonymous_request(Method::GET, "/openapi.json")).await;
+    let command_secret =
+        create_token(&cluster, "gateway", &[Scope::Command, Scope::SourceSink]).await;
+    let mut overview_paths = Vec::new();
     let mut public_paths = Vec::new();
     for (path, operations) in document["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
@@ -54,14 +57,32 @@ async fn every_documented_endpoint_enforces_its_scope() {
                 401,
                 "unknown",
             );
+            let secret = if operation["security"][1]["token"][0] == "admin" {
+                overview_paths.push(path);
+                &command_secret
+            } else {
+                &secrets_by_missing_scope[scope]
+            };
             assert_problem(
-                &fetch_json(build_request().bearer_auth(&secrets_by_missing_scope[scope])).await,
+                &fetch_json(build_request().bearer_auth(secret)).await,
                 403,
                 scope,
             );
         }
     }
     assert_eq!(public_paths, ["/healthz", "/readyz"]);
+    overview_paths.sort();
+    overview_paths.dedup();
+    assert_eq!(
+        overview_paths,
+        [
+            "/v1/audits",
+            "/v1/status",
+            "/v1/topology",
+            "/v1/topology/changes/{version}",
+            "/v1/world"
+        ]
+    );
     for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
         let (pointer, _) = reference.split_once('"').unwrap();
         assert!(
