@@ -35,6 +35,8 @@ pub(super) struct ServerState {
     rate_limiter: RateLimiter,
     incomplete_body_bytes: TokenQuotas,
     bulk_reads: Semaphore,
+    /// Maps have their own permits, because each one waits for its unavailable regions.
+    map_reads: Semaphore,
 }
 
 impl ServerState {
@@ -54,6 +56,7 @@ impl ServerState {
             rate_limiter: RateLimiter::new(limits.max_requests_per_s),
             incomplete_body_bytes: TokenQuotas::new(limits.max_buffered_bytes),
             bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
+            map_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
         }
     }
 
@@ -179,21 +182,38 @@ impl Session {
     }
 
     /// Like [`Session::call_region`], for a request whose response may be large.
+    ///
+    /// Half of the permits are reserved for regions that have just answered, so that reads which
+    /// wait for unavailable regions cannot take them all.
     pub async fn call_region_bulk(
         &self,
         region: u32,
         request: RegionRequest,
     ) -> ApiResult<RegionResponse> {
-        let _permit = self.begin_bulk_read().await?;
+        let permits = &self.server.bulk_reads;
+        if permits.available_permits() <= MAX_CONCURRENT_BULK_READ_COUNT / 2 {
+            self.wait_for_region(region).await?;
+        }
+        let _permit = acquire_read_permit(permits).await?;
         self.call_region(region, request).await
     }
 
-    pub async fn begin_bulk_read(&self) -> ApiResult<SemaphorePermit<'_>> {
-        match tokio::time::timeout(BULK_READ_QUEUE_TIMEOUT, self.server.bulk_reads.acquire()).await
-        {
-            Ok(Ok(permit)) => Ok(permit),
-            _ => Err(crate::RequestError::Overloaded.into()),
+    /// Waits for an empty linearizable read. Any answer counts, since a removed region still has cuts.
+    async fn wait_for_region(&self, region: u32) -> ApiResult<()> {
+        let request = RegionRequest::ReadCells {
+            quantities: Some(Vec::new()),
+            first_cell: 0,
+            cell_count: Some(0),
+        };
+        match self.call_region(region, request).await {
+            Err(error) if error.0.status == StatusCode::SERVICE_UNAVAILABLE => Err(error),
+            _ => Ok(()),
         }
+    }
+
+    /// Admits a read of many regions.
+    pub async fn begin_bulk_read(&self) -> ApiResult<SemaphorePermit<'_>> {
+        acquire_read_permit(&self.server.map_reads).await
     }
 
     pub async fn call_control(&self, request: ControlRequest) -> ApiResult<ControlResponse> {
@@ -227,6 +247,13 @@ impl Session {
         expect_response!(ControlResponse::View(view) = response);
         self.view = view;
         Ok(())
+    }
+}
+
+async fn acquire_read_permit(permits: &Semaphore) -> ApiResult<SemaphorePermit<'_>> {
+    match tokio::time::timeout(BULK_READ_QUEUE_TIMEOUT, permits.acquire()).await {
+        Ok(Ok(permit)) => Ok(permit),
+        _ => Err(crate::RequestError::Overloaded.into()),
     }
 }
 

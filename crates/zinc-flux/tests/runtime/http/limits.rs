@@ -413,3 +413,35 @@ async fn malformed_command_of_a_batch_fails_alone() {
         2
     );
 }
+
+#[tokio::test]
+async fn readers_of_an_unavailable_region_do_not_block_reads_of_another() {
+    let mut cluster = HttpCluster::start(5);
+    for (region, nodes) in [(0, [0, 1, 2]), (1, [3, 4, 2])] {
+        poll_until(async || {
+            cluster
+                .client
+                .move_region(region, &nodes)
+                .await
+                .unwrap()
+                .is_complete
+        })
+        .await;
+    }
+    cluster.nodes.truncate(3);
+    poll_until(async || cluster.get_json("/v1/regions/0/cells").await.0 == 200).await;
+    let mut streams = Vec::new();
+    for _ in 0..64 {
+        streams.push(send_head(&cluster, "GET /v1/regions/1/cells", "Accept: */*").await);
+    }
+    for _ in 0..5 {
+        for path in [
+            "regions/0/cells",
+            "regions/0/feed",
+            "map?regions=0&resolution=1",
+        ] {
+            let (status, body) = cluster.get_json(&format!("/v1/{path}")).await;
+            assert_eq!(status, 200, "{path}: {body}");
+        }
+    }
+}
