@@ -7,6 +7,7 @@ use anyhow::Result;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use zinc_flux::{Node, NodeConfig, NodeHandle, SchedulerOptions, run_scheduler};
 use zinc_flux_planet::PlanetKernel;
@@ -15,9 +16,11 @@ use crate::arguments::{LogFormat, RunArguments};
 use crate::cluster_file::record_process_id;
 use crate::failure::Failure;
 
+const MAX_QUEUED_LOG_LINE_COUNT: usize = 16_384;
+
 pub fn run_node(arguments: &RunArguments) -> Result<()> {
     let signals = Signals::new([SIGINT, SIGTERM, SIGHUP])?;
-    install_logger(arguments.log_format);
+    let _log_guard = install_logger(arguments.log_format);
     let mut config = NodeConfig::load(&arguments.config)?;
     config.clock_rate = arguments.clock_rate.unwrap_or(config.clock_rate);
     let node = Node::start(config)?;
@@ -64,16 +67,22 @@ fn handle_signals(mut signals: Signals, node: &NodeHandle) {
     }
 }
 
-fn install_logger(format: LogFormat) {
+/// The node logs while it holds its lock, so another thread writes the lines, and a full queue
+/// discards them. Dropping the result flushes the queue.
+fn install_logger(format: LogFormat) -> WorkerGuard {
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_QUEUED_LOG_LINE_COUNT)
+        .finish(stderr());
     let filter = EnvFilter::builder()
         .with_default_directive(LevelFilter::INFO.into())
         .from_env_lossy();
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(stderr)
+        .with_writer(writer)
         .log_internal_errors(false);
     match format {
         LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
+    guard
 }

@@ -1,13 +1,16 @@
 //! Ports, process IDs, tokens and the files of a deployment.
 
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
 use zinc_flux::{CertificateAuthority, NodeConfig, NodeId, NodeLayout};
 use zinc_flux_api::ClusterFile;
 
-use crate::harness::{Cluster, Workspace, wait_until};
+use crate::harness::{Cluster, FAST_REGION, Workspace, wait_until};
 
 #[test]
 fn up_serves_on_the_requested_port() {
@@ -210,4 +213,25 @@ fn admin_scope_suffices_for_administrative_commands() {
     let output = workspace.try_command("node check-restart 0 --cluster operator.json");
     assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
     workspace.assert_failure("feed 1 --cluster operator.json", 2, "lacks the scope read");
+}
+
+#[test]
+fn node_serves_while_its_standard_error_is_not_read() {
+    let mut cluster = Cluster::start("world.toml --nodes 1");
+    cluster.stop_nodes(&[0], Signal::KILL);
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    cluster.restart_node_with_log(0, &[], OwnedFd::from(writer).into());
+    let api = cluster.connect_api();
+    api.wait_until_ready(0);
+    api.wait_for_tick(FAST_REGION);
+    cluster.signal_node(0, Signal::TERM);
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    wait_until("the node exits", || {
+        waitid(WaitId::Pid(cluster.get_process_id(0)), options)
+            .unwrap()
+            .is_some()
+    });
 }

@@ -366,10 +366,6 @@ impl Cluster {
     }
 
     fn restart_node(&mut self, node: usize, command_prefix: &[&str]) {
-        let mut command: Vec<String> =
-            serde_json::from_value(self.read_cluster_file()["nodes"][node]["command"].take())
-                .unwrap();
-        command.splice(..0, command_prefix.iter().map(|&word| word.to_owned()));
         let log_path = self
             .workspace
             .get_path(&format!("zinc-flux-data/logs/node-{node}.log"));
@@ -378,6 +374,14 @@ impl Cluster {
             .append(true)
             .open(log_path)
             .unwrap();
+        self.restart_node_with_log(node, command_prefix, log.into());
+    }
+
+    pub fn restart_node_with_log(&mut self, node: usize, command_prefix: &[&str], log: Stdio) {
+        let mut command: Vec<String> =
+            serde_json::from_value(self.read_cluster_file()["nodes"][node]["command"].take())
+                .unwrap();
+        command.splice(..0, command_prefix.iter().map(|&word| word.to_owned()));
         let child = Command::new(&command[0])
             .args(&command[1..])
             .stdout(Stdio::null())
