@@ -56,7 +56,7 @@ pub(crate) fn write_identity(
 
 /// Returns the directory's format version, `None` if the identity file is damaged, or an error if it
 /// does not match `config`.
-pub(crate) fn verify_identity(
+pub fn verify_identity(
     file_system: &dyn FileSystem,
     config: &StorageConfig,
 ) -> Result<Option<u32>, OpenError> {

@@ -12,11 +12,11 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{FromDer, X509Certificate};
@@ -135,9 +135,39 @@ pub(crate) struct Credentials {
     pub https_server: Arc<ServerConfig>,
     /// The validity period of the chain's first certificate to expire.
     pub validity_unix_s: Range<i64>,
+    certificate: CertificateDer<'static>,
 }
 
 impl Credentials {
+    /// Like [`Credentials::load`], and also refuses a certificate that HTTPS clients would refuse.
+    /// Returns `None` if `config` has no certificates.
+    pub fn load_for_node(config: &crate::NodeConfig) -> Result<Option<Self>, CertificateError> {
+        let Some(tls) = &config.tls else {
+            return Ok(None);
+        };
+        let credentials = Self::load(tls, config.node_id)?;
+        if let Some(http) = &config.http
+            && http.url.starts_with("https://")
+        {
+            let chain_file = PemFile {
+                key: "certificate_file",
+                path: &tls.certificate_file,
+            };
+            let result = credentials.verify_host(&http.url);
+            chain_file.annotate_error(
+                result.map_err(|cause| format!("http.url {}: {cause}", http.url)),
+            )?;
+        }
+        Ok(Some(credentials))
+    }
+
+    fn verify_host(&self, url: &str) -> Result<(), Box<dyn std::error::Error>> {
+        let uri: axum::http::Uri = url.parse()?;
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+        let certificate = ParsedCertificate::try_from(&self.certificate)?;
+        Ok(verify_server_name(&certificate, &host.try_into()?)?)
+    }
+
     /// Reads the files of `config`, and refuses a certificate that peers would refuse.
     pub fn load(config: &crate::TlsConfig, node_id: NodeId) -> Result<Self, CertificateError> {
         let ca_file = PemFile {
@@ -180,6 +210,7 @@ impl Credentials {
         let validity_unix_s =
             chain_file.annotate_error(validity_unix_s.ok_or("it has a malformed certificate"))?;
 
+        let certificate = chain[0].clone();
         let build_configs = || -> Result<Self, rustls::Error> {
             let versions = [&rustls::version::TLS13];
             let server = ServerConfig::builder_with_provider(provider.clone())
@@ -203,6 +234,7 @@ impl Credentials {
                 peer_server: peer_server.into(),
                 https_server: https_server.into(),
                 validity_unix_s,
+                certificate,
             })
         };
         key_file.annotate_error(build_configs())

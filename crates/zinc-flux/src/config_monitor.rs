@@ -8,9 +8,11 @@ use std::time::Duration;
 use std::{fs, io};
 
 use zinc_flux_cluster::control::ConfigStatus;
+use zinc_flux_storage::{RealFileSystem, StorageConfig, verify_identity};
 
 use crate::certificates::Credentials;
-use crate::{NodeConfig, NodeHandle, StartError};
+use crate::node::{check_seeds, listen_on_address};
+use crate::{ConfigError, NodeConfig, NodeHandle, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -80,20 +82,73 @@ pub(crate) fn check_config_files(node: &NodeHandle) {
     let check_files = || -> Result<(), StartError> {
         let reload_result = node.reload_certificates();
         let next_config = node.get_config().file_path.as_ref().map(NodeConfig::load);
-        match next_config.transpose()? {
-            Some(NodeConfig {
-                tls: Some(tls),
-                node_id,
-                ..
-            }) => drop(Credentials::load(&tls, node_id)?),
-            _ => reload_result?,
+        let Some(next_config) = next_config.transpose()? else {
+            return Ok(reload_result?);
+        };
+        if Credentials::load_for_node(&next_config)?.is_none() {
+            reload_result?;
         }
-        Ok(())
+        node.inspect_core(|core| check_seeds(&next_config, core))?;
+        check_data_directory(node.get_config(), &next_config)?;
+        check_listen_addresses(node.get_config(), &next_config)
     };
     // The further lines of a syntax error quote the file, which may hold a token.
     let start_error =
         (check_files().err()).and_then(|error| error.to_string().lines().next().map(str::to_owned));
     publish_status(node, start_error);
+}
+
+/// Checks that a changed `data_dir` is writable, and belongs to no other world or node.
+fn check_data_directory(config: &NodeConfig, next_config: &NodeConfig) -> Result<(), StartError> {
+    let NodeConfig {
+        world_id,
+        node_id,
+        data_dir,
+        ..
+    } = next_config;
+    if (world_id, node_id, data_dir) == (&config.world_id, &config.node_id, &config.data_dir) {
+        return Ok(());
+    }
+    let existing_path = data_dir.ancestors().find(|path| path.exists());
+    tempfile::tempfile_in(existing_path.unwrap_or(data_dir)).map_err(|cause| {
+        ConfigError::InvalidValue {
+            key: "data_dir",
+            value: format!("{} ({cause})", data_dir.display()),
+            expected: "a writable directory",
+        }
+    })?;
+    let storage_config = StorageConfig::new(world_id.0, node_id.0);
+    match verify_identity(&RealFileSystem::new(data_dir), &storage_config) {
+        Ok(_) => Ok(()),
+        Err(cause) => Err(StartError::Storage {
+            data_dir: data_dir.clone(),
+            cause,
+        }),
+    }
+}
+
+/// Binds each changed address. If this node holds its port, only the IP address is checked.
+fn check_listen_addresses(config: &NodeConfig, next_config: &NodeConfig) -> Result<(), StartError> {
+    let list_addresses = |config: &NodeConfig| {
+        let peer = config
+            .peer
+            .as_ref()
+            .map(|peer| ("peer.listen_address", peer.listen_address));
+        let http = config
+            .http
+            .as_ref()
+            .map(|http| ("http.listen_address", http.listen_address));
+        peer.into_iter().chain(http)
+    };
+    for (key, mut address) in list_addresses(next_config) {
+        match list_addresses(config).find(|(_, bound)| bound.port() == address.port()) {
+            Some((_, bound)) if bound == address => continue,
+            Some(_) => address.set_port(0),
+            None => {}
+        }
+        listen_on_address(key, address)?;
+    }
+    Ok(())
 }
 
 fn publish_status(node: &NodeHandle, start_error: Option<String>) {

@@ -239,10 +239,9 @@ impl NodeHandle {
     /// by itself, within 5 s of a change.
     /// On an error the node keeps its previous certificates.
     pub fn reload_certificates(&self) -> Result<(), CertificateError> {
-        let Some(tls) = &self.get_config().tls else {
+        let Some(credentials) = Credentials::load_for_node(self.get_config())? else {
             return Ok(());
         };
-        let credentials = Credentials::load(tls, self.get_config().node_id)?;
         let mut stored_credentials = self
             .shared
             .credentials

@@ -92,11 +92,7 @@ impl Node {
             world_id, node_id, ..
         } = config;
         let config_files = ConfigFiles::read(&config);
-        let credentials = config
-            .tls
-            .as_ref()
-            .map(|tls| Credentials::load(tls, node_id))
-            .transpose()?;
+        let credentials = Credentials::load_for_node(&config)?;
         let poller = Poller::new()?;
         let mut transport = None;
         if let Some((peer, credentials)) = config.peer.as_ref().zip(credentials.clone()) {
@@ -205,7 +201,10 @@ impl Drop for Node {
     }
 }
 
-fn listen_on_address(key: &'static str, address: SocketAddr) -> Result<TcpListener, StartError> {
+pub(crate) fn listen_on_address(
+    key: &'static str,
+    address: SocketAddr,
+) -> Result<TcpListener, StartError> {
     bind_listener(address).map_err(|cause| StartError::Listen {
         key,
         address,
@@ -221,7 +220,7 @@ fn is_one_node_world(config: &NodeConfig) -> bool {
 }
 
 /// Without seeds, a member of a replicated world would commit to its own disk alone.
-fn check_seeds(config: &NodeConfig, core: &NodeCore) -> Result<(), StartError> {
+pub(crate) fn check_seeds(config: &NodeConfig, core: &NodeCore) -> Result<(), StartError> {
     let node_count = core.get_cluster_view().iter_members().count();
     if is_one_node_world(config) && node_count > 1 {
         return Err(StartError::MissingSeeds {

@@ -210,20 +210,16 @@ fn find_unused_id(id_path: &Path, last_configured_id: NodeId) -> NodeId {
 
 fn verify_certificate(config: &NodeConfig) -> Result<(), LayoutError> {
     let node_id = config.node_id;
-    match config
-        .tls
-        .as_ref()
-        .map(|tls| Credentials::load(tls, node_id))
-    {
+    match Credentials::load_for_node(config) {
         // The error's path is in a temporary directory.
-        Some(Err(CertificateError::InvalidFile { key, cause, .. })) => {
+        Err(CertificateError::InvalidFile { key, cause, .. }) => {
             Err(LayoutError::UnusableCertificate {
                 node_id,
                 key,
                 cause,
             })
         }
-        Some(Err(error)) => Err(error.into()),
+        Err(error) => Err(error.into()),
         _ => Ok(()),
     }
 }

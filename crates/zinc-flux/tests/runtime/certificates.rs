@@ -263,3 +263,73 @@ async fn added_node_needs_a_certificate_from_the_authority_in_use() {
     let (_nodes, client) = start_world(directory, &configs);
     assert_eq!(client.get_status().await.unwrap().nodes.len(), 5);
 }
+
+#[tokio::test]
+async fn certificate_without_the_https_host_is_reported_and_unused() {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = ClusterLayout::for_loopback(1).unwrap();
+    let configs = layout
+        .write(directory.path(), |config| {
+            let http = config.http.as_mut().unwrap();
+            http.url = http.url.replace("http:", "https:");
+        })
+        .unwrap();
+    let (nodes, client) = start_world(directory.path(), &configs);
+    let certificate = layout
+        .authority
+        .issue_certificate(NodeId(0), "other.invalid")
+        .unwrap();
+    let tls = configs[0].tls.as_ref().unwrap();
+    fs::write(&tls.certificate_file, certificate.certificate_pem).unwrap();
+    fs::write(&tls.private_key_file, certificate.private_key_pem).unwrap();
+    let message = nodes[0].reload_certificates().unwrap_err().to_string();
+    assert!(message.contains("127.0.0.1"), "{message}");
+    wait_for_problem(&client, Severity::Warning, 0, "a restart would fail").await;
+    drop(nodes);
+    assert!(matches!(
+        Node::start(configs[0].clone()),
+        Err(StartError::Certificate(_))
+    ));
+}
+
+#[tokio::test]
+async fn restart_check_refuses_settings_that_the_start_refuses() {
+    let (directory, configs) = write_configs(3);
+    let (_nodes, client) = start_world(directory.path(), &configs);
+    let path = configs[1].file_path.as_ref().unwrap();
+    let write_config = |edit_config: &dyn Fn(&mut NodeConfig)| {
+        let mut config = configs[1].clone();
+        edit_config(&mut config);
+        let temporary_path = path.with_extension("tmp");
+        fs::write(&temporary_path, toml::to_string(&config).unwrap()).unwrap();
+        fs::rename(temporary_path, path).unwrap();
+    };
+    let assert_blocker = async |key: &str, edit_config: &dyn Fn(&mut NodeConfig)| {
+        write_config(&|config| config.data_dir = directory.path().join("new-disk/data"));
+        poll_until(async || client.check_restart(1).await.unwrap().is_empty()).await;
+        write_config(edit_config);
+        poll_until(async || {
+            client
+                .check_restart(1)
+                .await
+                .unwrap()
+                .join("\n")
+                .contains(key)
+        })
+        .await;
+    };
+    assert_blocker("world_id", &|config| config.world_id = generate_world_id()).await;
+    assert_blocker("peer.seeds", &|config| {
+        config.peer.as_mut().unwrap().seeds.clear()
+    })
+    .await;
+    assert_blocker("data_dir", &|config| config.data_dir = path.join("data")).await;
+    assert_blocker("data_dir", &|config| {
+        config.data_dir.clone_from(&configs[0].data_dir)
+    })
+    .await;
+    assert_blocker("http.listen_address", &|config| {
+        config.http.clone_from(&configs[0].http)
+    })
+    .await;
+}
