@@ -17,6 +17,10 @@ const VOTER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REPORTED_AGE: Duration = Duration::from_secs(5);
 /// A smaller difference may be the time that a reading spent in transit.
 const MIN_OFFSET_MS: u64 = 5000;
+/// A reading that is further behind its predecessor was delayed, or its clock has stepped back.
+const MAX_JITTER_MS: u64 = 250;
+/// The delay of queued readings shrinks, so a lag that stays constant for this long is a step.
+const STEP_CONFIRMATION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -35,6 +39,8 @@ impl Reading {
 #[derive(Default)]
 pub(crate) struct PeerClocks {
     readings: FxHashMap<NodeId, Reading>,
+    /// For each peer whose latest readings lag behind `readings`, the first one with that lag.
+    lagging_readings: FxHashMap<NodeId, Reading>,
     /// This node's clock when a peer's reading last agreed with it.
     confirmed_reading: Option<Reading>,
 }
@@ -45,6 +51,18 @@ impl PeerClocks {
             unix_time_ms,
             arrival_time: now.monotonic,
         };
+        let expected_ms =
+            (self.readings.get(&peer)).map_or(0, |previous| previous.extrapolate_time_ms(now));
+        if expected_ms.saturating_sub(unix_time_ms) > MAX_JITTER_MS {
+            let first = self.lagging_readings.entry(peer).or_insert(reading);
+            if first.extrapolate_time_ms(now).abs_diff(unix_time_ms) > MAX_JITTER_MS {
+                *first = reading;
+            }
+            if now.monotonic < first.arrival_time + STEP_CONFIRMATION_DURATION {
+                return;
+            }
+        }
+        self.lagging_readings.remove(&peer);
         self.readings.insert(peer, reading);
         if unix_time_ms.abs_diff(now.get_unix_time_ms()) < MIN_OFFSET_MS {
             self.confirmed_reading = Some(Reading {
@@ -145,5 +163,32 @@ mod tests {
                 assert_eq!(median_ms, expected_ms);
             }
         }
+    }
+
+    #[test]
+    fn a_reading_that_is_behind_counts_only_if_it_persists() {
+        const START_MS: u64 = 1_800_000_000_000;
+        let mut clocks = PeerClocks::default();
+        let mut measure_lag_ms = |elapsed_ms, reading_lag_ms: u64| {
+            let now = Now {
+                monotonic: Duration::from_millis(elapsed_ms),
+                unix: Duration::from_millis(START_MS + elapsed_ms),
+            };
+            for peer in [NodeId(1), NodeId(2)] {
+                clocks.record_reading(now, peer, now.get_unix_time_ms() - reading_lag_ms);
+            }
+            now.get_unix_time_ms() - clocks.find_median_ms(now, clocks.readings.values())
+        };
+        assert_eq!(measure_lag_ms(0, 0), 0);
+        // Each of two partitions of 3 s ends with the packets that TCP has retained.
+        for end_ms in [3000, 6002] {
+            assert_eq!(measure_lag_ms(end_ms, 3000), 0);
+            assert_eq!(measure_lag_ms(end_ms + 1, 1500), 0);
+            assert_eq!(measure_lag_ms(end_ms + 2, 0), 0);
+        }
+        // Both peers set their clocks back.
+        assert_eq!(measure_lag_ms(7000, 60_000), 0);
+        assert_eq!(measure_lag_ms(7500, 60_000), 0);
+        assert_eq!(measure_lag_ms(8000, 60_000), 60_000);
     }
 }
