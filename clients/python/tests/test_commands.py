@@ -1,16 +1,24 @@
 """Tests of retries and failover against mock nodes."""
 
+import asyncio
 import contextlib
 import json
+import random
 import threading
+import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+from uuid import UUID
 
+import anyio
+import httpx
 import pytest
 
 import zinc_flux as zf
 
 OPERATIONS = [zf.RequireAccount(42)]
+TIMEOUT_S = 60
 
 
 def create_result(status: int) -> dict[str, object]:
@@ -22,14 +30,14 @@ def create_result(status: int) -> dict[str, object]:
 
 @contextlib.contextmanager
 def start_mock_node(
-    get_status: Callable[[str], int | None], *, has_stream: bool = True
+    get_status: Callable[[str], int | None], *, has_stream: bool = True, refusal_status: int = 404
 ) -> Iterator[str]:
     """Yields a URL. `get_status` maps a key to its status, or to None for no answer."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             is_upgrade = has_stream and self.path == "/v1/commands/stream"
-            self.send_response(101 if is_upgrade else 404)
+            self.send_response(101 if is_upgrade else refusal_status)
             self.end_headers()
             index = 0
             while is_upgrade and (line := self.rfile.readline()):
@@ -112,4 +120,127 @@ def test_closing_fails_unanswered_commands() -> None:
             client.execute_command(0, [zf.Put("map", bytes(2 << 20))])
     assert isinstance(future.exception(0), zf.OutcomeUnknownError)
     with pytest.raises(RuntimeError, match="closed"):
+        client.execute_command(0, OPERATIONS)
+
+
+async def ignore_cancellation() -> None:
+    """Waits for one cancellation and absorbs it, as anyio before 4.16 can."""
+    with contextlib.suppress(asyncio.CancelledError):
+        await asyncio.Event().wait()
+
+
+def test_a_stream_that_survives_its_cancellation_swaps_no_results(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    connect_tcp = anyio.connect_tcp
+
+    async def connect_after_cancellation(**options: Any) -> object:  # noqa: ANN401
+        monkeypatch.undo()
+        await ignore_cancellation()
+        return await connect_tcp(**options)
+
+    monkeypatch.setattr(anyio, "connect_tcp", connect_after_cancellation)
+    statuses = {zf.generate_command_key(): status for status in [200, 409] * 5}
+
+    def answer_slowly(key: str) -> int:
+        time.sleep(0.05)
+        return statuses.get(UUID(key), 200)
+
+    with (
+        start_mock_node(answer_slowly) as url,
+        zf.Client(url, "token", routes_to_leaders=False) as client,
+    ):
+        client.execute_command(0, OPERATIONS)
+        futures = []
+        for key in statuses:
+            futures.append(client.submit_command(0, OPERATIONS, key=key))
+            time.sleep(0.01)  # Two streams would take separate commands in turn.
+        results = [future.exception(TIMEOUT_S) or future.result() for future in futures]
+    assert list(map(type, results)) == [zf.CommandResult, zf.RefusedError] * 5
+
+
+def test_closing_ends_a_task_that_survives_its_cancellation(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    is_connecting = threading.Event()
+
+    async def wait_forever(*arguments: object, **options: object) -> None:
+        is_connecting.set()
+        await ignore_cancellation()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(httpx.AsyncClient, "send", wait_forever)
+    with start_mock_node(lambda _: None) as url:
+        client = zf.Client(url, "token", routes_to_leaders=False)
+        client.submit_command(0, OPERATIONS)
+        assert is_connecting.wait(TIMEOUT_S)
+        thread = threading.Thread(target=client.close, daemon=True)
+        thread.start()
+        thread.join(TIMEOUT_S)
+    assert not thread.is_alive()
+
+
+def test_commands_use_batches_if_a_proxy_forbids_the_upgrade() -> None:
+    with (
+        start_mock_node(lambda _: 200, has_stream=False, refusal_status=403) as url,
+        zf.Client(url, "token") as client,
+    ):
+        assert client.execute_command(0, OPERATIONS).tick == 1
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_text"),
+    [
+        ({"region": [0]}, "region is [0]"),
+        ({"key": "sword"}, "key is 'sword'"),
+        ({"operations": [zf.Put("name", "text")]}, "cannot be encoded"),  # type: ignore[arg-type]
+        ({"operations": [7]}, "cannot be encoded"),
+    ],
+)
+def test_an_invalid_command_fails_alone(fields: dict[str, Any], expected_text: str) -> None:
+    valid = zf.Command(0, OPERATIONS)
+    invalid = zf.Command(**vars(valid) | fields)
+    with start_mock_node(lambda _: 200) as url, zf.Client(url, "token") as client:
+        future = client.submit_command(invalid.region, invalid.operations, key=invalid.key)
+        assert expected_text in str(future.exception(0))
+        results = client.execute_commands([valid, invalid, valid])
+    assert list(map(type, results)) == [zf.CommandResult, zf.ApiError, zf.CommandResult]
+
+
+def test_no_command_is_sent_if_the_iterator_raises() -> None:
+    keys: list[str] = []
+
+    def record_key(key: str) -> int:
+        keys.append(key)
+        return 200
+
+    key = zf.generate_command_key()
+    with start_mock_node(record_key) as url, zf.Client(url, "token") as client:
+        with pytest.raises(ZeroDivisionError):
+            client.execute_commands(zf.Command(0 // divisor, OPERATIONS) for divisor in [1, 0])
+        client.execute_command(0, OPERATIONS, key=key)
+    assert keys == [str(key)]
+
+
+def test_closing_during_execute_commands_reports_each_command(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("zinc_flux._worker.MAX_PENDING_COUNT", 1)
+
+    def close_client(_: str) -> None:
+        client.close()
+
+    with start_mock_node(close_client) as url, zf.Client(url, "token") as client:
+        results = client.execute_commands(zf.Command(0, OPERATIONS) for _ in range(2))
+    assert list(map(type, results)) == [zf.OutcomeUnknownError, zf.ClientClosedError]
+
+
+def test_no_attempt_starts_after_the_retry_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(random, "uniform", lambda *_: 100)  # The first backoff is 1 s.
+    statuses = [503, 200]
+    with (
+        start_mock_node(lambda _: statuses.pop(0)) as url,
+        zf.Client(url, "token", retry_timeout_s=0.5) as client,
+        pytest.raises(zf.OutcomeUnknownError),
+    ):
         client.execute_command(0, OPERATIONS)

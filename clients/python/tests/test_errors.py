@@ -12,10 +12,11 @@ import pytest
 import zinc_flux as zf
 
 Response = tuple[int, object]
+CHANGE_KEY = zf.generate_command_key()
 
 
 @contextlib.contextmanager
-def connect_to_mock(responses: list[Response]) -> Iterator[zf.Client]:
+def connect_to_mock(responses: list[Response], retry_timeout_s: float = 30) -> Iterator[zf.Client]:
     """Also checks that every response is requested."""
 
     class Handler(BaseHTTPRequestHandler):
@@ -25,10 +26,16 @@ def connect_to_mock(responses: list[Response]) -> Iterator[zf.Client]:
             self.end_headers()
             self.wfile.write(json.dumps(body).encode())
 
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            assert self.path.endswith(f"?key={CHANGE_KEY}")
+            self.do_GET()
+
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         try:
-            with zf.Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
+            url = f"http://127.0.0.1:{server.server_port}"
+            with zf.Client(url, "token", retry_timeout_s=retry_timeout_s) as client:
                 yield client
         finally:
             server.shutdown()
@@ -74,3 +81,45 @@ def test_keys_are_unique_and_never_dated_ahead() -> None:
 def test_refuses_a_url_that_would_expose_the_token(url: str) -> None:
     with pytest.raises(ValueError, match="expected https://"):
         zf.Client(url, "token")
+
+
+def create_problem(status: int) -> Response:
+    return status, {"status": status, "code": "test", "detail": "test"}
+
+
+@pytest.mark.parametrize("status", [401, 403, 404, 500])
+def test_an_accepted_topology_change_raises_no_error(status: int) -> None:
+    progress = {"version": 7, "is_complete": False, "pending_work": "", "skipped_accounts": []}
+    with connect_to_mock([(200, progress), create_problem(status)]) as client:
+        assert client.remove_region(1, heir=0, key=CHANGE_KEY).version == 7
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected_type"),
+    [
+        ([403], zf.ApiError),
+        ([410], zf.OutcomeUnknownError),
+        ([500], zf.OutcomeUnknownError),
+        ([504, 403], zf.OutcomeUnknownError),
+        ([504, 400], zf.ApiError),
+        ([504, 409], zf.RefusedError),
+    ],
+)
+def test_a_topology_change_fails_definitely_only_if_no_attempt_can_have_run(
+    statuses: list[int], expected_type: type
+) -> None:
+    with (
+        connect_to_mock(list(map(create_problem, statuses))) as client,
+        pytest.raises(zf.ZincFluxError) as error,
+    ):
+        client.remove_region(1, heir=0, key=CHANGE_KEY)
+    assert error.type is expected_type
+
+
+def test_a_topology_change_without_an_answer_reports_its_key() -> None:
+    with (
+        connect_to_mock([(504, "")], retry_timeout_s=0) as client,
+        pytest.raises(zf.OutcomeUnknownError) as error,
+    ):
+        client.remove_region(1, heir=0, key=CHANGE_KEY)
+    assert error.value.key == CHANGE_KEY

@@ -3,6 +3,7 @@
 from .client import Client, Command, generate_command_key
 from .errors import (
     ApiError,
+    ClientClosedError,
     FeedGapError,
     OutcomeUnknownError,
     RefusedError,
@@ -56,6 +57,7 @@ __all__ = [
     "CellRange",
     "ChangeProgress",
     "Client",
+    "ClientClosedError",
     "CloseAccount",
     "Command",
     "CommandResult",

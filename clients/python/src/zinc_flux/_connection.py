@@ -1,6 +1,7 @@
 """Carries commands to one node: on a command stream, or in batches if a proxy refuses the upgrade.
 
 Invariant: every command that is sent gets exactly one outcome, also if the connection fails.
+Indexes restart on each connection, so its tasks can reach only its own table of commands.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from typing import Generic, Protocol, TypeVar
 
 import httpcore
 import httpx
-from pydantic import BaseModel
+from pydantic import BaseModel, ValidationError
 
 from ._encoding import MAX_COMMAND_BYTES
 from ._transport import ATTEMPT_ERRORS, build_error, parse_response
@@ -27,6 +28,7 @@ _READ_BUFFER_BYTES = 256 << 10
 _MAX_BATCH_COMMAND_COUNT = 1024
 _MAX_BATCH_GET_COUNT = 256
 _BATCH_INTERVAL_S = 0.005
+_CANCELLATION_INTERVAL_S = 0.5
 _UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
 # Any other answer to the upgrade means that something on the path does not support it.
 _UPGRADE_ERROR_STATUSES = frozenset({401, 403, 408, 429, 500, 502, 503, 504})
@@ -69,6 +71,47 @@ class Listener(Protocol[Item]):
     def follow_hint(self, url: str, hint: LeaderHint) -> None: ...
 
 
+def cancel_until_done(task: asyncio.Task[object]) -> None:
+    """anyio before 4.16 absorbs a cancellation that coincides with the end of `connect_tcp`."""
+    if task.cancel():
+        task.get_loop().call_later(_CANCELLATION_INTERVAL_S, cancel_until_done, task)
+
+
+class _CommandTable(Generic[Item]):
+    """The commands of one connection, from its opening to its closure."""
+
+    def __init__(self) -> None:
+        # `None` is a ping, which the node answers at once.
+        self._unsent: list[Item | None] = []
+        self._has_unsent = asyncio.Event()
+        self._unanswered: dict[int, Item] = {}
+        self._indexes = itertools.count()
+
+    def is_empty(self) -> bool:
+        return not (self._unanswered or self._unsent)
+
+    def push_unsent(self, command: Item | None) -> None:
+        self._unsent.append(command)
+        self._has_unsent.set()
+
+    async def take_unsent(self) -> tuple[dict[int, Item], bool]:
+        """Waits for unsent commands, and returns them by index, and whether to send a ping."""
+        await self._has_unsent.wait()
+        self._has_unsent.clear()
+        unsent, self._unsent = self._unsent, []
+        commands = {next(self._indexes): command for command in unsent if command}
+        self._unanswered |= commands
+        return commands, len(commands) < len(unsent)
+
+    def take_answered(self, indexes: Iterable[int]) -> list[Item]:
+        return [self._unanswered.pop(index) for index in indexes if index in self._unanswered]
+
+    def take_all(self) -> list[Item]:
+        commands = [*self._unanswered.values(), *filter(None, self._unsent)]
+        self._unanswered, self._unsent = {}, []
+        return commands
+
+
 class Connection(Generic[Item]):
     """The path to the node at `url`. It connects whenever it has commands."""
 
@@ -79,25 +122,21 @@ class Connection(Generic[Item]):
         self._http_client = http_client
         self._listener = listener
         self._task: asyncio.Task[None] | None = None
-        # `None` is a ping, which the node answers at once.
-        self._unsent: list[Item | None] = []
-        self._has_unsent = asyncio.Event()
-        self._unanswered: dict[int, Item] = {}
+        self._table = _CommandTable[Item]()
         # The later of the last reply and the time since which a reply is expected.
         self._activity_time = 0.0
 
     def send_command(self, now: float, command: Item) -> None:
-        if not self._unsent:
-            if not self._unanswered:
-                self._activity_time = now
-            self._has_unsent.set()
+        if self._table.is_empty():
+            self._activity_time = now
             self.connect(now)
-        self._unsent.append(command)
+        self._table.push_unsent(command)
 
     def connect(self, now: float) -> None:
         """Starts to connect, unless the connection is open."""
         if self._task is None:
-            self._task, self._activity_time = asyncio.create_task(self._run_connection()), now
+            self._task = asyncio.create_task(self._run_connection(self._table))
+            self._activity_time = now
 
     def is_open(self) -> bool:
         return self._task is not None
@@ -105,87 +144,83 @@ class Connection(Generic[Item]):
     def check_silence(self, now: float) -> None:
         """Pings a silent node, and closes the connection if it is dead or idle."""
         silence_s = now - self._activity_time
-        if not (self._unanswered or self._unsent):
+        if self._table.is_empty():
             if silence_s >= _IDLE_TIMEOUT_S:
                 self._close(ConnectionError("the connection is idle"))
         elif silence_s >= MAX_SILENCE_S and self.is_suspected:
             self._close(TimeoutError(f"silent for {MAX_SILENCE_S} s"))
         elif silence_s >= MIN_SILENCE_S and not self.is_suspected:
             self.is_suspected, self._activity_time = True, now
-            self._unsent.append(None)
-            self._has_unsent.set()
+            self._table.push_unsent(None)
 
     def _close(self, error: Exception) -> None:
         if self._task:
-            self._task.cancel()
-        commands = [*self._unanswered.values(), *filter(None, self._unsent)]
-        self._task, self._unanswered, self._unsent = None, {}, []
+            cancel_until_done(self._task)
+        commands = self._table.take_all()
+        self._task, self._table = None, _CommandTable()
         self._listener.finish_attempts(self.url, commands, error)
 
     def _record_reply(self) -> None:
         self.is_suspected, self._activity_time = False, time.monotonic()
 
-    async def _run_connection(self) -> None:
+    async def _run_connection(self, table: _CommandTable[Item]) -> None:
         try:
             url = f"{self.url}/v1/commands/stream"
             async with self._http_client.stream("GET", url, headers=_UPGRADE_HEADERS) as response:
-                if response.status_code in _UPGRADE_ERROR_STATUSES:
-                    raise build_error(Problem.model_validate_json(await response.aread()))
+                await _check_upgrade_response(response)
+                if table is not self._table:
+                    return
                 self._record_reply()
                 if response.status_code == httpx.codes.SWITCHING_PROTOCOLS:
                     async with asyncio.TaskGroup() as tasks:
-                        tasks.create_task(self._write_lines(response.extensions["network_stream"]))
-                        await self._read_replies(response.extensions["network_stream"])
-            await self._post_batches()
+                        tasks.create_task(
+                            self._write_lines(table, response.extensions["network_stream"])
+                        )
+                        await self._read_replies(table, response.extensions["network_stream"])
+            await self._post_batches(table)
         except* _CONNECTION_ERRORS as errors:
-            if self._task is asyncio.current_task():
+            if table is self._table:
                 self._task, self.is_suspected = None, True
                 self._close(errors.exceptions[0])
 
-    async def _take_unsent(self, indexes: Iterator[int]) -> tuple[dict[int, Item], bool]:
-        """Waits for unsent commands, and returns them by index, and whether to send a ping."""
-        await self._has_unsent.wait()
-        self._has_unsent.clear()
-        unsent, self._unsent = self._unsent, []
-        commands = {next(indexes): command for command in unsent if command}
-        self._unanswered |= commands
-        return commands, len(commands) < len(unsent)
-
-    async def _write_lines(self, stream: httpcore.AsyncNetworkStream) -> None:
-        indexes = itertools.count()
+    async def _write_lines(
+        self, table: _CommandTable[Item], stream: httpcore.AsyncNetworkStream
+    ) -> None:
         while True:
-            commands, has_ping = await self._take_unsent(indexes)
+            commands, has_ping = await table.take_unsent()
             lines = [command.line for command in commands.values()] + [b""] * (1 + has_ping)
             await stream.write(b"\n".join(lines))
 
-    async def _read_replies(self, stream: httpcore.AsyncNetworkStream) -> None:
+    async def _read_replies(
+        self, table: _CommandTable[Item], stream: httpcore.AsyncNetworkStream
+    ) -> None:
         rest = b""
         while chunk := await stream.read(_READ_BUFFER_BYTES):
             self._record_reply()
             *lines, rest = (rest + chunk).split(b"\n")
             for reply in map(_StreamReply.model_validate_json, lines):
                 if outcome := reply.applied or reply.problem:
-                    self._finish_attempts(reply.indexes, outcome)
+                    self._finish_attempts(table, reply.indexes, outcome)
                 elif reply.leader:
                     self._listener.follow_hint(self.url, reply.leader)
         raise ConnectionError("the node closed the command stream")
 
-    def _finish_attempts(self, indexes: Iterable[int], outcome: Outcome) -> None:
-        commands = [self._unanswered.pop(index) for index in indexes if index in self._unanswered]
-        self._listener.finish_attempts(self.url, commands, outcome)
+    def _finish_attempts(
+        self, table: _CommandTable[Item], indexes: Iterable[int], outcome: Outcome
+    ) -> None:
+        self._listener.finish_attempts(self.url, table.take_answered(indexes), outcome)
 
-    async def _post_batches(self) -> None:
-        indexes = itertools.count()
+    async def _post_batches(self, table: _CommandTable[Item]) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
-                commands, has_ping = await self._take_unsent(indexes)
+                commands, has_ping = await table.take_unsent()
                 if has_ping:  # Each batch has a timeout of its own.
                     self._record_reply()
                 for lines in _split_batches(commands):
-                    tasks.create_task(self._post_batch(lines))
+                    tasks.create_task(self._post_batch(table, lines))
                 await asyncio.sleep(_BATCH_INTERVAL_S)
 
-    async def _post_batch(self, lines: dict[int, bytes]) -> None:
+    async def _post_batch(self, table: _CommandTable[Item], lines: dict[int, bytes]) -> None:
         body = b'{"commands":[%b]}' % b",".join(lines.values())
         error: Exception = ConnectionError("the batch lacks some results")
         try:
@@ -193,10 +228,20 @@ class Connection(Generic[Item]):
             results = parse_response(BatchResponse, response).results
             for index, result in zip(lines, results, strict=False):
                 outcome = result.applied if isinstance(result, BatchSuccess) else result.problem
-                self._finish_attempts([index], outcome)
+                self._finish_attempts(table, [index], outcome)
         except ATTEMPT_ERRORS as cause:
             error = cause
-        self._finish_attempts(lines, error)
+        self._finish_attempts(table, lines, error)
+
+
+async def _check_upgrade_response(response: httpx.Response) -> None:
+    """Raises the error in `response`. A 403 without a problem document is a proxy's refusal."""
+    if response.status_code in _UPGRADE_ERROR_STATUSES:
+        try:
+            raise build_error(Problem.model_validate_json(await response.aread()))
+        except ValidationError:
+            if response.status_code != httpx.codes.FORBIDDEN:
+                raise
 
 
 def _split_batches(commands: dict[int, Item]) -> Iterator[dict[int, bytes]]:

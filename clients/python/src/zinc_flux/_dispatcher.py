@@ -23,6 +23,7 @@ from ._transport import (
     FailedAttempts,
     Settings,
     build_error,
+    is_final_for_command,
     parse_response,
     validate_url,
 )
@@ -57,14 +58,14 @@ class Submission:
     key: str
     line: bytes
     future: AnyFuture
-    start_time: float = 0
+    retry_deadline: float = 0
     send_time: float = 0
     # The nodes at which an attempt is open.
     urls: tuple[str, ...] = ()
     failures: FailedAttempts | None = None
 
     def record_error(self, url: str, error: Exception) -> FailedAttempts:
-        self.failures = self.failures or FailedAttempts(UUID(self.key))
+        self.failures = self.failures or FailedAttempts(UUID(self.key), is_final_for_command)
         self.failures.record_error(url, error)
         return self.failures
 
@@ -115,7 +116,7 @@ class Dispatcher:
     def submit_commands(self, commands: list[Submission]) -> None:
         now = time.monotonic()
         for command in commands:
-            command.start_time = now
+            command.retry_deadline = now + self._settings.retry_timeout_s
             self._send_command(now, command)
 
     def fail_commands(self) -> None:
@@ -187,17 +188,19 @@ class Dispatcher:
             self._change_target(now, region)
         if not command.urls:
             del region.commands[command]
-            if now - command.start_time >= self._settings.retry_timeout_s:
-                self._complete(command, failures.error)
-            else:
-                self._retry_timers[command] = asyncio.get_running_loop().call_later(
-                    failures.draw_backoff_s(), self._retry_command, command
-                )
+            backoff_s = failures.draw_backoff_s(command.retry_deadline - now)
+            self._retry_timers[command] = asyncio.get_running_loop().call_later(
+                backoff_s, self._retry_command, command, failures.error
+            )
         return None
 
-    def _retry_command(self, command: Submission) -> None:
+    def _retry_command(self, command: Submission, error: ZincFluxError) -> None:
         del self._retry_timers[command]
-        self._send_command(time.monotonic(), command)
+        now = time.monotonic()
+        if now >= command.retry_deadline:
+            self._complete(command, error)
+        else:
+            self._send_command(now, command)
 
     def follow_hint(self, url: str, hint: LeaderHint) -> None:
         region = self._regions.get(hint.region)
@@ -255,8 +258,7 @@ class Dispatcher:
     def _repeat_stragglers(self, now: float, region: _Region) -> None:
         region.has_stragglers = False
         for command in region.commands:
-            is_expired = now - command.start_time >= self._settings.retry_timeout_s
-            if region.target.url in command.urls or is_expired:
+            if region.target.url in command.urls or now >= command.retry_deadline:
                 continue
             is_recent = now - command.send_time < MIN_SILENCE_S
             if region.probe_count >= _MAX_PROBE_COUNT if region.failure_count else is_recent:

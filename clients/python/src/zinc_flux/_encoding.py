@@ -29,6 +29,8 @@ def _format_key_date(unix_time_ms: int) -> str:
 
 def encode_command(region: int, key: str, operations: Iterable[Operation]) -> bytes:
     """Returns the JSON of a command, without a line break."""
+    if not isinstance(region, int):
+        raise TypeError(f"region is {region!r}; expected an int")
     documents = []
     for operation in operations:
         operation_type: type = type(operation)
@@ -36,7 +38,7 @@ def encode_command(region: int, key: str, operations: Iterable[Operation]) -> by
         for name, json_name, encode in _list_field_encoders(operation_type):
             document[json_name] = encode(document.pop(name))
         documents.append(document)
-    return to_json({"region": region, "key": key, "operations": documents})
+    return to_json({"region": region, "key": key, "operations": documents}, inf_nan_mode="strings")
 
 
 @functools.cache

@@ -8,7 +8,7 @@ import ipaddress
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 from uuid import UUID
@@ -16,7 +16,14 @@ from uuid import UUID
 import httpx
 from pydantic import BaseModel, ValidationError
 
-from .errors import ApiError, OutcomeUnknownError, RefusedError, UnavailableError, ZincFluxError
+from .errors import (
+    ApiError,
+    ClientClosedError,
+    OutcomeUnknownError,
+    RefusedError,
+    UnavailableError,
+    ZincFluxError,
+)
 from .models import Problem
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
@@ -39,15 +46,22 @@ class Request:
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     attempt_timeout_s: float = ATTEMPT_TIMEOUT_S
     body: object = None
+    # The idempotency key of a topology change.
+    key: UUID | None = None
 
 
 class FailedAttempts:
-    """Derives the error of a request from all its attempts. `key` is set for a command."""
+    """Derives the error of a request from all its attempts.
+
+    `key` is set if the request has an effect. `is_final` returns whether a problem is stored under
+    that key, and thus covers every attempt.
+    """
 
     error: ZincFluxError
     is_retryable: bool
 
-    def __init__(self, key: UUID | None) -> None:
+    def __init__(self, key: UUID | None, is_final: Callable[[Problem], bool]) -> None:
+        self._is_final = is_final
         self._key = key
         self._may_have_executed = False
         self._backoff_s = INITIAL_BACKOFF_S
@@ -57,7 +71,8 @@ class FailedAttempts:
         status = cause.problem.status if isinstance(cause, ApiError) else 503
         self.is_retryable = status in RETRYABLE_STATUSES
         self._may_have_executed |= status == 410 or status >= 500
-        if self._key and self._may_have_executed and not _is_final_outcome(cause):
+        is_final = isinstance(cause, ApiError) and self._is_final(cause.problem)
+        if self._key and self._may_have_executed and not is_final:
             self.error = OutcomeUnknownError(self._key)
         elif isinstance(cause, ApiError) and status not in RETRYABLE_STATUSES:
             self.error = cause
@@ -66,18 +81,18 @@ class FailedAttempts:
             self.error = UnavailableError(f"{url}: {cause}")
         self.error.__cause__ = cause
 
-    def draw_backoff_s(self) -> float:
-        """Returns the delay before the next attempt."""
+    def draw_backoff_s(self, remaining_s: float) -> float:
+        """Returns the delay before the next attempt, or `remaining_s` if that is shorter."""
         backoff_s, self._backoff_s = self._backoff_s, min(2 * self._backoff_s, MAX_BACKOFF_S)
-        return backoff_s * random.uniform(0.5, 1.5)
+        return max(0, min(backoff_s * random.uniform(0.5, 1.5), remaining_s))
 
 
-def _is_final_outcome(cause: Exception) -> bool:
-    """Returns whether `cause` comes from the region's key table, and thus covers every attempt."""
-    if not isinstance(cause, ApiError):
-        return False
-    problem = cause.problem
+def is_final_for_command(problem: Problem) -> bool:
     return problem.status in {409, 422} or (problem.status, problem.code) == (404, "region_removed")
+
+
+def _is_final_for_change(problem: Problem) -> bool:
+    return problem.status in {400, 404, 409, 422}
 
 
 def build_error(problem: Problem) -> ApiError:
@@ -143,7 +158,9 @@ class Transport:
 
     def fetch_model(self, model: type[Model], request: Request) -> Model:
         """Sends `request` until a node gives a final answer or `retry_timeout_s` passes."""
-        attempts = FailedAttempts(None)
+        if self.http_client.is_closed:
+            raise ClientClosedError
+        attempts = FailedAttempts(request.key, _is_final_for_change)
         deadline = time.monotonic() + self._settings.retry_timeout_s
         while True:
             url = self._leader_urls.get(request.region, self._default_url)
@@ -155,16 +172,17 @@ class Transport:
                 raise attempts.error
             self._leader_urls.pop(request.region, None)
             self._default_url = self._settings.choose_other_url(url)
-            if time.monotonic() >= deadline:
+            time.sleep(attempts.draw_backoff_s(deadline - time.monotonic()))
+            if time.monotonic() >= deadline or self.http_client.is_closed:
                 raise attempts.error
-            time.sleep(attempts.draw_backoff_s())
 
     def _send_request(self, url: str, model: type[Model], request: Request) -> Model:
         prefix = "" if request.region is None else f"regions/{request.region:d}/"
+        query = {"key": str(request.key) if request.key else None, **request.query}
         response = self.http_client.request(
             request.method,
             f"{url}/v1/{prefix}{request.path}",
-            params={name: value for name, value in request.query.items() if value is not None},
+            params={name: value for name, value in query.items() if value is not None},
             json=request.body,
             timeout=request.attempt_timeout_s,
         )

@@ -6,21 +6,20 @@ of each caller's event loop.
 
 import asyncio
 import contextlib
-import os
 import random
 import threading
-import weakref
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
 from concurrent.futures import Future
 from uuid import UUID
 
 import httpx
 
+from ._connection import cancel_until_done
 from ._dispatcher import AnyFuture, Dispatcher, Submission
 from ._encoding import MAX_COMMAND_BYTES, encode_command, generate_key_text
 from ._transport import ATTEMPT_TIMEOUT_S, Settings
-from .errors import ApiError, ZincFluxError
+from .errors import ApiError, ClientClosedError, ZincFluxError
 from .models import CommandResult, Problem
 from .operations import Operation
 
@@ -48,9 +47,7 @@ class Worker:
         self._has_capacity = threading.Condition(self._lock)
         self._submissions: list[Submission] = []
         self._pending_count = 0
-        # It is false once the thread is stopping, and in a forked process.
-        self.is_alive = True
-        _WORKERS.add(self)
+        self._is_stopping = False
         # `os.urandom` releases the GIL, so the thread would wake for every command.
         self._key_generator = random.Random()
         self._completions: list[_Completion] = []
@@ -58,10 +55,16 @@ class Worker:
         self._thread.start()
 
     def submit_command(
-        self, region: int, key: UUID | None, operations: Iterable[Operation], future: AnyFuture
+        self, region: int, key: UUID | None, operations: Sequence[Operation], future: AnyFuture
     ) -> None:
-        key_text = str(key) if key else generate_key_text(self._key_generator)
-        line = encode_command(region, key_text, operations)
+        try:
+            key_text = _format_key(key) if key else generate_key_text(self._key_generator)
+            line = encode_command(region, key_text, operations)
+        except Exception as cause:  # The encoder reads the attributes of arbitrary objects.
+            detail = f"the command cannot be encoded: {cause}"
+            error = ApiError(Problem(status=400, code="bad_request", detail=detail))
+            error.__cause__ = cause
+            return future.set_exception(error)
         if len(line) > MAX_COMMAND_BYTES:
             detail = f"the command has {len(line)} bytes; the limit is {MAX_COMMAND_BYTES}"
             return future.set_exception(
@@ -71,8 +74,8 @@ class Worker:
         with self._lock:
             while may_block and self._pending_count >= MAX_PENDING_COUNT and not self.is_current():
                 self._has_capacity.wait()
-            if not self.is_alive:
-                raise RuntimeError("the client is closed")
+            if self._is_stopping:
+                raise ClientClosedError
             self._pending_count += 1
             self._submissions.append(command)
             if len(self._submissions) == 1:
@@ -84,9 +87,8 @@ class Worker:
 
     def stop(self) -> None:
         """Fails the unanswered commands and closes the connections."""
-        if self.is_alive:
-            with contextlib.suppress(RuntimeError):  # The loop is already closed.
-                self._loop.call_soon_threadsafe(self._stop_signal.set)
+        with contextlib.suppress(RuntimeError):  # The loop is already closed.
+            self._loop.call_soon_threadsafe(self._stop_signal.set)
 
     def join(self) -> None:
         if not self.is_current():
@@ -99,13 +101,13 @@ class Worker:
     async def _serve_until_stopped(self) -> None:
         await self._stop_signal.wait()
         with self._lock:
-            self.is_alive = False
+            self._is_stopping = True
         self._take_submissions()
         self._dispatcher.fail_commands()
         self._deliver_results()
         tasks = asyncio.all_tasks() - {asyncio.current_task()}
         for task in tasks:
-            task.cancel()
+            cancel_until_done(task)
         await asyncio.gather(*tasks, return_exceptions=True)
         await self._http_client.aclose()
 
@@ -134,14 +136,11 @@ class Worker:
                 loop.call_soon_threadsafe(_resolve_futures, by_loop[loop])
 
 
-def _abandon_workers() -> None:
-    for worker in _WORKERS:
-        worker.is_alive = False
-
-
-_WORKERS: weakref.WeakSet[Worker] = weakref.WeakSet()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_abandon_workers)
+def _format_key(key: object) -> str:
+    try:
+        return str(key if isinstance(key, UUID) else UUID(str(key)))
+    except ValueError:
+        raise ValueError(f"key is {key!r}; expected a UUID") from None
 
 
 def _resolve_futures(completions: list[_Completion]) -> None:

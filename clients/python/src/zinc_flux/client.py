@@ -4,9 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
-import threading
 import time
-import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import asdict, dataclass, field
@@ -17,9 +15,10 @@ from uuid import UUID
 from pydantic import BaseModel
 
 from ._encoding import generate_key_text
+from ._process import ProcessResources, get_process_id
 from ._transport import Request, Settings, Transport
 from ._worker import Worker
-from .errors import FeedGapError, UnavailableError, ZincFluxError
+from .errors import ClientClosedError, FeedGapError, UnavailableError, ZincFluxError
 from .models import (
     AccountState,
     Audit,
@@ -82,9 +81,8 @@ class Client:
     ) -> None:
         urls = [urls] if isinstance(urls, str) else urls
         self._settings = Settings(urls, token, ca_certificate, retry_timeout_s, routes_to_leaders)
-        self._transport = Transport(self._settings)
-        self._worker: Worker | None = None
-        self._worker_lock = threading.Lock()
+        self._resources = {get_process_id(): ProcessResources(self._settings)}
+        self._is_closed = False
 
     @classmethod
     def from_cluster_file(
@@ -99,11 +97,9 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections. Unanswered commands fail with `OutcomeUnknownError`."""
-        with self._worker_lock:
-            self._transport.http_client.close()
-        if self._worker:
-            self._worker.stop()
-            self._worker.join()
+        with contextlib.suppress(ClientClosedError):
+            self._get_resources().close()
+        self._is_closed = True
 
     def __enter__(self) -> Self:
         return self
@@ -130,7 +126,7 @@ class Client:
         """
         future: Future[CommandResult] = Future()
         future.set_running_or_notify_cancel()
-        self._get_worker().submit_command(region, key, operations, future)
+        self._get_worker().submit_command(region, key, tuple(operations), future)
         return future
 
     async def execute_command_async(
@@ -138,7 +134,7 @@ class Client:
     ) -> CommandResult:
         """Is `execute_command` for asyncio. A cancelled call may still take effect."""
         future: asyncio.Future[CommandResult] = asyncio.get_running_loop().create_future()
-        self._get_worker().submit_command(region, key, operations, future)
+        self._get_worker().submit_command(region, key, tuple(operations), future)
         return await future
 
     def execute_commands(self, commands: Iterable[Command]) -> list[CommandResult | ZincFluxError]:
@@ -147,25 +143,33 @@ class Client:
         Each element is what `execute_command` would return or raise for that command.
         """
         self._check_may_wait()
-        futures = [
-            self.submit_command(each.region, each.operations, key=each.key) for each in commands
-        ]
-        return [
+        # The caller's iterators may raise, so they are exhausted before any command is sent.
+        arguments = [(each.region, tuple(each.operations), each.key) for each in commands]
+        futures = []
+        with contextlib.suppress(ClientClosedError):
+            for region, operations, key in arguments:
+                futures.append(self.submit_command(region, operations, key=key))
+        results = [
             error if isinstance(error := future.exception(), ZincFluxError) else future.result()
             for future in futures
         ]
+        return [*results, *(ClientClosedError() for _ in arguments[len(futures) :])]
+
+    def _get_resources(self) -> ProcessResources:
+        """It takes no lock, because a fork may have copied a locked one."""
+        if self._is_closed:
+            raise ClientClosedError
+        process_id = get_process_id()
+        return self._resources.get(process_id) or self._resources.setdefault(
+            process_id, ProcessResources(self._settings)
+        )
+
+    @property
+    def _transport(self) -> Transport:
+        return self._get_resources().transport
 
     def _get_worker(self) -> Worker:
-        """Starts the worker at the first command of this process, which may have been forked."""
-        if self._worker and self._worker.is_alive:
-            return self._worker
-        with self._worker_lock:
-            if not self._worker or not self._worker.is_alive:
-                if self._transport.http_client.is_closed:
-                    raise RuntimeError("the client is closed")
-                self._worker = Worker(self._settings)
-                weakref.finalize(self, self._worker.stop).atexit = False
-            return self._worker
+        return self._get_resources().get_worker()
 
     def _check_may_wait(self) -> None:
         if self._get_worker().is_current():
@@ -263,7 +267,12 @@ class Client:
         return self._transport.fetch_model(Topology, Request("GET", "topology"))
 
     def add_regions(
-        self, regions: Iterable[NewRegion], borders: Iterable[NewBorder] = (), *, reason: str
+        self,
+        regions: Iterable[NewRegion],
+        borders: Iterable[NewBorder] = (),
+        *,
+        reason: str,
+        key: UUID | None = None,
     ) -> ChangeProgress:
         """Adds regions, borders or both. The regions' contents are a source with `reason`."""
         addition = {
@@ -271,23 +280,23 @@ class Client:
             "regions": [encode_region(region) for region in regions],
             "borders": [asdict(border) for border in borders],
         }
-        return self._change_topology({"add": addition})
+        return self._change_topology({"add": addition}, key)
 
-    def remove_region(self, region: int, *, heir: int) -> ChangeProgress:
+    def remove_region(self, region: int, *, heir: int, key: UUID | None = None) -> ChangeProgress:
         """Drains the borders of `region`, and gives its contents to `heir`."""
-        return self._change_topology({"remove_region": {"region": region, "heir": heir}})
+        return self._change_topology({"remove_region": {"region": region, "heir": heir}}, key)
 
-    def close_border(self, region: int, peer: int) -> ChangeProgress:
+    def close_border(self, region: int, peer: int, *, key: UUID | None = None) -> ChangeProgress:
         """Stops sends and carries in both directions. Escrow still drains."""
-        return self._change_topology({"close_border": [region, peer]})
+        return self._change_topology({"close_border": [region, peer]}, key)
 
-    def open_border(self, region: int, peer: int) -> ChangeProgress:
+    def open_border(self, region: int, peer: int, *, key: UUID | None = None) -> ChangeProgress:
         """Resumes sends and carries."""
-        return self._change_topology({"open_border": [region, peer]})
+        return self._change_topology({"open_border": [region, peer]}, key)
 
-    def remove_border(self, region: int, peer: int) -> ChangeProgress:
+    def remove_border(self, region: int, peer: int, *, key: UUID | None = None) -> ChangeProgress:
         """Closes, drains and retires the border."""
-        return self._change_topology({"remove_border": [region, peer]})
+        return self._change_topology({"remove_border": [region, peer]}, key)
 
     def wait_for_change(self, progress: ChangeProgress) -> ChangeProgress:
         """Waits up to `retry_timeout_s` for an accepted change, and returns its latest progress."""
@@ -298,7 +307,16 @@ class Client:
                 progress = self._transport.fetch_model(ChangeProgress, request)
         return progress
 
-    def _change_topology(self, change: object) -> ChangeProgress:
-        query = {"key": str(generate_command_key())}
-        request = Request("POST", "topology/changes", None, query, _LONG_ATTEMPT_TIMEOUT_S, change)
-        return self.wait_for_change(self._transport.fetch_model(ChangeProgress, request))
+    def _change_topology(self, change: object, key: UUID | None) -> ChangeProgress:
+        request = Request(
+            "POST",
+            "topology/changes",
+            attempt_timeout_s=_LONG_ATTEMPT_TIMEOUT_S,
+            body=change,
+            key=key or generate_command_key(),
+        )
+        progress = self._transport.fetch_model(ChangeProgress, request)
+        # The change is accepted, and an exception would state that it had no effect.
+        with contextlib.suppress(ZincFluxError):
+            progress = self.wait_for_change(progress)
+        return progress

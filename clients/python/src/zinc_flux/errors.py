@@ -29,14 +29,21 @@ class UnavailableError(ZincFluxError):
 
 
 class OutcomeUnknownError(ZincFluxError):
-    """The command may have taken effect. Only a retry with `key` is safe."""
+    """The command or topology change may have taken effect. Only a retry with `key` is safe."""
 
     def __init__(self, key: UUID) -> None:
         super().__init__(key)
         self.key = key
 
     def __str__(self) -> str:
-        return f"the outcome of the command with key {self.key} is unknown"
+        return f"the outcome of the request with key {self.key} is unknown"
+
+
+class ClientClosedError(ZincFluxError, RuntimeError):
+    """The client is closed, so the request was not sent."""
+
+    def __str__(self) -> str:
+        return "the client is closed"
 
 
 class FeedGapError(ZincFluxError):

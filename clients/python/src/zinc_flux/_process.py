@@ -1,0 +1,65 @@
+"""The connections and the thread that a client has in each process.
+
+Invariant: a forked process never uses or closes those that it inherits. Two processes on one socket
+would read each other's responses, and an inherited lock may stay locked forever.
+"""
+
+import os
+import threading
+import weakref
+
+from ._transport import Settings, Transport
+from ._worker import Worker
+from .errors import ClientClosedError
+
+ProcessId = tuple[int, int]
+
+_fork_count = 0
+
+
+def _count_fork() -> None:
+    global _fork_count
+    _fork_count += 1
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_count_fork)
+
+
+def get_process_id() -> ProcessId:
+    """A PID alone may equal an ancestor's, and a fork by native code runs no Python hook."""
+    return os.getpid(), _fork_count
+
+
+class ProcessResources:
+    """What one client owns in the process that constructs this object."""
+
+    def __init__(self, settings: Settings) -> None:
+        self.transport = Transport(settings)
+        self._settings = settings
+        self._worker: Worker | None = None
+        self._lock = threading.Lock()
+
+    def get_worker(self) -> Worker:
+        """Starts the worker at the first call."""
+        if self._worker:
+            return self._worker
+        with self._lock:
+            if self.transport.http_client.is_closed:
+                raise ClientClosedError
+            if not self._worker:
+                self._worker = Worker(self._settings)
+                weakref.finalize(self, _stop_worker, self._worker, get_process_id()).atexit = False
+            return self._worker
+
+    def close(self) -> None:
+        with self._lock:
+            self.transport.http_client.close()
+        if self._worker:
+            self._worker.stop()
+            self._worker.join()
+
+
+def _stop_worker(worker: Worker, owner_id: ProcessId) -> None:
+    if get_process_id() == owner_id:
+        worker.stop()
