@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tokio::sync::mpsc::{self, UnboundedSender};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 use zinc_flux_api::{Command, CommandKey, CommandResult, Operation, Problem};
 
 use crate::connection::{EncodedCommand, MAX_COMMAND_BYTES};
-use crate::dispatcher::{Dispatcher, Outcome, Submission};
+use crate::dispatcher::{Dispatcher, Outcome, Submission, create_region_error};
 use crate::transport::{Backoff, encode_json};
 use crate::{Client, ClientConfig, ClientError};
 
@@ -34,6 +34,13 @@ impl CommandQueue {
             sender: RwLock::new(mpsc::unbounded_channel().0),
             capacity: Arc::new(Semaphore::new(config.max_pending_command_count as usize)),
         }
+    }
+
+    /// Admits a command for all its attempts. The dispatcher shares the permit, because it keeps a
+    /// command whose caller has dropped the future.
+    fn acquire_permit(&self) -> Result<Arc<OwnedSemaphorePermit>, ClientError> {
+        let permit = self.capacity.clone().try_acquire_owned();
+        permit.map(Arc::new).map_err(|_| ClientError::QueueFull)
     }
 }
 
@@ -81,9 +88,12 @@ impl Client {
     pub async fn execute_command(&self, command: &Command) -> Result<CommandResult, ClientError> {
         let mut backoff = Backoff::new(self.transport.config.retry_timeout);
         let (encoded, mut may_have_executed) = (encode_command(command)?, false);
+        let permit = self.command_queue.acquire_permit()?;
         loop {
             let deadline = backoff.get_deadline();
-            let (result, was_repeated) = self.submit_command(encoded.clone(), Some(deadline)).await;
+            let (result, was_repeated) = self
+                .submit_command(encoded.clone(), permit.clone(), Some(deadline))
+                .await;
             let error = match result {
                 Err(error) if !error.as_problem().is_some_and(Problem::is_final_outcome) => error,
                 result => return result,
@@ -91,7 +101,7 @@ impl Client {
             may_have_executed |= was_repeated;
             may_have_executed |= match &error {
                 ClientError::Problem(problem) => matches!(problem.status, 410 | 500..),
-                ClientError::Invalid(_) | ClientError::QueueFull => false,
+                ClientError::Invalid(_) => false,
                 _ => true,
             };
             match backoff.wait_for_retry(error).await {
@@ -108,7 +118,8 @@ impl Client {
 
     /// Makes one attempt at `command`, for callers with their own retry policy.
     pub async fn send_command_once(&self, command: &Command) -> Result<CommandResult, ClientError> {
-        let attempt = self.submit_command(encode_command(command)?, None);
+        let encoded = encode_command(command)?;
+        let attempt = self.submit_command(encoded, self.command_queue.acquire_permit()?, None);
         match timeout(self.transport.config.command_attempt_timeout, attempt).await {
             Ok((result, _)) => result,
             Err(error) => Err(create_region_error(command.region, error)),
@@ -123,12 +134,10 @@ impl Client {
     async fn submit_command(
         &self,
         command: Arc<EncodedCommand>,
+        permit: Arc<OwnedSemaphorePermit>,
         repeat_deadline: Option<Instant>,
     ) -> Outcome {
         let queue = &self.command_queue;
-        let Ok(permit) = queue.capacity.clone().try_acquire_owned() else {
-            return (Err(ClientError::QueueFull), false);
-        };
         let (region, (sender, receiver)) = (command.region, oneshot::channel());
         let submission = Submission {
             command,
@@ -153,12 +162,5 @@ impl Client {
         // Without a task budget, each poll of a `FuturesUnordered` would wake all its commands again.
         let outcome = tokio::task::coop::unconstrained(receiver).await;
         outcome.unwrap_or_else(|error| (Err(create_region_error(region, error)), true))
-    }
-}
-
-fn create_region_error(region: u32, cause: impl ToString) -> ClientError {
-    ClientError::Transport {
-        url: format!("the leader of region {region}"),
-        cause: cause.to_string(),
     }
 }

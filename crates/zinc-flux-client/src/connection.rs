@@ -82,7 +82,13 @@ impl Connection {
                 if status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
                     || matches!(status.as_u16(), 401 | 403 | 408 | 429) =>
             {
-                Err(self.transport.read_error(&self.url, response).await)
+                match self.transport.read_error(&self.url, response).await {
+                    // A node's own 403 has a problem document.
+                    ClientError::MalformedResponse(_) if status == StatusCode::FORBIDDEN => {
+                        Ok(None)
+                    }
+                    error => Err(error),
+                }
             }
             _ => Ok(None),
         }

@@ -44,7 +44,22 @@ pub(crate) struct Submission {
     /// Until this time, the command may be sent to further nodes.
     pub repeat_deadline: Option<Instant>,
     pub sender: oneshot::Sender<Outcome>,
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: Arc<OwnedSemaphorePermit>,
+}
+
+impl Submission {
+    fn send_outcome(self, outcome: Outcome) {
+        drop(self._permit);
+        // The caller may have dropped its future.
+        let _ = self.sender.send(outcome);
+    }
+}
+
+pub(crate) fn create_region_error(region: u32, cause: impl ToString) -> ClientError {
+    ClientError::Transport {
+        url: format!("the leader of region {region}"),
+        cause: cause.to_string(),
+    }
 }
 
 struct SentCommand {
@@ -241,7 +256,7 @@ impl Dispatcher {
         let is_finished = failure.is_none() || command.attempts.is_empty();
         region.sent_count -= usize::from(is_finished);
         let next_submission = is_finished
-            .then(|| region.take_queued_submission())
+            .then(|| region.take_queued_submission(self.now))
             .flatten();
         let max_silence = self.transport.config.command_attempt_timeout;
         match failure {
@@ -262,9 +277,7 @@ impl Dispatcher {
                 ..
             }) = self.commands.remove(&id)
         {
-            drop(submission._permit);
-            // The caller may have dropped its future.
-            let _ = submission.sender.send((result.clone(), was_repeated));
+            submission.send_outcome((result.clone(), was_repeated));
         }
         if let Some(submission) = next_submission {
             self.submit_command(submission);
@@ -345,9 +358,21 @@ impl Dispatcher {
 }
 
 impl Region {
-    fn take_queued_submission(&mut self) -> Option<Submission> {
-        std::iter::from_fn(|| self.queue.pop_front())
-            .find(|submission| !submission.sender.is_closed())
+    /// Skips abandoned submissions, and fails those whose deadline has passed.
+    fn take_queued_submission(&mut self, now: Instant) -> Option<Submission> {
+        while let Some(submission) = self.queue.pop_front() {
+            if submission
+                .repeat_deadline
+                .is_some_and(|deadline| now >= deadline)
+            {
+                let cause = "retry_timeout passed while the command was queued";
+                let error = create_region_error(submission.command.region, cause);
+                submission.send_outcome((Err(error), false));
+            } else if !submission.sender.is_closed() {
+                return Some(submission);
+            }
+        }
+        None
     }
 
     fn is_silent(&self, now: Instant, max_silence: Duration) -> bool {

@@ -372,10 +372,14 @@ impl Backoff {
 
     /// Waits until the next attempt is due, or returns `error` if there is to be none.
     pub async fn wait_for_retry(&mut self, error: ClientError) -> Result<(), ClientError> {
-        if !error.is_retryable() || self.start_time.elapsed() >= self.retry_timeout {
+        if !error.is_retryable() {
             return Err(error);
         }
-        tokio::time::sleep(self.delay.mul_f64(0.5 + fastrand::f64())).await;
+        let retry_time = Instant::now() + self.delay.mul_f64(0.5 + fastrand::f64());
+        tokio::time::sleep_until(retry_time.min(self.get_deadline())).await;
+        if Instant::now() >= self.get_deadline() {
+            return Err(error);
+        }
         self.delay = MAX_BACKOFF.min(self.delay * 2);
         Ok(())
     }
@@ -412,4 +416,17 @@ pub(crate) fn encode_json(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
     serde_json::from_slice(body).map_err(|error| ClientError::MalformedResponse(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backoff_that_ends_after_the_deadline_permits_no_attempt() {
+        let mut backoff = Backoff::new(MAX_BACKOFF / 4);
+        backoff.delay = MAX_BACKOFF;
+        let error = create_transport_error("url", &std::io::Error::other("refused"));
+        assert_eq!(backoff.wait_for_retry(error.clone()).await, Err(error));
+    }
 }

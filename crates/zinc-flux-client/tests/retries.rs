@@ -1,0 +1,153 @@
+//! The client's retries and transports, against a mock node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use zinc_flux_client::api::Command;
+use zinc_flux_client::{Client, ClientConfig, ClientError};
+
+const SWITCHING_PROTOCOLS: u16 = 101;
+
+/// Returns the status of a command, or `None` to leave it unanswered.
+type Responder = Arc<dyn Fn(&Command) -> Option<u16> + Send + Sync>;
+
+fn build_result(status: u16) -> Value {
+    match status {
+        200 => json!({"applied": {"tick": 1, "outputs": []}}),
+        _ => {
+            json!({"problem": {"status": status, "type": "", "title": "", "code": "test", "detail": ""}})
+        }
+    }
+}
+
+async fn serve_stream(
+    mut socket: BufReader<TcpStream>,
+    get_status: Responder,
+) -> std::io::Result<()> {
+    let (mut line, mut indexes) = (String::new(), 0..);
+    while socket.read_line(&mut line).await? > 0 {
+        let mut reply = json!({});
+        if let Ok(command) = serde_json::from_str(&std::mem::take(&mut line))
+            && let (index, Some(status)) = (indexes.next(), get_status(&command))
+        {
+            reply = build_result(status);
+            reply["indexes"] = json!([index]);
+        }
+        socket.write_all(format!("{reply}\n").as_bytes()).await?;
+    }
+    Ok(())
+}
+
+async fn serve_request(
+    socket: TcpStream,
+    upgrade_status: u16,
+    get_status: Responder,
+) -> std::io::Result<()> {
+    let (mut socket, mut head) = (BufReader::new(socket), String::new());
+    while socket.read_line(&mut head).await? > "\r\n".len() {}
+    let length = head
+        .lines()
+        .find_map(|line| line.strip_prefix("content-length: "));
+    let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+    socket.read_exact(&mut body).await?;
+    let (status, body) = if head.starts_with("POST /v1/commands ") {
+        let mut batch: Value = serde_json::from_slice(&body)?;
+        let commands: Vec<Command> = serde_json::from_value(batch["commands"].take())?;
+        let results = commands.iter().filter_map(&*get_status).map(build_result);
+        (200, json!({"results": Vec::from_iter(results)}).to_string())
+    } else {
+        (upgrade_status, String::new())
+    };
+    socket
+        .write_all(format!("HTTP/1.1 {status} Test\r\n\r\n{body}").as_bytes())
+        .await?;
+    match status {
+        SWITCHING_PROTOCOLS => serve_stream(socket, get_status).await,
+        _ => Ok(()),
+    }
+}
+
+async fn start_mock_node(
+    upgrade_status: u16,
+    get_status: impl Fn(&Command) -> Option<u16> + Send + Sync + 'static,
+) -> ClientConfig {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let get_status: Responder = Arc::new(get_status);
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve_request(socket, upgrade_status, get_status.clone()));
+        }
+    });
+    let mut config = ClientConfig::new([url], "token");
+    config.routes_to_leaders = false;
+    config
+}
+
+#[tokio::test]
+async fn commands_use_batches_if_a_proxy_forbids_the_upgrade() {
+    let client = Client::new(start_mock_node(403, |_| Some(200)).await).unwrap();
+    assert_eq!(client.execute_operations(0, vec![]).await.unwrap().tick, 1);
+}
+
+#[tokio::test]
+async fn an_admitted_command_keeps_its_capacity_between_attempts() {
+    let attempt_count = AtomicUsize::new(0);
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |command| {
+        let is_unavailable =
+            command.region == 0 && attempt_count.fetch_add(1, Ordering::Relaxed) < 3;
+        Some(if is_unavailable { 503 } else { 200 })
+    })
+    .await;
+    config.max_pending_command_count = 1;
+    let client = Client::new(config).unwrap();
+    let submit_until_admitted = async {
+        while client.execute_operations(1, vec![]).await == Err(ClientError::QueueFull) {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = client.execute_operations(0, vec![]) => assert_eq!(result.unwrap().tick, 1),
+        () = submit_until_admitted => panic!("a later command took the capacity"),
+    }
+}
+
+#[tokio::test]
+async fn a_queued_command_is_not_sent_after_the_retry_timeout() {
+    const MAX_SENT_COUNT: usize = 1 << 15;
+    let has_last_command = Arc::new(AtomicBool::new(false));
+    let (flag, last_key) = (
+        has_last_command.clone(),
+        zinc_flux_client::generate_command_key(),
+    );
+    let command_count = AtomicUsize::new(1);
+    // Only the command that fills the region's window is answered, which frees room for the last.
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |command| {
+        flag.fetch_or(command.key == last_key, Ordering::Relaxed);
+        (command_count.fetch_add(1, Ordering::Relaxed) >= MAX_SENT_COUNT).then_some(200)
+    })
+    .await;
+    config.retry_timeout = Duration::ZERO;
+    let client = Client::new(config).unwrap();
+    let keys = std::iter::repeat_with(zinc_flux_client::generate_command_key);
+    let mut tasks = JoinSet::new();
+    for key in keys.take(MAX_SENT_COUNT).chain([last_key]) {
+        let (client, command) = (
+            client.clone(),
+            Command {
+                region: 0,
+                key,
+                operations: vec![],
+            },
+        );
+        tasks.spawn(async move { (key, client.execute_command(&command).await) });
+    }
+    while tasks.join_next().await.unwrap().unwrap().0 != last_key {}
+    assert!(!has_last_command.load(Ordering::Relaxed));
+}
