@@ -20,14 +20,18 @@ internal sealed class Player(Node node, ulong account) : IDisposable
         {
             return;
         }
-        // After Unavailable the outcome is unknown, so the retry keeps the key.
-        if (status != Status.Unavailable)
+        if (_reply is Reply reply && status != Status.Unavailable)
         {
             status.ThrowIfFailed();
-            if (_reply?.TryCheckApplied(commandIndex: 0) == Status.Ok)
+            status = reply.TryCheckApplied(commandIndex: 0);
+            if (status == Status.Ok)
             {
                 Console.WriteLine($"collected {++_collectedUnits}");
             }
+        }
+        // If the request or its command is unavailable, the outcome is unknown: keep the key.
+        if (status != Status.Unavailable)
+        {
             _command = _command with { Key = node.GenerateCommandKey() };
         }
         _reply?.Dispose();

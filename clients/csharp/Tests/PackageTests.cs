@@ -156,6 +156,38 @@ internal static class PackageTests
         static void LeakTick(EmbeddedLake lake) => lake.BeginTick(0).ApplySources(Water, "rain", 0, [1]);
     }
 
+    public static void SpansOutliveTheCollectionOfTheirReply(EmbeddedLake lake)
+    {
+        for (byte round = 1; round <= 10; round++)
+        {
+            byte[] value = [.. Enumerable.Repeat(round, 2000)];
+            ExecuteCommand(lake.Node, [Operation.Put(s_account, "bag", value)]).Dispose();
+            ReadOnlySpan<byte> span = LeakReply(lake);
+            ExecuteCommand(lake.Node, [Operation.Delete(s_account, "bag")]).Dispose();
+            GC.Collect();
+            GC.WaitForPendingFinalizers();
+            ExecuteCommand(lake.Node, [Operation.Put(s_account, "chest", new byte[value.Length])]).Dispose();
+            Assert.Equal(true, span.SequenceEqual(value));
+        }
+
+        [MethodImpl(MethodImplOptions.NoInlining)]
+        static ReadOnlySpan<byte> LeakReply(EmbeddedLake lake) =>
+            ExecuteCommand(lake.Node, [Operation.Get(s_account, "bag")]).GetOutput(0, 0).Value;
+    }
+
+    public static void CollectedTickWithASpanStaysOpen(EmbeddedLake lake)
+    {
+        ReadOnlySpan<ulong> cells = LeakTick(lake);
+        GC.Collect();
+        GC.WaitForPendingFinalizers();
+        using Batch batch = lake.Node.BeginBatch();
+        Assert.Equal(false, batch.TryBeginTick(0, out _) == Status.Ok);
+        Assert.Equal(1_000_000UL, cells[0]);
+
+        [MethodImpl(MethodImplOptions.NoInlining)]
+        static ReadOnlySpan<ulong> LeakTick(EmbeddedLake lake) => lake.BeginTick(0).GetCells(Water);
+    }
+
     public static void ConcurrentUseThrowsAndDisposalWaitsForTheCall(EmbeddedLake lake)
     {
         // The region answers no command while its tick is open.

@@ -5,7 +5,8 @@ namespace ZincFlux;
 /// </summary>
 /// <remarks>
 /// Invariant: the pointer is used only under a <see cref="Lease"/>, and is freed once, after the last lease ends.
-/// Closing starts a new generation, so every copy of a closed handle throws.
+/// Closing starts a new generation, so every copy of a closed handle throws. The garbage collector cannot see
+/// a span into native memory, so the finalizer never frees an object that has returned one.
 /// </remarks>
 internal readonly struct Handle
 {
@@ -30,6 +31,7 @@ internal readonly struct Handle
         }
         _slot ??= new Slot();
         (_slot.Pointer, _slot.Free, _slot.IsThreadSafe) = (pointer, free, isThreadSafe);
+        _slot.HasSpans = false;
         _generation = _slot.State;
     }
 
@@ -107,6 +109,9 @@ internal readonly struct Handle
     {
         public nint Pointer => slot.Pointer;
 
+        /// <summary>Records that the call returned a span, if <paramref name="status"/> is a success.</summary>
+        public void RecordSpan(Status status) => slot.HasSpans |= status == Status.Ok;
+
         public void Dispose() => Interlocked.Decrement(ref slot.State);
     }
 
@@ -116,6 +121,7 @@ internal readonly struct Handle
         public long State;
         public Action<nint>? Free;
         public bool IsThreadSafe;
+        public bool HasSpans;
 
         public nint Pointer
         {
@@ -128,7 +134,10 @@ internal readonly struct Handle
         protected override bool ReleaseHandle()
         {
             Interlocked.Add(ref State, GenerationIncrement);
-            Free?.Invoke(handle);
+            if (!HasSpans)
+            {
+                Free?.Invoke(handle);
+            }
             return true;
         }
     }

@@ -160,6 +160,7 @@ pub unsafe extern "C" fn zf_node_poll_events(
         let ZfNode {
             node,
             pending_events,
+            ..
         } = require_pointer("node", node)?;
         let event_count = require_pointer("event_count", event_count)?;
         // SAFETY: the crate's pointer contract.

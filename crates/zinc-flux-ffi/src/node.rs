@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use tracing_subscriber::EnvFilter;
 use zinc_flux::{HostEvent, Node, NodeConfig, NodeId, RegionId};
@@ -16,6 +16,8 @@ pub struct ZfNode {
     pub(crate) node: Node,
     /// Events that did not fit the host's buffer.
     pub(crate) pending_events: Mutex<VecDeque<HostEvent>>,
+    /// Its weak references tell ticks, without a lock, whether the node still exists.
+    pub(crate) lifetime_marker: Arc<()>,
 }
 
 /// Without this, a write to the socket of a peer that has crashed would end a C host.
@@ -39,6 +41,7 @@ fn start_node(config: NodeConfig, output: Option<&mut MaybeUninit<Box<ZfNode>>>)
     output.write(Box::new(ZfNode {
         node,
         pending_events: Mutex::default(),
+        lifetime_marker: Arc::default(),
     }));
     Ok(())
 }

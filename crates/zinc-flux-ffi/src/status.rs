@@ -93,7 +93,12 @@ impl From<RequestError> for Failure {
             | RequestError::NotLeader
             | RequestError::Control(ControlError::Unavailable(_)) => ZfStatus::Unavailable,
             RequestError::UnknownRegion(_) | RequestError::Invalid(_) => ZfStatus::InvalidArgument,
-            _ => ZfStatus::Refused,
+            RequestError::RegionRemoved { .. }
+            | RequestError::Control(ControlError::KeyExpired(_)) => ZfStatus::KeyExpired,
+            RequestError::CutEvicted { .. }
+            | RequestError::Control(
+                ControlError::Invalid(_) | ControlError::NotFound(_) | ControlError::Conflict(_),
+            ) => ZfStatus::Refused,
         };
         Self::new(status, error)
     }
@@ -150,6 +155,13 @@ pub extern "C" fn zf_get_error_message() -> *const c_char {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retry_at_a_removed_region_has_an_unknown_outcome() {
+        let (region, heir) = (zinc_flux::RegionId(1), None);
+        let error = RequestError::RegionRemoved { region, heir };
+        assert_eq!(run_call(|| Err(error.into())), ZfStatus::KeyExpired);
+    }
 
     #[test]
     fn panic_becomes_status_and_thread_local_message() {

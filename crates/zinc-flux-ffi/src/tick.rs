@@ -1,14 +1,15 @@
 //! Begins and ends ticks.
 //!
-//! Invariant: a tick in which a write panicked can only be rolled back.
+//! Invariant: a tick in which a write panicked, or that outlives its node, can only be rolled back.
 
 use std::mem::MaybeUninit;
+use std::sync::{Arc, Weak};
 
 use zinc_flux::{Batch, NodeHandle, OpenTick, RegionId, Tick};
 
 use crate::arguments::require_pointer;
 use crate::event::ZfCommitId;
-use crate::node::{ZfNode, call_node};
+use crate::node::ZfNode;
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
 
 /// Ticks that share one sync and one write per peer. Use one batch per frame. Any number of threads
@@ -16,6 +17,7 @@ use crate::status::{CallResult, Failure, ZfStatus, run_call};
 pub struct ZfBatch {
     batch: Batch,
     node: NodeHandle,
+    node_marker: Weak<()>,
 }
 
 /// One open tick of one region. One thread at a time may use it, and it may move between threads.
@@ -23,10 +25,19 @@ pub struct ZfBatch {
 pub struct ZfTick {
     tick: Tick,
     node: NodeHandle,
+    node_marker: Weak<()>,
     has_panicked: bool,
 }
 
 impl ZfTick {
+    fn check_node_exists(&self) -> CallResult {
+        if self.node_marker.strong_count() == 0 {
+            let message = "the node of this tick has shut down";
+            return Err(Failure::new(ZfStatus::NotLeader, message));
+        }
+        Ok(())
+    }
+
     fn check_intact(&self) -> CallResult {
         if self.has_panicked {
             let message = "an earlier write of this tick panicked";
@@ -40,7 +51,11 @@ pub(crate) fn call_tick(
     tick: Option<&ZfTick>,
     call: impl FnOnce(&OpenTick) -> CallResult,
 ) -> ZfStatus {
-    run_call(|| call(&require_pointer("tick", tick)?.tick))
+    run_call(|| {
+        let tick = require_pointer("tick", tick)?;
+        tick.check_node_exists()?;
+        call(&tick.tick)
+    })
 }
 
 /// Writes the result of `read` to `output`, which is called `parameter`.
@@ -62,6 +77,7 @@ pub(crate) fn write_tick(
 ) -> ZfStatus {
     run_call(|| {
         let tick = require_pointer("tick", tick)?;
+        tick.check_node_exists()?;
         tick.check_intact()?;
         // The flag stays set if `write` unwinds.
         tick.has_panicked = true;
@@ -77,10 +93,16 @@ pub extern "C" fn zf_node_begin_batch(
     node: Option<&ZfNode>,
     batch: Option<&mut MaybeUninit<Box<ZfBatch>>>,
 ) -> ZfStatus {
-    call_node(node, |node| {
+    run_call(|| {
+        let ZfNode {
+            node,
+            lifetime_marker,
+            ..
+        } = require_pointer("node", node)?;
         require_pointer("batch", batch)?.write(Box::new(ZfBatch {
             batch: node.begin_batch(),
             node: node.get_handle(),
+            node_marker: Arc::downgrade(lifetime_marker),
         }));
         Ok(())
     })
@@ -105,10 +127,15 @@ pub extern "C" fn zf_batch_begin_tick(
     tick: Option<&mut MaybeUninit<Box<ZfTick>>>,
 ) -> ZfStatus {
     run_call(|| {
-        let ZfBatch { batch, node } = require_pointer("batch", batch)?;
+        let ZfBatch {
+            batch,
+            node,
+            node_marker,
+        } = require_pointer("batch", batch)?;
         require_pointer("tick", tick)?.write(Box::new(ZfTick {
             tick: batch.begin_tick(RegionId(region))?,
             node: node.clone(),
+            node_marker: node_marker.clone(),
             has_panicked: false,
         }));
         Ok(())

@@ -54,6 +54,7 @@ unsafe partial struct Reply
         using var lease = _handle.Acquire();
         ZfOfferEntry output;
         Status status = NativeMethods.zf_reply_get_offer_entry(lease.Pointer, checked((nuint)offerIndex), checked((nuint)entryIndex), &output);
+        lease.RecordSpan(status);
         entry = status == Status.Ok ? output.ToView() : default!;
         return status;
     }
@@ -135,6 +136,7 @@ unsafe partial struct Reply
         using var lease = _handle.Acquire();
         ZfStateView output;
         Status status = NativeMethods.zf_reply_get_output(lease.Pointer, checked((nuint)commandIndex), operationIndex, &output);
+        lease.RecordSpan(status);
         view = status == Status.Ok ? output.ToView() : default!;
         return status;
     }

@@ -59,6 +59,7 @@ unsafe partial struct Tick
         using var arena = new Arena(stackalloc byte[Arena.StackByteCount]);
         ZfStateView output;
         Status status = NativeMethods.zf_tick_get_state(lease.Pointer, arena.CopyOptional(account), arena.CopyString(key), &output);
+        lease.RecordSpan(status);
         view = status == Status.Ok ? output.ToView() : default!;
         return status;
     }
@@ -113,6 +114,7 @@ unsafe partial struct Tick
         using var lease = _handle.Acquire();
         ZfRegionView output;
         Status status = NativeMethods.zf_tick_get_region(lease.Pointer, &output);
+        lease.RecordSpan(status);
         view = status == Status.Ok ? output.ToView() : default!;
         return status;
     }
@@ -183,6 +185,7 @@ unsafe partial struct Tick
         using var lease = _handle.Acquire();
         ZfLinkView output;
         Status status = NativeMethods.zf_tick_get_link(lease.Pointer, link, &output);
+        lease.RecordSpan(status);
         view = status == Status.Ok ? output.ToView() : default!;
         return status;
     }
@@ -200,6 +203,7 @@ unsafe partial struct Tick
         using var lease = _handle.Acquire();
         ZfColumnView output;
         Status status = NativeMethods.zf_tick_get_cells(lease.Pointer, quantity, &output);
+        lease.RecordSpan(status);
         view = status == Status.Ok ? output.ToView() : default!;
         return status;
     }
@@ -256,6 +260,7 @@ unsafe partial struct Tick
         using var lease = _handle.Acquire();
         ZfColumnView output;
         Status status = NativeMethods.zf_tick_get_halo(lease.Pointer, link, quantity, &output);
+        lease.RecordSpan(status);
         view = status == Status.Ok ? output.ToView() : default!;
         return status;
     }

@@ -24,16 +24,19 @@ class Player {
   explicit Player(uint64_t account) : account_(account) {}
 
   void run_frame(const ZfNode* node) {
-    const ZfStatus status = reply_ ? zf_reply_wait(reply_.get(), 0) : ZF_STATUS_OK;
+    ZfStatus status = reply_ ? zf_reply_wait(reply_.get(), 0) : ZF_STATUS_OK;
     if (status == ZF_STATUS_PENDING) {
       return;
     }
-    // After ZF_STATUS_UNAVAILABLE the outcome is unknown, so the retry keeps the key.
-    if (status != ZF_STATUS_UNAVAILABLE) {
+    if (reply_ && status != ZF_STATUS_UNAVAILABLE) {
       check_status(status);
-      if (reply_ && zf_reply_check_applied(reply_.get(), 0) == ZF_STATUS_OK) {
+      status = zf_reply_check_applied(reply_.get(), 0);
+      if (status == ZF_STATUS_OK) {
         std::cout << "collected " << ++collected_units_ << '\n' << std::flush;
       }
+    }
+    // If the request or its command is unavailable, the outcome is unknown: keep the key.
+    if (status != ZF_STATUS_UNAVAILABLE) {
       key_ = get_output<ZfCommandKey>(zf_node_generate_command_key, node);
     }
     submit_command(node);

@@ -409,7 +409,12 @@ int main(int argument_count, char** arguments) {
   ZfBatch* batch = NULL;
   ZfTick* tick = NULL;
   CHECK_OK(zf_node_begin_batch(node, &batch));
+  CHECK_OK(zf_batch_begin_tick(batch, 0, &tick));
   CHECK_OK(zf_node_shut_down(node));
+  ZfColumnView cells;
+  CHECK_FAILURE(zf_tick_get_cells(tick, 0, &cells), NOT_LEADER, "has shut down");
+  CHECK_FAILURE(zf_tick_publish_halo(tick, 0), NOT_LEADER, "has shut down");
+  CHECK_FAILURE(zf_tick_commit(tick, NULL), NOT_LEADER, "region 0");
   CHECK_FAILURE(zf_batch_begin_tick(batch, 0, &tick), NOT_LEADER, "region 0");
   CHECK_OK(zf_batch_end(batch));
   return 0;

@@ -61,6 +61,8 @@ struct Output {
     /// Converts the variable `output` to the public type.
     expression: String,
     is_handle: bool,
+    /// Whether the value points into the memory of the receiver.
+    has_spans: bool,
 }
 
 #[derive(Default)]
@@ -172,6 +174,7 @@ impl Method {
             native_type: abi.format_native_type(ty),
             expression,
             is_handle: handle.is_some(),
+            has_spans: handle.is_none() && abi.needs_conversion(ty),
         });
     }
 
@@ -244,12 +247,18 @@ impl Method {
                 name,
                 native_type,
                 expression,
+                has_spans,
                 ..
             }) => format!(
                 "{native_type} output;
                 Status status = {call};
-                {name} = status == Status.Ok ? {expression} : default!;
-                return status;\n"
+                {span_statement}{name} = status == Status.Ok ? {expression} : default!;
+                return status;\n",
+                span_statement = if *has_spans {
+                    "lease.RecordSpan(status);\n"
+                } else {
+                    ""
+                },
             ),
         };
         let mut body = self.preparations.clone();
