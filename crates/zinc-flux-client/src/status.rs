@@ -11,7 +11,7 @@ use std::time::Duration;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use zinc_flux_api::{ClusterStatus, NodeStatus, RegionStatus};
+use zinc_flux_api::{ClusterStatus, NodeStatus, RegionList, RegionStatus};
 
 use crate::routes::{NodeUrl, parse_node_url};
 use crate::transport::{ApiRequest, decode_json};
@@ -87,7 +87,17 @@ impl Client {
 
     /// Returns the state of every region. It may lag.
     pub async fn list_regions(&self) -> Result<Vec<RegionStatus>, ClientError> {
-        Ok(self.get_status().await?.regions)
+        let status = self.get_status().await?;
+        if status.world.is_some() {
+            return Ok(status.regions);
+        }
+        // A node that may only lack the world refuses this request, which is then retried.
+        let request = ApiRequest::new(Method::GET, "/v1/regions");
+        Ok(self
+            .transport
+            .fetch_json::<RegionList>(request)
+            .await?
+            .regions)
     }
 
     /// Contacts each node that has not reported to the observer of `status`.

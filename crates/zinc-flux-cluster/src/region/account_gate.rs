@@ -147,11 +147,18 @@ impl AccountGate {
         &mut self,
         context: &mut Context,
         leader: &mut RegionLeader,
-        pop_request: impl FnMut() -> Option<(ReplyTo, AnyRegionRequest)>,
+        mut pop_request: impl FnMut(
+            &mut Context,
+            &mut RegionLeader,
+        ) -> Option<(ReplyTo, AnyRegionRequest)>,
     ) -> Option<(ReplyTo, AnyRegionRequest)> {
         self.release_request(leader).or_else(|| {
-            std::iter::from_fn(pop_request)
-                .find_map(|request| self.admit_request(context, leader, request))
+            loop {
+                let request = pop_request(context, leader)?;
+                if let Some(request) = self.admit_request(context, leader, request) {
+                    return Some(request);
+                }
+            }
         })
     }
 

@@ -32,6 +32,7 @@ mod takeover;
 mod tick;
 mod tick_latency;
 mod tick_outcomes;
+mod view_gate;
 mod writes;
 
 pub(crate) use self::host::RegionHost;

@@ -18,6 +18,7 @@ use super::commit_queue::{CommitQueue, DeferredResponse, ProposeFunction};
 use super::cut_pacing::MarkerGate;
 use super::delivery_sender::DeliverySender;
 use super::message_router::MessageRouter;
+use super::view_gate::ViewGate;
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::message::AnyRegionRequest::{Peer, Public};
@@ -110,6 +111,7 @@ impl WriteQueue {
 pub(super) struct WriteExecutor {
     pub queue: WriteQueue,
     pub marker_gate: MarkerGate,
+    view_gate: ViewGate,
     pub account_gate: AccountGate,
     pub message_router: MessageRouter,
     pub delivery_sender: DeliverySender,
@@ -127,6 +129,7 @@ impl WriteExecutor {
         Self {
             queue: WriteQueue::default(),
             marker_gate,
+            view_gate: ViewGate::default(),
             account_gate: AccountGate::default(),
             message_router: MessageRouter::default(),
             delivery_sender: DeliverySender::default(),
@@ -149,13 +152,16 @@ impl WriteExecutor {
         let unix_time_ms =
             (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
         leader.set_time(context.now.monotonic, unix_time_ms);
-        leader.set_world_regions(&context.routes.regions);
+        self.view_gate.update_leader(context, leader);
         let admits_markers = self.marker_gate.is_open();
         let gate = &mut self.account_gate;
         gate.advance(context, leader, state, next_tick_time, admits_markers);
         while leader.get_open_record_bytes() < FULL_RECORD_BYTES
             && let Some((reply_to, request)) =
-                gate.poll_request(context, leader, || self.queue.pop(admits_markers))
+                gate.poll_request(context, leader, |context, leader| {
+                    (self.view_gate)
+                        .poll_request(context, leader, || self.queue.pop(admits_markers))
+                })
         {
             if let Peer(RegionPeerRequest::ExecuteCommands(commands)) = &request
                 && next_tick_time.is_some_and(|time| is_imminent(context, time))
@@ -164,7 +170,8 @@ impl WriteExecutor {
             }
             self.has_closed_links |= matches!(&request, Peer(RegionPeerRequest::ExecuteStep(step))
                 if matches!(step.action, StepAction::SetClosed { is_closed: true, .. }));
-            let response = execute_write(leader, state, request, unix_time_ms);
+            let is_resent = context.inbound_requests.is_resent(reply_to);
+            let response = execute_write(leader, state, request, unix_time_ms, is_resent);
             gate.finish_request(leader);
             let response = response.unwrap_or_else(DeferredResponse::Failed);
             commit_queue.defer_response(reply_to, response);
@@ -187,13 +194,16 @@ impl WriteExecutor {
     pub fn handle_response(&mut self, now: Duration, id: RequestId, result: RequestResult) {
         if self.message_router.is_awaiting(id) {
             self.message_router.handle_response(id, result);
-        } else if !self.delivery_sender.handle_response(now, id, &result) {
+        } else if !self.delivery_sender.handle_response(now, id, &result)
+            && !self.view_gate.handle_response(id, result.is_ok())
+        {
             (self.account_gate).handle_response(id, result, &mut self.marker_gate);
         }
     }
 
     pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
         (self.queue.into_origins())
+            .chain(self.view_gate.into_origins())
             .chain(self.account_gate.into_origins())
             .chain(self.cell_reads.into_origins())
     }
@@ -242,6 +252,7 @@ fn execute_write(
     state: &RegionState,
     request: AnyRegionRequest,
     unix_time_ms: u64,
+    is_resent: bool,
 ) -> Result<DeferredResponse, RequestError> {
     if !request.is_served_in(leader.get_phase()) {
         return Err(RequestError::NotLeader);
@@ -262,12 +273,8 @@ fn execute_write(
             return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
         }
         Peer(RegionPeerRequest::ExecuteCommands(commands)) => {
-            let results = commands
-                .iter()
-                .map(|command| leader.execute_command(command, unix_time_ms));
-            return Ok(DeferredResponse::Ready(RegionResponse::Commands(
-                results.collect(),
-            )));
+            let results = leader.execute_batch(&commands, unix_time_ms, is_resent);
+            return Ok(DeferredResponse::Ready(RegionResponse::Commands(results)));
         }
         Peer(RegionPeerRequest::ReconcileDeliveries(epoch, surpluses, lost_totals)) => {
             leader.reconcile_deliveries(epoch, &surpluses, &lost_totals)

@@ -27,11 +27,11 @@ use crate::operator::{CELL_COUNT, INITIAL_CELL_VALUE, build_plan};
 use crate::player::{PLAYER, REGION_0, REGION_1, expect_variant, mine_ore};
 use crate::trades::{ACCEPT, BUYER, CANCEL, SELLER, build_offer, start_market};
 
-const DUNGEON: RegionId = RegionId(1000);
+pub const DUNGEON: RegionId = RegionId(1000);
 const REGION_TOTAL: u128 = CELL_COUNT as u128 * INITIAL_CELL_VALUE as u128;
 const BORDER: [RegionId; 2] = [REGION_0, REGION_1];
 
-fn build_region(id: RegionId) -> NewRegion {
+pub fn build_region(id: RegionId) -> NewRegion {
     let columns = vec![vec![INITIAL_CELL_VALUE; CELL_COUNT as usize]];
     NewRegion {
         id,
@@ -44,7 +44,7 @@ fn build_region(id: RegionId) -> NewRegion {
     }
 }
 
-fn build_addition(regions: Vec<NewRegion>, borders: &[[RegionId; 2]]) -> TopologyChange {
+pub fn build_addition(regions: Vec<NewRegion>, borders: &[[RegionId; 2]]) -> TopologyChange {
     let borders = borders.iter().map(|&regions| NewBorder {
         regions,
         cell_pairs: vec![[0, 1], [2, 3]],
@@ -80,7 +80,7 @@ fn build_quantity_request(name: &str) -> ControlRequest {
     }
 }
 
-fn carry_player(to_region: RegionId) -> Operation {
+pub fn carry_player(to_region: RegionId) -> Operation {
     Operation::Carry {
         account: PLAYER,
         to_region,
@@ -95,7 +95,7 @@ impl TestCluster {
         }
     }
 
-    fn begin_change(&mut self, change: TopologyChange) -> RequestId {
+    pub fn begin_change(&mut self, change: TopologyChange) -> RequestId {
         let id = self.submit_request(
             self.get_gateway(),
             Request::Control(self.build_change_request(change)),
@@ -104,7 +104,7 @@ impl TestCluster {
         id
     }
 
-    fn wait_for_progress(&mut self, id: RequestId) -> ChangeProgress {
+    pub fn wait_for_progress(&mut self, id: RequestId) -> ChangeProgress {
         let response = expect_variant!(self.wait_for_response(id).unwrap(), Response::Control);
         expect_variant!(response, ControlResponse::TopologyChange)
     }
@@ -122,7 +122,7 @@ impl TestCluster {
     }
 
     #[track_caller]
-    fn wait_for_version(&mut self, version: u64) {
+    pub fn wait_for_version(&mut self, version: u64) {
         self.wait_until(30, |cluster| {
             let response = cluster.execute_control(cluster.get_gateway(), ControlRequest::AwaitTopologyChange(version));
             matches!(response, Ok(ControlResponse::TopologyChange(progress)) if progress.pending_work.is_none())

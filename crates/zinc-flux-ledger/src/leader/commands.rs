@@ -55,6 +55,37 @@ impl RegionLeader {
         self.execute_and_log(command, unix_time_ms)
     }
 
+    /// Executes `commands` in order, each like [`execute_command`](Self::execute_command).
+    ///
+    /// With `is_resent`, an earlier copy of the batch may have run. A command that it left without a
+    /// result is then not executed if a later one has a result.
+    pub fn execute_batch(
+        &mut self,
+        commands: &[Command],
+        unix_time_ms: u64,
+        is_resent: bool,
+    ) -> Vec<Result<CommandReply, CommandError>> {
+        let is_known = |command: &Command| !self.logged.is_new_key(command.key);
+        let last_known_index = is_resent
+            .then(|| commands.iter().rposition(is_known))
+            .flatten();
+        let results = commands.iter().enumerate().map(|(index, command)| {
+            let deferral_cause = if Some(index) < last_known_index {
+                Some("a later command of the batch was already executed")
+            } else {
+                (self.record.count_write_bytes() > MAX_RECORD_WRITE_BYTES)
+                    .then_some("the earlier commands of the batch fill its log record")
+            };
+            match deferral_cause.filter(|_| self.logged.is_new_key(command.key)) {
+                Some(cause) => command.validate().and(Err(CommandError::Unavailable {
+                    cause: cause.to_owned(),
+                })),
+                None => self.execute_command(command, unix_time_ms),
+            }
+        });
+        results.collect()
+    }
+
     /// Like [`execute_command`](Self::execute_command), for an open tick.
     pub(crate) fn execute_tick_command(
         &mut self,
@@ -69,6 +100,9 @@ impl RegionLeader {
         self.registry_facts.locations.clear();
         if matches!(result, Err(CommandError::AccountUnresolved { .. })) {
             self.record_tick_miss(command);
+        }
+        if matches!(result, Err(CommandError::Unavailable { .. })) {
+            self.view_checks.record_tick_miss(command.key);
         }
         result
     }
@@ -136,7 +170,7 @@ impl RegionLeader {
         let size = self.record.count_write_bytes();
         if size > MAX_RECORD_WRITE_BYTES {
             return Err(CommandError::InvalidSize {
-                parameter: "the bytes logged by this tick or batch".to_owned(),
+                parameter: "the bytes logged by this tick".to_owned(),
                 size,
                 minimum: 0,
                 maximum: MAX_RECORD_WRITE_BYTES,
@@ -151,7 +185,9 @@ impl RegionLeader {
         let outcome = match execution.execute_operations(&command.operations) {
             Ok(outputs) => CommandOutcome::Applied { outputs },
             Err((operation_index, refusal)) => {
-                let refusal = self.resolve_refusal(command, operation_index, refusal);
+                let refusal = self
+                    .resolve_refusal(command, operation_index, refusal)
+                    .and_then(|refusal| self.confirm_refusal(key, refusal));
                 self.roll_back_to(savepoint);
                 self.command_buffers.effects.clear();
                 CommandOutcome::Refused {

@@ -17,6 +17,7 @@ mod tick_searches;
 mod topology;
 #[cfg(test)]
 mod trade_tests;
+mod world_view;
 
 pub use accounts::MissingAccount;
 use bytes::Bytes;
@@ -93,6 +94,7 @@ pub struct RegionLeader {
     pub(crate) spare_output: Vec<u8>,
     pub(crate) undo_log: Vec<Undo>,
     registry_facts: RegistryFacts,
+    view_checks: world_view::ViewChecks,
     /// The accounts for which the host's ticks await the registry.
     tick_searches: TickSearches,
     /// The addressees of newly held messages.
@@ -128,6 +130,7 @@ impl RegionLeader {
             record,
             spare_output: Vec::new(),
             undo_log: Vec::new(),
+            view_checks: Default::default(),
             registry_facts: RegistryFacts::default(),
             tick_searches: TickSearches::default(),
             unrouted_accounts: (state

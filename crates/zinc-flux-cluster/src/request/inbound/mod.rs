@@ -50,6 +50,11 @@ impl InboundRequests {
         self.queue.pop_front()
     }
 
+    /// Returns whether an earlier copy of the unanswered request of `reply_to` may have been executed.
+    pub(crate) fn is_resent(&self, reply_to: ReplyTo) -> bool {
+        self.in_progress.get(&reply_to) == Some(&true)
+    }
+
     /// Removes the next request if it carries commands.
     pub(crate) fn poll_commands(&mut self) -> Option<InboundRequest> {
         self.queue.pop_front_if(|inbound| {

@@ -14,7 +14,7 @@ use zinc_flux_ledger::RegionId;
 use super::audits::encode_audit;
 use super::commands::describe_refusal;
 use super::world::encode_world;
-use super::{ApiResult, JsonResult, Registry, Session, encode_nodes, expect_response};
+use super::{ApiError, ApiResult, JsonResult, Registry, Session, encode_nodes, expect_response};
 
 /// Returns nodes, regions, throttled links and the cause of anything blocked. It may lag.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = ClusterStatus)))]
@@ -25,8 +25,14 @@ pub async fn get_status(Extension(session): Extension<Session>) -> JsonResult<Cl
 /// Lists the regions with their leaders, tick rates and neighbors. It may lag.
 #[utoipa::path(get, path = "/v1/regions", responses((status = OK, body = RegionList)))]
 pub async fn list_regions(Extension(session): Extension<Session>) -> JsonResult<RegionList> {
+    let status = fetch_status(&session).await?;
+    if status.world.is_none() && status.is_partial {
+        return Err(ApiError::from_unavailable(
+            "this node has not yet received a world's regions",
+        ));
+    }
     Ok(Json(RegionList {
-        regions: fetch_status(&session).await?.regions,
+        regions: status.regions,
     }))
 }
 

@@ -7,6 +7,7 @@ mod commands;
 mod large_snapshots;
 mod limits;
 mod reads;
+mod retries;
 mod stream;
 
 use std::time::{Duration, Instant};

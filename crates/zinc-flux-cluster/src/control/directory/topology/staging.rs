@@ -8,6 +8,7 @@ use zinc_flux_replication::{LogId, NodeId};
 
 use crate::context::Context;
 use crate::control::observations::Observations;
+use crate::control::placement::REPLICA_COUNT;
 use crate::message::{
     ClusterView, MAX_TOPOLOGY_CHANGE_BYTES, MemberState, NewRegion, ReplicaNodes, TopologyChange,
     get_group_id,
@@ -108,8 +109,8 @@ pub(super) fn is_usable(view: &ClusterView, observations: &Observations, node: N
 }
 
 /// Returns the nodes of a new region, or `None` if no quorum is usable. It takes those of an existing
-/// region, so it spans failure domains as that does and adds no connection. `other_leaders` are the
-/// leaders of other new regions.
+/// region, or else of the directory, so it spans failure domains as those do and adds no connection.
+/// `other_leaders` are the leaders of other new regions.
 pub(super) fn choose_nodes(
     view: &ClusterView,
     observations: &Observations,
@@ -120,13 +121,15 @@ pub(super) fn choose_nodes(
     for leader in sets.clone().map(|nodes| nodes[0]).chain(other_leaders) {
         *leader_counts.entry(leader).or_default() += 1;
     }
-    let candidates = sets.filter_map(|nodes| {
+    let rank_set = |nodes: &ReplicaNodes| {
         let mut nodes = nodes.clone();
         let is_unusable = |node: &NodeId| !is_usable(view, observations, *node);
         nodes.sort_by_key(is_unusable);
+        nodes.truncate(REPLICA_COUNT);
         let unusable_count = nodes.iter().copied().filter(is_unusable).count();
         (2 * unusable_count < nodes.len())
             .then(|| (unusable_count, leader_counts.get(&nodes[0]), nodes))
-    });
-    candidates.min().map(|(.., nodes)| nodes)
+    };
+    let best_set = sets.filter_map(rank_set).min();
+    Some(best_set.or_else(|| rank_set(&view.directory_nodes))?.2)
 }

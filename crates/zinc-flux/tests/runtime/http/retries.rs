@@ -1,0 +1,188 @@
+//! A final answer covers every attempt of a request, and a node that cannot give one answers 503.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use zinc_flux::{Node, RegionId};
+use zinc_flux_client::api::{NodeState, Scope};
+use zinc_flux_client::{Client, ClientConfig, generate_command_key};
+
+use super::{HttpCluster, assert_problem, fetch_json, poll_until};
+
+/// A request with its own key.
+struct KeyedRequest(Method, String, Value);
+
+impl KeyedRequest {
+    /// `path` ends with `?` or `&`.
+    fn new(method: Method, path: &str, body: Value) -> Self {
+        Self(
+            method,
+            format!("{path}key={}", generate_command_key()),
+            body,
+        )
+    }
+
+    fn for_topology(body: Value) -> Self {
+        Self::new(Method::POST, "/v1/topology/changes?", body)
+    }
+
+    /// Repeats the request until its answer is final.
+    async fn fetch_answer(&self, cluster: &HttpCluster) -> (u16, Value) {
+        let mut answer = (0, Value::Null);
+        poll_until(async || {
+            let request = cluster.build_request(self.0.clone(), &self.1);
+            answer = fetch_json(request.body(self.2.to_string())).await;
+            answer.0 != 503 && answer.1["is_complete"] != false
+        })
+        .await;
+        answer
+    }
+}
+
+fn build_addition(region: u32, quantity: &str) -> KeyedRequest {
+    let accounts = json!([{"id": "7", "balances": {quantity: "5"}}]);
+    let regions = json!([{"id": region, "cell_count": 4, "tick_hz": 1, "accounts": accounts}]);
+    KeyedRequest::for_topology(
+        json!({"add": {"reason": "test", "regions": regions, "borders": []}}),
+    )
+}
+
+#[tokio::test]
+async fn late_attempts_with_a_key_change_no_token() {
+    let cluster = HttpCluster::start(1);
+    let body = json!({"name": "shop", "secret": "s".repeat(32), "scopes": ["read"]});
+    let [creation, recreation] =
+        [(); 2].map(|()| KeyedRequest::new(Method::POST, "/v1/tokens?", body.clone()));
+    let revocation = KeyedRequest::new(Method::DELETE, "/v1/tokens?name=shop&", json!({}));
+    for (request, expected_count) in [
+        (&creation, 1),
+        (&revocation, 0),
+        (&creation, 0),
+        (&recreation, 1),
+        (&revocation, 1),
+    ] {
+        assert_eq!(request.fetch_answer(&cluster).await.0, 204);
+        assert_eq!(
+            cluster.client.list_tokens().await.unwrap().len(),
+            expected_count
+        );
+    }
+}
+
+#[tokio::test]
+async fn abandoned_attempt_without_a_key_is_not_submitted() {
+    let mut cluster = HttpCluster::start(3);
+    let client = cluster.client.clone();
+    client.create_token("shop", &[Scope::Read]).await.unwrap();
+    cluster.nodes.truncate(1);
+    let request = cluster.build_request(Method::DELETE, "/v1/tokens?name=shop");
+    let result = request.timeout(Duration::from_millis(300)).send().await;
+    assert!(!result.is_ok_and(|response| response.status() != 503));
+    for config in &cluster.configs[1..] {
+        cluster.nodes.push(Node::start(config.clone()).unwrap());
+    }
+    // The node forwards its requests to the directory in order.
+    poll_until(async || cluster.get_json("/v1/topology").await.0 == 200).await;
+    client.create_token("bank", &[Scope::Read]).await.unwrap();
+    poll_until(async || client.list_tokens().await.unwrap().len() == 2).await;
+}
+
+#[tokio::test]
+async fn retried_addition_gets_its_original_answer() {
+    let cluster = HttpCluster::start(1);
+    let additions = [(700, "mana"), (701, "ore"), (702, "ore")]
+        .map(|(region, quantity)| build_addition(region, quantity));
+    let mut answers = Vec::new();
+    for addition in &additions {
+        answers.push(addition.fetch_answer(&cluster).await);
+    }
+    assert_problem(&answers[0], 400, "is not registered");
+    assert_eq!(answers[1].0, 200);
+    assert_problem(&answers[2], 409, "account 7 already exists, in region 701");
+
+    for request in [
+        KeyedRequest::new(
+            Method::POST,
+            "/v1/quantities?",
+            json!({"name": "mana", "scale": "1", "escrow_bound": "1000"}),
+        ),
+        KeyedRequest::for_topology(json!({"remove_region": {"region": 701, "heir": 0}})),
+    ] {
+        let (status, body) = request.fetch_answer(&cluster).await;
+        assert_eq!(status, 200, "{body}");
+    }
+    let node = &cluster.nodes[0];
+    poll_until(async || !node.get_cluster_view().regions.contains_key(&RegionId(701))).await;
+    for (addition, answer) in additions.iter().zip(answers).rev() {
+        assert_eq!(addition.fetch_answer(&cluster).await, answer);
+    }
+}
+
+#[tokio::test]
+async fn client_repeats_one_key_per_call() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let client = Client::new(ClientConfig::new([url], "token")).unwrap();
+    // Closes the connection without a response.
+    let read_key = async || {
+        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+        let line = lines.next_line().await.unwrap().unwrap();
+        line.split_once("key=").expect(&line).1.to_owned()
+    };
+    let calls = [
+        client
+            .create_token("shop", &[Scope::Read])
+            .map(drop)
+            .boxed(),
+        client.revoke_token("shop").map(drop).boxed(),
+        client
+            .set_node_state(0, NodeState::Active)
+            .map(drop)
+            .boxed(),
+        client.move_region(0, &[]).map(drop).boxed(),
+        client.set_tick_rate(0, 1.0).map(drop).boxed(),
+        client.resume_region(0).map(drop).boxed(),
+    ];
+    let mut keys = BTreeSet::new();
+    for call in calls {
+        let (key, repeated_key) = tokio::select! {
+            () = call => panic!("the call ended without a retry"),
+            keys = async { (read_key().await, read_key().await) } => keys,
+        };
+        assert_eq!(key, repeated_key);
+        assert!(keys.insert(key));
+    }
+}
+
+#[tokio::test]
+async fn unknown_quantity_at_a_removed_region_is_checked_with_the_directory() {
+    let cluster = HttpCluster::start(1);
+    let removal = KeyedRequest::for_topology(json!({"remove_region": {"region": 0, "heir": 1}}));
+    assert_eq!(removal.fetch_answer(&cluster).await.0, 200);
+    let answer = cluster
+        .post_new_command(json!([super::build_source("mana", 1)]))
+        .await;
+    assert_problem(&answer, 400, "is not registered");
+}
+
+#[tokio::test]
+async fn isolated_node_with_an_empty_disk_lists_nothing() {
+    let mut cluster = HttpCluster::start(3);
+    cluster.nodes.clear();
+    let config = cluster.configs[0].clone();
+    std::fs::remove_dir_all(&config.data_dir).unwrap();
+    cluster.nodes.push(Node::start(config).unwrap());
+    assert_eq!(cluster.get_json("/v1/regions").await.0, 503);
+    let status = cluster.client.get_status().await.unwrap();
+    let problems = format!("{:?}", status.problems);
+    assert!(
+        status.is_partial
+            && problems.contains("no copy of the world")
+            && !problems.contains("init"),
+        "{problems}"
+    );
+}
