@@ -1,8 +1,10 @@
 //! What operators and the directory see of one region.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::world::{BorderShape, RegionSet};
 use zinc_flux_ledger::{AccountId, QuantityId, Refusal, RegionId, RegionPhase, TickRate};
 
 /// A region is fast if its tick period is at most this.
@@ -35,6 +37,10 @@ pub struct RegionStatus {
     pub phase: RegionPhase,
     /// Whether a restore or a lossy recovery has discarded a part of the region's history.
     pub has_discarded_history: bool,
+    /// All borders, if a change of the topology has added or removed one.
+    pub changed_borders: BTreeMap<RegionId, BorderShape>,
+    /// The removed regions that this one has inherited recently.
+    pub inherited_regions: RegionSet,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
     /// Some accounts for which the region has held a transfer, a price or a refund for seconds.

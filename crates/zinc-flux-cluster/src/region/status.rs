@@ -25,6 +25,8 @@ impl RegionStatus {
             escrow_fraction: 0.0,
             is_paused: false,
             phase: state.get_phase(),
+            changed_borders: state.list_changed_borders(),
+            inherited_regions: state.list_recent_inheritances(),
             has_discarded_history: state.has_discarded_history(),
             degraded_links: Vec::new(),
             undeliverable_accounts: Vec::new(),

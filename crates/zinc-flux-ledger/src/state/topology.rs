@@ -3,7 +3,7 @@
 //! Invariant: no event here changes the region's balance equation. A retired link's counters move
 //! into [`RetiredTotals`], and imported units are a source.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -107,8 +107,21 @@ impl RegionState {
         self.topology.phase
     }
 
-    /// Returns what [`WorldTopology::from_cut`] needs to know about this region.
-    pub fn get_outline(&self) -> RegionOutline {
+    /// Returns the region's borders, if a change of the topology has added or removed one.
+    pub fn list_changed_borders(&self) -> BTreeMap<RegionId, BorderShape> {
+        match self.topology.link_version {
+            0 => BTreeMap::new(),
+            _ => self.list_borders(),
+        }
+    }
+
+    /// Returns the last region that this one has inherited, and those whose keys it retains.
+    pub fn list_recent_inheritances(&self) -> RegionSet {
+        let regions = self.topology.frozen_keys.iter().map(|keys| keys.region);
+        regions.chain(self.topology.last_inherited_region).collect()
+    }
+
+    fn list_borders(&self) -> BTreeMap<RegionId, BorderShape> {
         let borders = self.links.iter().map(|link| {
             let (pair_count, is_closed) = (link.get_pair_count() as u32, link.is_closed);
             (
@@ -119,11 +132,16 @@ impl RegionState {
                 },
             )
         });
+        borders.collect()
+    }
+
+    /// Returns what [`WorldTopology::from_cut`] needs to know about this region.
+    pub fn get_outline(&self) -> RegionOutline {
         RegionOutline {
             region: self.id,
             shape: RegionShape {
                 cell_count: self.cell_count,
-                borders: borders.collect(),
+                borders: self.list_borders(),
             },
             step_version: self.topology.position.version,
             pending_receivers: self

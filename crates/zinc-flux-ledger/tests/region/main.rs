@@ -22,3 +22,4 @@ mod reconciliation;
 mod replay;
 mod ticks;
 mod timing;
+mod topology;

@@ -14,6 +14,7 @@ use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
 use zinc_flux_replication::{GroupId, encode_value};
 
+use super::quantities::needs_recovery;
 use super::state::DirectoryState;
 use crate::config::Now;
 use crate::context::Context;
@@ -183,12 +184,16 @@ impl AuditCoordinator {
         !self.postponed_callers.is_empty()
     }
 
-    /// Queues the postponed callers once no addition is partly executed, or else refuses the late ones.
+    /// Queues the postponed callers once a cut would hold the whole world, or else refuses the late ones.
     pub fn release_postponed_callers(&mut self, context: &mut Context, state: &DirectoryState) {
         if !self.awaits_additions() {
             return;
         }
-        let Some(version) = state.changes.find_partial_addition() else {
+        let message = if let Some(version) = state.changes.find_partial_addition() {
+            format!("topology change {version} has added only a part of its contents")
+        } else if needs_recovery(state) {
+            "the directory has not heard from every region since its lossy recovery".to_owned()
+        } else {
             let callers = self.queued_callers.get_or_insert_default();
             return callers
                 .retaining_callers
@@ -199,9 +204,7 @@ impl AuditCoordinator {
             .postponed_callers
             .extract_if(.., |caller| caller.1 <= now)
         {
-            let message = format!(
-                "topology change {version} has added only a part of its contents; `zinc-flux status` shows what it waits for"
-            );
+            let message = format!("{message}; `zinc-flux status` shows what it waits for");
             context.send_control_response(reply_to, Err(ControlError::Unavailable(message).into()));
         }
     }

@@ -25,6 +25,8 @@ use crate::message::{
 };
 use crate::request::ReplyTo;
 
+/// Exceeds the number of audits between two lossy recoveries.
+const EPOCH_COUNT_PER_RECOVERY: u64 = 1_000_000_000;
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Silent members are told where the directory is once in this many rounds.
 const ROUND_COUNT_PER_ANNOUNCEMENT: u64 = 5;
@@ -110,7 +112,7 @@ impl DirectoryLeader {
         self.observations.now = now;
         if !self.is_suspended && self.audits.poll_start(context, view) {
             let command = DirectoryCommand::AllocateEpoch {
-                observed_epoch: self.observations.max_epoch,
+                observed_epoch: self.find_used_epoch(view),
             };
             if propose_command(context, &command).is_none() {
                 self.audits.cancel_audit(context);
@@ -132,6 +134,19 @@ impl DirectoryLeader {
         }
     }
 
+    /// Returns an epoch at or above each one that a lossy recovery may have discarded. For a repeated
+    /// epoch, a region would report the cut that it has retained.
+    fn find_used_epoch(&self, view: &ClusterView) -> u64 {
+        let observations = &self.observations;
+        let has_leader =
+            |(group, _)| !is_region_group(group) || observations.get_leader(group).is_some();
+        if view.iter_groups().all(has_leader) {
+            observations.max_epoch
+        } else {
+            (observations.max_epoch).max(self.recovery_count * EPOCH_COUNT_PER_RECOVERY)
+        }
+    }
+
     /// Advances the changes of the topology, and deletes the removed regions that no cut needs.
     pub fn advance_topology(&mut self, context: &mut Context, state: &DirectoryState) {
         self.is_suspended = lacks_second_voter(context, &state.view);
@@ -141,6 +156,13 @@ impl DirectoryLeader {
         let now = context.now.monotonic;
         self.observations.now = now;
         self.audits.release_postponed_callers(context, state);
+        // A region whose addition was discarded may become reachable at any later time.
+        if self.recovery_count > 0
+            && now >= self.next_round_time
+            && let Some(command) = state.changes.plan_recovery(&state.view, &self.observations)
+        {
+            propose_command(context, &DirectoryCommand::Topology(command));
+        }
         self.quantities
             .advance_recovery(context, state, &self.observations);
         let input = build_round_input(state, &self.observations, &self.audits);

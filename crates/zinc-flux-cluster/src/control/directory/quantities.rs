@@ -15,7 +15,7 @@ use super::leader::propose_command;
 use super::state::{DirectoryCommand, DirectoryState};
 use super::topology::TopologyState;
 use crate::context::Context;
-use crate::control::observations::Observations;
+use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::message::{
     AnyRequest, ControlError, Destination, RegionPeerRequest, RegionResponse, RequestId,
     RequestResult, Response, TopologyChange, get_group_id,
@@ -27,6 +27,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct QuantityCoordinator {
     pending_read: Option<RequestId>,
+    recovery_start_time: Option<Duration>,
     next_recovery_time: Duration,
     /// By version, the most quantities that the world could hold before each pending removal that
     /// this leader accepted.
@@ -87,7 +88,7 @@ impl QuantityCoordinator {
         }
     }
 
-    /// After a lossy recovery, reads the discarded quantities back from the regions.
+    /// After a lossy recovery, reads the discarded quantities and changes back from the regions.
     pub fn advance_recovery(
         &mut self,
         context: &mut Context,
@@ -118,7 +119,13 @@ impl QuantityCoordinator {
             has_all_reports &= status.is_some()
                 && report.is_some_and(|report| report.view_version.term == view.version.term);
         }
-        if has_all_reports {
+        let start_time = *self.recovery_start_time.get_or_insert(now);
+        // Any node may lead a region whose addition was discarded.
+        has_all_reports &= now >= start_time + LIVENESS_TIMEOUT
+            || observations.count_live_members(view) == view.iter_members().count();
+        if let Some(command) = state.changes.plan_recovery(view, observations) {
+            propose_command(context, &DirectoryCommand::Topology(command));
+        } else if has_all_reports {
             propose_command(context, &DirectoryCommand::ConfirmQuantities);
         }
     }
@@ -135,7 +142,8 @@ impl QuantityCoordinator {
     }
 }
 
-fn needs_recovery(state: &DirectoryState) -> bool {
+/// Returns whether the directory has not compared its state with all regions since a lossy recovery.
+pub(super) fn needs_recovery(state: &DirectoryState) -> bool {
     state.quantity_recovery_count != LogId::count_lossy_recoveries(state.view.version.term)
 }
 

@@ -157,6 +157,11 @@ impl DirectoryLeader {
         match request.clone() {
             ControlRequest::ChangeTopology { key, change } => {
                 self.check_change(view, &change)?;
+                if view.is_running() && state.quantity_recovery_count != self.recovery_count {
+                    return Err(ControlError::Unavailable(
+                        "after its lossy recovery, the directory has not heard from every region yet".to_owned(),
+                    ));
+                }
                 Ok(DirectoryCommand::Topology(TopologyCommand::Accept {
                     key,
                     change,

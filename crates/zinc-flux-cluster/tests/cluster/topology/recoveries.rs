@@ -13,6 +13,14 @@ const REGION_1_NODES: [u32; 3] = [3, 4, 5];
 impl TestCluster {
     /// Makes every group on `nodes` lose what `make_changes` commits in it.
     fn discard_changes(&mut self, nodes: [u32; 3], make_changes: impl FnOnce(&mut Self)) {
+        self.recover_without_changes(nodes, make_changes);
+        self.wait_for_full_replication(nodes[0], 40);
+        // This cut waits until the directory has heard from every region.
+        self.run_audit(nodes[0], true);
+    }
+
+    /// Like `discard_changes`, but returns before the groups have all their replicas.
+    fn recover_without_changes(&mut self, nodes: [u32; 3], make_changes: impl FnOnce(&mut Self)) {
         let [survivor, lost_nodes @ ..] = nodes;
         self.run_for(Duration::from_secs(1));
         self.kill_process(survivor);
@@ -27,7 +35,10 @@ impl TestCluster {
                 group,
                 is_dry_run: false,
                 requires_quorum: false,
-                stopped_nodes: lost_nodes.map(NodeId).to_vec(),
+                stopped_nodes: (0..6)
+                    .filter(|node| !self.list_reachable_nodes().contains(node))
+                    .map(NodeId)
+                    .collect(),
                 known_nodes: (0..6).map(NodeId).collect(),
             };
             self.submit_request(survivor, Request::Control(request))
@@ -38,7 +49,6 @@ impl TestCluster {
         lost_nodes
             .into_iter()
             .for_each(|node| self.start_node(node));
-        self.wait_for_full_replication(survivor, 40);
     }
 }
 
@@ -173,4 +183,44 @@ fn removal_conserves_units_after_the_restore_of_a_recovered_world() {
     cluster.apply_change(build_removal(DUNGEON, REGION_0));
     let ore = &cluster.run_audit(0, false).result.quantities[0];
     assert_eq!(ore.cell_total + ore.escrow_total, 3 * REGION_TOTAL);
+}
+
+#[test]
+fn directory_records_a_discarded_addition_again() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(add_dungeon(DUNGEON));
+    });
+    assert_eq!(cluster.take_backup().len(), 3);
+    cluster.apply_change(build_removal(DUNGEON, REGION_1));
+    assert_eq!(cluster.take_backup()[0].list_neighbors().len(), 1);
+}
+
+#[test]
+fn discarded_removal_cannot_be_repeated() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+        // The backup retains the replicas of the removed region.
+        cluster.take_backup();
+        cluster.apply_change(build_removal(DUNGEON, REGION_0));
+    });
+    let request = cluster.build_change_request(build_removal(DUNGEON, REGION_1));
+    let error = cluster.expect_refusal(3, request).to_string();
+    assert!(error.contains("region 1000 was removed"), "{error}");
+    assert_eq!(
+        cluster.run_audit(3, false).result.quantities[0].source_total,
+        REGION_TOTAL
+    );
+}
+
+#[test]
+fn audit_before_the_regions_have_reported_reuses_no_discarded_epoch() {
+    let (mut cluster, mut discarded_epoch) = (start_world_with_separate_directory(), 0);
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        discarded_epoch = cluster.run_audit(3, true).result.epoch;
+        (4..6).for_each(|node| cluster.kill_process(node));
+    });
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.run_audit(2, false).result.epoch > discarded_epoch);
 }

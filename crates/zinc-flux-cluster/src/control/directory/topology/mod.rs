@@ -5,6 +5,7 @@
 
 mod coordinator;
 mod phases;
+mod recovery;
 mod round;
 mod staging;
 mod state;

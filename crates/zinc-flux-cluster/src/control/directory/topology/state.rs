@@ -12,6 +12,7 @@ use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
 use zinc_flux_replication::LogId;
 
 use super::phases::{Attempt, ChangeKey, PendingChange, Phase};
+use super::recovery::DiscardedChanges;
 use crate::message::view_pages::PageKey;
 use crate::message::{ChangeProgress, ClusterView, ControlError, TopologyChange};
 
@@ -48,6 +49,7 @@ pub(in super::super) enum TopologyCommand {
     },
     /// Raises the topology's version to at least this one.
     SkipVersions(u64),
+    Recover(DiscardedChanges),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -169,6 +171,7 @@ impl TopologyState {
                 let topology = Arc::make_mut(&mut self.topology);
                 topology.version = topology.version.max(min_version);
             }
+            TopologyCommand::Recover(changes) => self.recover_changes(view, log_id, changes),
             TopologyCommand::DropHeirs(regions) => {
                 view.removals.drop_heirs(&regions);
                 view.mark_changed(PageKey::Removals, log_id);
@@ -333,7 +336,7 @@ fn apply_change(
     }
 }
 
-fn update_neighbors(
+pub(super) fn update_neighbors(
     view: &mut ClusterView,
     log_id: LogId,
     borders: &[[RegionId; 2]],

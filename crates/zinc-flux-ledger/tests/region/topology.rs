@@ -1,0 +1,173 @@
+//! A region's steps in topology changes, and the numbers that outlive a restore.
+
+use zinc_flux_ledger::world::WorldTopology;
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+
+fn create_region(id: u32, cell_count: u32) -> Region {
+    let definition = RegionDefinition {
+        id: RegionId(id),
+        cell_count,
+        ..define_region(0, 1)
+    };
+    let state = RegionState::new(&definition, RegionContents::default()).unwrap();
+    Region::new(state, LedgerConfig::default())
+}
+
+fn build_step(version: u64, action: StepAction) -> TopologyStep {
+    TopologyStep {
+        position: StepPosition {
+            version,
+            step_index: 0,
+        },
+        marker: CutMarker::default(),
+        registry: Vec::new(),
+        action,
+    }
+}
+
+fn commit_step(region: &mut Region, step: TopologyStep) -> Result<Vec<AccountId>, StepError> {
+    let result = region.get_leader().execute_step(step);
+    region.commit_all();
+    result
+}
+
+fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep {
+    let payload = removed_region.state.build_merge_payload();
+    build_step(version, StepAction::Inherit(payload.into()))
+}
+
+/// Imports `PLAYER` with version 1 of the entry "sword".
+fn build_import() -> TopologyStep {
+    let entry = StateEntry {
+        version: 1,
+        value: "gold".into(),
+    };
+    let account = Account {
+        state: [("sword".to_owned(), entry)].into(),
+        ..Account::default()
+    };
+    let (reason, accounts) = ("dungeon".to_owned(), vec![(PLAYER, account)]);
+    build_step(1, StepAction::ImportAccounts { reason, accounts })
+}
+
+fn put_region_entry(expected_version: Option<u64>) -> Operation {
+    Operation::Put {
+        account: None,
+        key: "owner".to_owned(),
+        value: "guild".into(),
+        expected_version,
+    }
+}
+
+#[test]
+fn restored_topology_continues_above_every_executed_step() {
+    let mut region = create_region(0, 1);
+    commit_step(&mut region, build_step(7, StepAction::RetireLinks(vec![]))).unwrap();
+    for (directory_version, expected_version) in [(0, 7), (9, 9)] {
+        let outlines = [region.state.get_outline()];
+        let topology = WorldTopology::from_cut(directory_version, Default::default(), &outlines);
+        assert_eq!(topology.version, expected_version);
+    }
+}
+
+#[test]
+fn heir_confirms_only_an_inheritance_that_it_executed() {
+    let (mut heir, removed_region) = (create_region(0, 1), create_region(1, 1));
+    commit_step(&mut heir, build_step(2, StepAction::RetireLinks(vec![]))).unwrap();
+    assert!(commit_step(&mut heir, build_inheritance(1, &removed_region)).is_err());
+    for _ in 0..2 {
+        commit_step(&mut heir, build_inheritance(3, &removed_region)).unwrap();
+    }
+}
+
+#[test]
+fn inherited_entry_has_no_version_that_the_heir_used() {
+    let [mut heir, mut removed_region] = [0, 1].map(|id| create_region(id, 1));
+    let deletion = Operation::Delete {
+        account: None,
+        key: "owner".to_owned(),
+        expected_version: Some(1),
+    };
+    heir.commit_command(&[put_region_entry(None), deletion])
+        .unwrap();
+    removed_region
+        .commit_command(&[put_region_entry(None)])
+        .unwrap();
+    commit_step(&mut heir, build_inheritance(1, &removed_region)).unwrap();
+    let version = heir.state.get_application_state()["owner"].version;
+    assert!(version > 1);
+    heir.commit_command(&[put_region_entry(Some(version))])
+        .unwrap();
+    assert!(heir.state.get_application_state()["owner"].version > version);
+}
+
+#[test]
+fn repeated_import_lists_its_skipped_accounts_after_a_failover() {
+    let mut region = create_region(0, 1);
+    region
+        .commit_command(&[put_entry("sword", b"iron", None)])
+        .unwrap();
+    for _ in 0..2 {
+        assert_eq!(commit_step(&mut region, build_import()), Ok(vec![PLAYER]));
+        region.fail_over();
+    }
+}
+
+#[test]
+fn region_that_is_too_large_for_a_new_quantity_can_be_removed() {
+    let mut region = create_region(0, limits::MAX_CELL_COUNT as u32);
+    let mut quantities = region.state.get_quantities().to_vec();
+    quantities.extend((3..17).map(|index| QuantityDefinition::new(format!("gem{index}"))));
+    let step = TopologyStep {
+        registry: attach_bound(&quantities, BOUND),
+        ..build_step(1, StepAction::Stop)
+    };
+    commit_step(&mut region, step).unwrap();
+    assert_eq!(region.state.get_phase(), RegionPhase::Stopped);
+}
+
+#[test]
+fn restored_region_reconciles_deliveries_at_an_epoch_of_the_old_world() {
+    let mut region = create_region(0, 1);
+    for expected_total in [5, 10] {
+        let leader = region.get_leader();
+        leader.append_marker(CutMarker {
+            epoch: 9,
+            retains_state: false,
+        });
+        (0..2).for_each(|_| leader.reconcile_deliveries(9, &[(ORE, 5)], &[]));
+        region.commit_all();
+        let reason_totals = region.state.build_cut_report().reason_totals;
+        assert_eq!(reason_totals[0].source_total, expected_total);
+        region.state.reset_for_restore();
+        region.fail_over();
+    }
+}
+
+#[test]
+fn neighbor_adds_a_quantity_with_its_default_bound() {
+    let (mut world, gold) = (World::create_pair(), QuantityId(3));
+    let sender = &mut world.regions[0];
+    let mut quantities = sender.state.get_quantities().to_vec();
+    quantities.push(QuantityDefinition::new("gold"));
+    let leader = sender.get_leader();
+    leader
+        .add_quantities(&attach_bound(&quantities, 10))
+        .unwrap();
+    leader.set_link_bound(LINK, gold, 600).unwrap();
+    let source = Operation::Source {
+        to: Location::Cell(0),
+        quantity: gold,
+        amount: 1,
+        reason: "reward".to_owned(),
+    };
+    sender.commit_command(&[source]).unwrap();
+    sender.commit_tick(|tick| tick.send(LINK, gold, &[1, 0, 0, 0], &mut [0; 4]).unwrap());
+    world.drain_escrow();
+    assert_eq!(
+        world.regions[1].state.get_definition().links[0].bounds[3],
+        10
+    );
+}
