@@ -56,7 +56,10 @@ fn future_key_is_refused_only_if_no_other_copy_can_run() {
         let mut cluster = TestCluster::with_world(5, 1, 1.0);
         cluster.execute_operation(REGION_0, mine_ore(1));
         let node = find_forwarding_node(&mut cluster);
-        (cluster.nodes[0].peer_delays).insert(node, Duration::from_millis(delay_ms));
+        // No relay delivers the second response before the first.
+        for peer in &mut cluster.nodes {
+            (peer.peer_delays).insert(node, Duration::from_millis(delay_ms));
+        }
         let command = Command {
             key: CommandKey::new(cluster.get_now().unix.as_millis() as u64 + 60_100, 1),
             ..cluster.build_command(1, mine_ore(1))
