@@ -14,6 +14,9 @@ use crate::{
     RegionId, StateEntry,
 };
 
+/// The `caller` of the feed entries that hold a notice.
+pub const NOTICE_CALLER: &str = "zinc-flux";
+
 /// A cell or an account of the region that executes the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Location {

@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::feed_queue::{EncodedEntry, EntryQueue};
 use crate::codec::write_value;
 use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
-use crate::{Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, Notice, Operation};
-
-/// The `caller` of the entries that hold a notice.
-const NOTICE_CALLER: &str = "zinc-flux";
+use crate::{
+    Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER, Notice, Operation,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Feed {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 use zinc_flux_api::{
-    AccountKey, Amount, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery, SkippedRange,
+    AccountKey, Amount, ChangeQuery, ChangeSet, FeedEntry, FeedPage, FeedQuery, Scope, SkippedRange,
 };
 use zinc_flux_cluster::{
     self as cluster, ChangeCursor, MAX_FEED_PAGE_ENTRY_COUNT, RegionRequest, RegionResponse,
@@ -84,6 +84,8 @@ impl ChangeReader {
     async fn read_line(&mut self) -> ApiResult<Bytes> {
         // Revoking the token ends its streams.
         self.session.renew_authentication()?;
+        self.session.require_scope(Scope::Read)?;
+        self.session.require_confirmed_token()?;
         let request = RegionRequest::ReadChanges {
             cursor: self.cursor,
             quantities: self.quantities.clone(),

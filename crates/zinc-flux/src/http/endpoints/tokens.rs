@@ -10,6 +10,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::{CommandKey, Token, TokenList, TokenRequest};
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, TokenRecord};
+use zinc_flux_ledger::NOTICE_CALLER;
 
 use super::{ApiError, ApiResult, JsonBody, KeyQuery, Session, expect_response};
 use crate::http::session::{BOOTSTRAP_TOKEN_NAME, parse_scopes};
@@ -29,6 +30,11 @@ pub async fn create_token(
     JsonBody(token): JsonBody<TokenRequest>,
 ) -> ApiResult<NoContent> {
     check_name(&token.name)?;
+    if token.name == NOTICE_CALLER {
+        return Err(ApiError::from_invalid(format!(
+            "name {NOTICE_CALLER:?} is reserved for the caller of notices in the feed"
+        )));
+    }
     if !SECRET_LENGTH_RANGE.contains(&token.secret.len())
         || !token.secret.bytes().all(|byte| byte.is_ascii_graphic())
     {

@@ -304,3 +304,25 @@ async fn token_is_checked_again_after_a_delayed_body() {
     }
     assert_eq!(cluster.client.list_tokens().await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn change_stream_ends_when_its_token_loses_the_scope() {
+    let cluster = HttpCluster::start(1);
+    replace_gateway_token(&cluster, "read").await;
+    let request = cluster.build_anonymous_request(Method::GET, "/v1/regions/0/changes");
+    let response = request.bearer_auth(GATEWAY_SECRET).send().await.unwrap();
+    assert_eq!(response.status(), 200);
+    replace_gateway_token(&cluster, "command").await;
+    assert!(!response.bytes().await.unwrap_err().is_timeout());
+}
+
+#[tokio::test]
+async fn token_cannot_take_the_caller_name_of_notices() {
+    let cluster = HttpCluster::start(1);
+    let result = cluster
+        .client
+        .create_token("zinc-flux", &[Scope::Command])
+        .await;
+    assert_eq!(result.unwrap_err().get_status(), Some(400));
+    cluster.client.revoke_token("zinc-flux").await.unwrap();
+}
