@@ -59,12 +59,15 @@ pub unsafe extern "C" fn zf_enable_logging(filter: *const c_char) -> ZfStatus {
         let text = unsafe { borrow_text("filter", filter) }?;
         let filter = EnvFilter::try_new(text)
             .map_err(|error| Failure::from_invalid(format!("filter {text:?}: {error}")))?;
+        // The node logs while it holds its lock, so a thread writes the lines until the process ends.
+        let (writer, guard) = tracing_appender::non_blocking(std::io::stderr());
         tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(std::io::stderr)
+            .with_writer(writer)
             .with_ansi(false)
             .log_internal_errors(false)
             .try_init()
+            .map(|()| std::mem::forget(guard))
             .map_err(|error| Failure::new(ZfStatus::Refused, error))
     })
 }
