@@ -6,7 +6,7 @@
 
 **Cause.** The endpoints did not check that the view has a world.
 
-**Fix.** The list of regions answers 503 then. `status` (K24) already named the unreachable nodes instead of advising `init`.
+**Fix.** The lists of regions and tokens answer 503 then. `status` (K24) already named the unreachable nodes instead of advising `init`.
 
 **Test.** `http::retries::isolated_node_with_an_empty_disk_lists_nothing`.
 

@@ -12,7 +12,7 @@ use zinc_flux_api::{CommandKey, Token, TokenList, TokenRequest};
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, TokenRecord};
 use zinc_flux_ledger::NOTICE_CALLER;
 
-use super::{ApiError, ApiResult, JsonBody, KeyQuery, Session, expect_response};
+use super::{ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, Session, expect_response};
 use crate::http::session::{BOOTSTRAP_TOKEN_NAME, parse_scopes};
 use crate::token_hash::hash_secret;
 
@@ -62,15 +62,20 @@ pub async fn create_token(
 
 /// Lists the tokens that this node accepts, except its bootstrap token.
 #[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = TokenList)))]
-pub async fn list_tokens(Extension(session): Extension<Session>) -> Json<TokenList> {
+pub async fn list_tokens(Extension(session): Extension<Session>) -> JsonResult<TokenList> {
+    if session.view.world.is_none() && session.view.tokens.is_empty() {
+        return Err(ApiError::from_unavailable(
+            "this node has not yet received a world's tokens",
+        ));
+    }
     let tokens = session.view.tokens.iter().map(|token| Token {
         name: token.name.clone(),
         scopes: parse_scopes(&token.scopes),
     });
-    Json(TokenList {
+    Ok(Json(TokenList {
         tokens: tokens.collect(),
         is_bootstrap_caller: session.caller == BOOTSTRAP_TOKEN_NAME,
-    })
+    }))
 }
 
 #[derive(Deserialize, IntoParams)]

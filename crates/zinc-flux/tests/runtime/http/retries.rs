@@ -177,6 +177,7 @@ async fn isolated_node_with_an_empty_disk_lists_nothing() {
     std::fs::remove_dir_all(&config.data_dir).unwrap();
     cluster.nodes.push(Node::start(config).unwrap());
     assert_eq!(cluster.get_json("/v1/regions").await.0, 503);
+    assert_eq!(cluster.get_json("/v1/tokens").await.0, 503);
     let status = cluster.client.get_status().await.unwrap();
     let problems = format!("{:?}", status.problems);
     assert!(
