@@ -8,6 +8,6 @@
 
 **Fix.** Once the directory has confirmed the node's registry, the feed and the change stream show any other ID as `#ID`.
 
-**Test.** `http::unknown_quantities::feed_shows_the_refusal_of_an_unknown_quantity` (runtime).
+**Test.** `http::reads::feed_shows_the_refusal_of_an_unknown_quantity` (runtime).
 
 **Cost.** Such a page takes one request to the directory, and gets 503 while that is unavailable.
