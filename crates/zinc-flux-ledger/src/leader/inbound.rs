@@ -16,7 +16,7 @@ use crate::sign::Sign;
 use crate::state::Link;
 use crate::{Direction, HaltCause, LinkExchange, LinkId, Location, QuantityId, Refusal};
 
-/// A slower region logs every acknowledgement, and that of a parcel without waiting for a tick.
+/// A slower region logs the acknowledgement of a parcel without waiting for a tick.
 const MIN_FAST_HZ: f64 = 10.0;
 
 impl RegionLeader {
@@ -49,7 +49,7 @@ impl RegionLeader {
             })
     }
 
-    pub(super) fn is_slow(&self) -> bool {
+    fn is_slow(&self) -> bool {
         self.logged.tick_rate.get_hz() < MIN_FAST_HZ
     }
 

@@ -52,8 +52,6 @@ pub(crate) struct LeaderLink {
     /// Why the latest attempt to credit them failed.
     pub credit_refusal: Option<Box<Refusal>>,
     acknowledgement: Acknowledgement,
-    /// The sequence number of the latest acknowledgement that is in a record.
-    logged_acknowledgement: u64,
 }
 
 impl LeaderLink {
@@ -66,7 +64,6 @@ impl LeaderLink {
             received: ReceivedTransfers::new(link),
             credit_refusal: None,
             acknowledgement: Acknowledgement::default(),
-            logged_acknowledgement: link.acknowledged_sequence,
         }
     }
 }

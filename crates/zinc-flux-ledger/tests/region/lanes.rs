@@ -55,7 +55,7 @@ fn new_leader_reports_no_escrow_above_the_bound() {
         world.exchange_until_idle();
     }
     world.regions[0].fail_over();
-    assert_eq!(world.regions[0].get_status().escrow[0], 20);
+    assert_eq!(world.regions[0].get_status().escrow[0], 7);
     world.drain_escrow();
     assert_eq!(world.regions[0].get_status().escrow[0], 0);
 }

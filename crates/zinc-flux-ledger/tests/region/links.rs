@@ -199,7 +199,7 @@ fn run_acknowledged_sends(world: &mut World, tick_count: usize) {
 }
 
 #[test]
-fn unlogged_acknowledgement_frees_capacity() {
+fn acknowledgement_frees_capacity() {
     let mut world = World::create_pair();
     run_acknowledged_sends(&mut world, 10);
     world.regions[0].commit_tick(|tick| {
@@ -217,7 +217,7 @@ fn unlogged_acknowledgement_frees_capacity() {
 }
 
 #[test]
-fn bound_holds_when_unlogged_acknowledgements_approach_u64_max() {
+fn bound_holds_when_acknowledged_totals_approach_u64_max() {
     let mut world = World::create_pair();
     let sender = &mut world.regions[0];
     let sources = [0, 1, 2].map(|cell| create_ore(Location::Cell(cell), MAX_ESCROW_BOUND));
@@ -239,8 +239,8 @@ fn bound_holds_when_unlogged_acknowledgements_approach_u64_max() {
 }
 
 #[test]
-fn busy_link_logs_every_sixteenth_acknowledgement_and_the_last() {
-    for (idle_tick_count, expected_escrow) in [(0, 4 * 7), (2, 0)] {
+fn new_leader_knows_every_acknowledgement_that_a_committed_tick_used() {
+    for (idle_tick_count, expected_escrow) in [(0, 7), (1, 0)] {
         let mut world = World::create_pair();
         run_acknowledged_sends(&mut world, 20);
         let sender = &mut world.regions[0];
