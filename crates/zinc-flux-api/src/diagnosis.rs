@@ -70,6 +70,11 @@ impl ClusterStatus {
             self.iter_link_problems()
                 .chain(self.iter_delivery_problems()),
         );
+        if self.registry.is_empty() {
+            let message =
+                "the account registry has no shards, so accounts cannot be created or looked up";
+            problems.push(ClusterProblem::new(Severity::Critical, message));
+        }
         problems.extend(self.registry.iter().flat_map(list_shard_problems));
         problems.extend(self.topology_changes.iter().filter_map(|change| {
             let message = format!(

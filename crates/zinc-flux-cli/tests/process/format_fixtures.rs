@@ -4,6 +4,7 @@
 //! cluster, a backup and an audit export. It holds no secret: the tests issue new certificates.
 
 mod history;
+mod lost_node;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -130,6 +131,11 @@ fn lock_peer_ports() -> File {
 
 /// Starts the nodes of [`WORLD_ID`] on the data directories in `workspace`. Creates no world.
 fn start_nodes(workspace: Workspace, node_count: usize) -> Cluster {
+    write_layout(&workspace, node_count);
+    Cluster::start_in(workspace, "--no-init")
+}
+
+fn write_layout(workspace: &Workspace, node_count: usize) {
     let mut layout = ClusterLayout::for_loopback(node_count).unwrap();
     layout.world_id = WORLD_ID;
     for (node, port) in layout.nodes.iter_mut().zip(FIRST_PEER_PORT..) {
@@ -139,7 +145,6 @@ fn start_nodes(workspace: Workspace, node_count: usize) -> Cluster {
     layout.write(&directory, |_| {}).unwrap();
     let manifest = json!({ "node_count": node_count, "is_creation_pending": false });
     fs::write(directory.join("up.json"), manifest.to_string()).unwrap();
-    Cluster::start_in(workspace, "--no-init")
 }
 
 fn get_archive_path(name: &str, node_count: usize) -> PathBuf {

@@ -13,6 +13,10 @@ use crate::control::observations::Observations;
 use crate::message::peer::{Directive, ShardPlan};
 use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
 
+fn is_usable(view: &ClusterView, observations: &Observations, node: NodeId) -> bool {
+    view.members[&node].state == MemberState::Active && observations.get_live_report(node).is_some()
+}
+
 /// Returns each distinct replica set of the regions in which at most `max_unusable_count` nodes are
 /// not live and active.
 fn list_usable_sets<'a>(
@@ -20,15 +24,15 @@ fn list_usable_sets<'a>(
     observations: &Observations,
     max_unusable_count: usize,
 ) -> Vec<&'a ReplicaNodes> {
-    let is_usable = |node: &NodeId| {
-        view.members[node].state == MemberState::Active
-            && observations.get_live_report(*node).is_some()
-    };
     let mut seen_sets = BTreeSet::new();
     (view.regions.values().map(|region| &region.nodes))
         .filter(|nodes| {
             seen_sets.insert(BTreeSet::from_iter(nodes.iter()))
-                && nodes.iter().filter(|node| !is_usable(node)).count() <= max_unusable_count
+                && nodes
+                    .iter()
+                    .filter(|node| !is_usable(view, observations, **node))
+                    .count()
+                    <= max_unusable_count
         })
         .collect()
 }
@@ -38,13 +42,18 @@ fn count_common_nodes(first: &[NodeId], second: &[NodeId]) -> usize {
 }
 
 /// Returns the nodes of `shard_count` new shards, unless no replica set is usable. Where possible,
-/// the loss of the directory's nodes stops no shard.
+/// the loss of the directory's nodes stops no shard. If every set of a running world lacks a node,
+/// shards start on the other two, and [`plan_shard_moves`] adds a third later.
 pub(super) fn place_shards(
     view: &ClusterView,
     observations: &Observations,
     shard_count: u32,
 ) -> Option<Vec<ReplicaNodes>> {
     let mut sets = list_usable_sets(view, observations, 0);
+    if sets.is_empty() && view.is_running() {
+        sets = list_usable_sets(view, observations, 1);
+        sets.retain(|nodes| nodes.len() > 2);
+    }
     let is_independent =
         |nodes: &&ReplicaNodes| count_common_nodes(nodes, &view.directory_nodes) < 2;
     if sets.iter().any(is_independent) {
@@ -52,11 +61,19 @@ pub(super) fn place_shards(
     }
     let indexes = (0..shard_count as usize).map(|shard| shard * sets.len() / shard_count as usize);
     indexes
-        .map(|index| sets.get(index).copied().cloned())
+        .map(|index| {
+            let nodes = sets.get(index)?.iter().copied();
+            Some(
+                nodes
+                    .filter(|&node| is_usable(view, observations, node))
+                    .collect(),
+            )
+        })
         .collect()
 }
 
-/// Moves each shard that `needs_move` selects to the usable set that shares the most nodes with it.
+/// Moves each shard that `needs_move` selects, or that lacks a node, to the usable set that shares the
+/// most nodes with it.
 pub(super) fn plan_shard_moves(
     view: &ClusterView,
     observations: &Observations,
@@ -67,7 +84,9 @@ pub(super) fn plan_shard_moves(
         .filter(|(_, placement)| placement.is_created);
     let moves = shards.filter_map(|(shard, placement)| {
         let (group, nodes) = (shard.get_group(), &placement.nodes);
-        let mut sets = needs_move(group, nodes).then(|| list_usable_sets(view, observations, 0))?;
+        let lacks_node = nodes.len() < view.directory_nodes.len();
+        let mut sets = (lacks_node || needs_move(group, nodes))
+            .then(|| list_usable_sets(view, observations, 0))?;
         if sets.is_empty() && observations.get_voter_nodes(group, nodes).len() == 1 {
             // After a recovery, the shard serves only once it has a second voter.
             sets = list_usable_sets(view, observations, 1);
