@@ -51,11 +51,6 @@ impl WorldBuilder {
             },
             assets: self.add_assets(record.give, record.give_entries)?,
         };
-        self.world
-            .made_offers
-            .entry(region)
-            .or_default()
-            .push(message.clone());
         self.add_message(message)
     }
 
@@ -115,6 +110,11 @@ impl WorldBuilder {
 
     /// Any region can hold a message whose addressee is closed.
     fn add_message(&mut self, message: Message) -> Result<()> {
+        if let Some((account, ..)) = message.find_made_offer()
+            && let Some(&region) = self.account_regions.get(&account)
+        {
+            (self.world.made_offers.entry(region).or_default()).push(message.clone());
+        }
         let first_region = self.world.region_indexes.keys().next();
         let region = *self
             .account_regions

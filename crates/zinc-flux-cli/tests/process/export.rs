@@ -178,6 +178,11 @@ fn imported_world_keeps_state_trades_and_topology() {
 
     let (_, old_reply) = api.post_command(0, Uuid::now_v7(), &json!([build_put(1, "hat", "")]));
     let api = imported.connect_api();
+    let made_offers = api.get_resource("/v1/accounts/1").1["made_offers"].take();
+    assert_eq!(
+        [0, 1, 2].map(|index| &made_offers[index]["offer"]),
+        ["7", "8", "9"]
+    );
     let (_, reply) = api.post_command(0, Uuid::now_v7(), &json!([build_put(1, "hat", "")]));
     assert_ne!(
         reply["outputs"][0]["version"],

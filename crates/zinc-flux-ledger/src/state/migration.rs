@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::message::{Message, MessageKind};
 use super::{Link, Payload, RegionState};
 use crate::world::WorldTopology;
-use crate::{Account, AccountId, MadeOffer, QuantityId, RegionContents, RegionId};
+use crate::{Account, AccountId, MadeOffer, OfferId, QuantityId, RegionContents, RegionId};
 
 /// Why a cut cannot become the contents of a new world.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -232,20 +232,32 @@ impl RegionState {
         self.held_messages.push(message);
     }
 
-    /// Records in a new region that one of its accounts has made the offer in `message`. It ignores
-    /// any other message.
+    /// Records in a new region that one of its accounts has made the offer that `message` holds or
+    /// settles. It ignores any other message.
     pub fn import_made_offer(&mut self, message: &Message) {
-        if let MessageKind::Offer { offer, nonce, .. } = message.kind {
-            let made_offer = MadeOffer {
-                to_account: message.to_account,
-                is_cancelling: false,
-                miss_count: 0,
-                nonce,
-            };
+        if let Some((account, offer, made_offer)) = message.find_made_offer() {
             // The write fails only if the account is in another region.
-            let _ = self
-                .accounts
-                .write_made_offer(message.from_account, offer, Some(made_offer));
+            let _ = (self.accounts).write_made_offer(account, offer, Some(made_offer));
         }
+    }
+}
+
+impl Message {
+    /// Returns the offering account and its record of the offer that this message holds or settles.
+    pub fn find_made_offer(&self) -> Option<(AccountId, OfferId, MadeOffer)> {
+        let (account, to_account, offer, nonce) = match self.kind {
+            MessageKind::Offer { offer, nonce, .. } => {
+                (self.from_account, self.to_account, offer, nonce)
+            }
+            MessageKind::Settlement { offer, .. } => (self.to_account, self.from_account, offer, 0),
+            _ => return None,
+        };
+        let made_offer = MadeOffer {
+            to_account,
+            is_cancelling: false,
+            miss_count: 0,
+            nonce,
+        };
+        Some((account, offer, made_offer))
     }
 }
