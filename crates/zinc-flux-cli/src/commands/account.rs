@@ -1,6 +1,5 @@
 //! `account merge` and `account rebuild-registry`.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -45,13 +44,24 @@ async fn merge_account(
     let Some((&first_region, _)) = copies.first_key_value() else {
         bail!("no region holds account {account}");
     };
+    if let Some((region, to_region)) =
+        (copies.values()).find_map(|copy| Some((copy.region, copy.in_transit_to?)))
+    {
+        return Err(Failure::Incomplete(format!(
+            "a copy of account {account} is in transit from region {region} to region {to_region}; see `zinc-flux status`, and repeat this command after its arrival"
+        )).into());
+    }
+    check_balance_sums(&copies)?;
     let target = into.unwrap_or(first_region);
     ensure!(
         copies.contains_key(&target),
         "--into is region {target}, but account {account} is in regions {}",
         format_list(copies.keys())
     );
-    let carries = plan_carries(&regions, target, copies.keys().copied().collect())?;
+    let closed_neighbors = (regions.into_iter())
+        .map(|region| (region.id, region.closed_neighbors))
+        .collect();
+    let carries = plan_carries(&closed_neighbors, target, copies.keys().copied().collect())?;
     print_copies(&copies, target)?;
     if is_dry_run {
         return print_line("Dry run: nothing was changed.");
@@ -101,46 +111,46 @@ fn print_copies(copies: &BTreeMap<u32, Account>, target: u32) -> Result<()> {
     let repeated_keys: BTreeSet<_> = keys.filter(|&key| !seen_keys.insert(key)).collect();
     repeated_keys.into_iter().try_for_each(|key| {
         print_line(format!(
-            "Several copies have the entry {key:?}. The one nearest to region {target} keeps that key, and the others get the suffixes ~1, ~2 and so on."
+            "Several copies have the entry {key:?}. The first one in region {target} keeps that key, and the others get the suffixes ~1, ~2 and so on."
         ))
     })
 }
 
-/// Returns the carries that take the copies in `holders` to `target` on shortest paths, each as a
-/// sender and a receiver. Copies that meet travel on as one.
+/// A copy whose balance overflows at its arrival would block the parcels behind it.
+fn check_balance_sums(copies: &BTreeMap<u32, Account>) -> Result<()> {
+    let mut sums = BTreeMap::<&str, u64>::new();
+    for (quantity, amount) in copies.values().flat_map(|copy| &copy.balances) {
+        let sum = sums.entry(quantity).or_default();
+        *sum = sum.checked_add(amount.0).with_context(|| {
+            format!("the copies hold more than {} {quantity} in all; move the excess to another account first", u64::MAX)
+        })?;
+    }
+    Ok(())
+}
+
+/// Returns the carries that take the copies in `holders` to `target`, each as a sender and a receiver.
+/// `closed_neighbors` has every region. A copy behind a closed border passes through a third region,
+/// after that region's own copy has left.
 fn plan_carries(
-    regions: &[RegionStatus],
+    closed_neighbors: &BTreeMap<u32, Vec<u32>>,
     target: u32,
-    mut holders: BTreeSet<u32>,
+    holders: BTreeSet<u32>,
 ) -> Result<Vec<(u32, u32)>> {
-    let mut next_hops = BTreeMap::from([(target, target)]);
-    let (mut search_order, mut index) = (vec![target], 0);
-    while let Some(&region) = search_order.get(index) {
-        index += 1;
-        for &neighbor in
-            (regions.get(region as usize).into_iter()).flat_map(|region| &region.neighbors)
-        {
-            if let Entry::Vacant(entry) = next_hops.entry(neighbor) {
-                entry.insert(region);
-                search_order.push(neighbor);
-            }
+    let can_carry = |from: u32, to: u32| from != to && !closed_neighbors[&from].contains(&to);
+    let (mut carries, mut indirect_carries) = (Vec::new(), Vec::new());
+    for holder in holders.into_iter().filter(|&holder| holder != target) {
+        if can_carry(holder, target) {
+            carries.push((holder, target));
+            continue;
         }
+        let intermediate = (closed_neighbors.keys().copied())
+            .find(|&region| can_carry(holder, region) && can_carry(region, target))
+            .with_context(|| {
+                format!("closed borders separate region {holder} from region {target}; run `zinc-flux border open {holder} {target}` first")
+            })?;
+        indirect_carries.extend([(holder, intermediate), (intermediate, target)]);
     }
-    if let Some(region) = holders
-        .iter()
-        .find(|region| !next_hops.contains_key(region))
-    {
-        bail!(
-            "no chain of borders leads from region {region} to region {target}, so that copy cannot be carried"
-        );
-    }
-    let mut carries = Vec::new();
-    for &region in search_order[1..].iter().rev() {
-        if holders.remove(&region) {
-            holders.insert(next_hops[&region]);
-            carries.push((region, next_hops[&region]));
-        }
-    }
+    carries.extend(indirect_carries);
     Ok(carries)
 }
 
@@ -182,4 +192,34 @@ async fn carry_account(client: &Client, account_id: u64, from: u32, to_region: u
     };
     client.execute_operations(to_region, vec![deletion]).await?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn carries_need_no_borders_or_consecutive_ids_and_avoid_closed_borders() {
+        let mut closed_neighbors = BTreeMap::from([(4, vec![5]), (5, vec![4]), (700, vec![])]);
+        assert_eq!(
+            plan_carries(&closed_neighbors, 4, [4, 5, 700].into()).unwrap(),
+            [(700, 4), (5, 700), (700, 4)]
+        );
+        closed_neighbors.remove(&700);
+        let error = plan_carries(&closed_neighbors, 4, [4, 5].into()).unwrap_err();
+        assert!(error.to_string().contains("border open 5 4"), "{error}");
+    }
+
+    #[test]
+    fn balances_that_overflow_are_refused() {
+        for (amount, is_accepted) in [(1, true), (2, false)] {
+            let copies = [(0, u64::MAX - 1), (1, amount)].map(|(region, amount)| {
+                let balances = serde_json::json!({ "gold": amount.to_string() });
+                let copy =
+                    serde_json::json!({ "region": region, "balances": balances, "state": {} });
+                (region, serde_json::from_value(copy).unwrap())
+            });
+            assert_eq!(check_balance_sums(&copies.into()).is_ok(), is_accepted);
+        }
+    }
 }

@@ -1,0 +1,15 @@
+# H21: `account merge` failed after a removal and at a closed border
+
+**Found by** independent model testers of topology and operations.
+
+**How it showed.** It exited 2 with "no chain of borders", or left a copy in an unrelated region (`merge_fails_after_topology_change.py`,
+`account_merge_fails_after_region_removal.py`).
+
+**Cause.** Its path search used region IDs as indexes, and ignored closed borders.
+
+**Fix.** A carry needs no border, so each copy goes directly. At a closed border it passes through a third region. If there is none, the command
+refuses before any carry.
+
+**Test.** `carries_need_no_borders_or_consecutive_ids_and_avoid_closed_borders`.
+
+**Cost.** Suffixes follow the order of region IDs instead of distances.
