@@ -55,7 +55,7 @@ pub struct Offer {
     pub take: AssetSelection,
     /// The Unix time at which the offer expires.
     pub expiry_unix_ms: u64,
-    /// Where the offer was made. Its settlement goes there first, which saves a search.
+    /// Where the offer was made. The search for its settlement's addressee starts there.
     pub(crate) from_region: RegionId,
     /// Distinguishes successive offers with one ID, so that a late cancellation misses a later one.
     pub(crate) nonce: u64,
@@ -68,7 +68,7 @@ pub struct MadeOffer {
     pub to_account: AccountId,
     /// Whether its cancellation has been requested.
     pub is_cancelling: bool,
-    /// How often that cancellation has found no offer.
+    /// Unused, but part of the stored encoding.
     pub(crate) miss_count: u8,
     pub(crate) nonce: u64,
 }

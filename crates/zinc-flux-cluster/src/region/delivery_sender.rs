@@ -1,7 +1,8 @@
 //! Transmits a leader's committed deliveries until their receivers have committed them.
 //!
 //! Invariant: the outbox is the only queue. This holds only positions in it, so a lost request or a
-//! new leader repeats a batch, which the receiver recognizes.
+//! new leader repeats a batch, which the receiver recognizes. A batch without an answer may still be
+//! queued on a slow path, so it is repeated only after a probe behind it has been answered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +33,8 @@ struct Session {
     acknowledged_sequence: u64,
     pending_batch_count: usize,
     failure_count: u32,
+    /// Whether the latest request ended without a receipt.
+    needs_probe: bool,
     retry_time: Duration,
 }
 
@@ -39,6 +42,7 @@ struct PendingBatch {
     stream: StreamId,
     last_sequence: u64,
     byte_count: usize,
+    is_probe: bool,
 }
 
 #[derive(Default)]
@@ -63,12 +67,16 @@ impl DeliverySender {
             while session.pending_batch_count < MAX_PIPELINED_BATCH_COUNT
                 && (session.failure_count == 0 || session.pending_batch_count == 0)
                 && session.retry_time <= context.now.monotonic
-                && let Some(batch) =
+                && let Some(mut batch) =
                     state.build_delivery_batch(stream, session.transmitted_sequence)
             {
                 let (last_sequence, byte_count) =
                     (batch.get_last_sequence(), batch.measure_bytes());
                 session.transmitted_sequence = last_sequence;
+                let is_probe = session.needs_probe;
+                if is_probe {
+                    batch = batch.build_probe();
+                }
                 session.pending_batch_count += 1;
                 let id = context.send_request_as(
                     Requester::RegionLeader(state.get_id()),
@@ -82,6 +90,7 @@ impl DeliverySender {
                         stream,
                         last_sequence,
                         byte_count,
+                        is_probe,
                     },
                 );
             }
@@ -110,11 +119,15 @@ impl DeliverySender {
             self.release_time.get_or_insert(now + MAX_RELEASE_DELAY);
         }
         if session.acknowledged_sequence >= batch.last_sequence {
-            session.failure_count = 0;
+            (session.failure_count, session.needs_probe) = (0, false);
             session.transmitted_sequence = session
                 .transmitted_sequence
                 .max(session.acknowledged_sequence);
+        } else if batch.is_probe && result.is_ok() {
+            session.needs_probe = false;
+            session.transmitted_sequence = session.acknowledged_sequence;
         } else {
+            session.needs_probe = result.is_err();
             session.failure_count += 1;
             session.transmitted_sequence = session.acknowledged_sequence;
             session.retry_time =

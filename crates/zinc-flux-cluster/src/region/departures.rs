@@ -1,5 +1,6 @@
 //! Tells the account registry where accounts have gone, so that regions can drop their forwarding
-//! records, and that a region has been recovered with a loss.
+//! records, and that a region has been recovered with a loss. The receiver of a carry reports it too, so
+//! that searches stop depending on a sender that has become unreachable.
 //!
 //! Invariant: the committed state is the only queue. A record stays in it until a shard has committed
 //! its pointer, so a lost request or a new leader only repeats a report.
@@ -38,6 +39,10 @@ pub(crate) struct DepartureReporter {
     pending_reports: BTreeMap<RequestId, Report>,
     /// By region, the records that shards have committed in this round.
     reported_departures: BTreeMap<RegionId, Vec<(AccountId, u64)>>,
+    /// By led region, the latest arrival that the shards have committed.
+    reported_arrivals: BTreeMap<RegionId, (u64, AccountId)>,
+    /// The same for this round, unless one of its requests has failed.
+    pending_arrivals: BTreeMap<RegionId, (u64, AccountId)>,
     /// By region, the recovery count that the registry knows, until the region has logged it.
     reported_recoveries: BTreeMap<RegionId, u64>,
 }
@@ -66,7 +71,9 @@ impl DepartureReporter {
         let mut batches = BTreeMap::<ShardId, (Vec<(AccountId, AccountPointer)>, Vec<_>)>::new();
         let (mut capacity, mut recoveries) = (MAX_BATCH_ACCOUNT_COUNT, BTreeMap::new());
         let mut marker = CutMarker::default();
+        let mut states = Vec::new();
         for (state, term) in leaders {
+            states.push(state);
             marker = std::cmp::max_by_key(marker, state.get_marker(), |marker| marker.epoch);
             let (region, recovery_count) = (state.get_id(), LogId::count_lossy_recoveries(term));
             if recovery_count > state.get_reported_recovery_count() {
@@ -78,6 +85,19 @@ impl DepartureReporter {
                     .or_default();
                 batch.0.push((account, pointer));
                 batch.1.push((region, account, pointer.version));
+                capacity -= 1;
+            }
+        }
+        let cursors = std::mem::take(&mut self.reported_arrivals);
+        for state in states {
+            let (region, version) = (state.get_id(), state.get_pointer_version());
+            let cursor = cursors.get(&region).copied();
+            self.reported_arrivals.extend(Some(region).zip(cursor));
+            for arrival @ (_, account) in state.list_arrivals(cursor, capacity) {
+                let shard = ShardId::for_account(account, shard_count);
+                let (pointers, _) = batches.entry(shard).or_default();
+                pointers.push((account, AccountPointer { region, version }));
+                self.pending_arrivals.insert(region, arrival);
                 capacity -= 1;
             }
         }
@@ -127,9 +147,11 @@ impl DepartureReporter {
             (Some(Report::Recovery(region, recovery_count)), Ok(_)) => {
                 self.reported_recoveries.insert(region, recovery_count);
             }
+            (Some(Report::Departures(_)), Err(_)) => self.pending_arrivals.clear(),
             _ => {}
         }
         if self.pending_reports.is_empty() {
+            self.reported_arrivals.append(&mut self.pending_arrivals);
             for (region, departures) in std::mem::take(&mut self.reported_departures) {
                 send_to_region(
                     context,

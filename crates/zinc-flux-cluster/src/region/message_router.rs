@@ -3,10 +3,10 @@
 //! Invariant: each account with a held message has a search in progress or a retry scheduled. A
 //! message moves only toward the result of a search, so stale forwarding records cannot circulate it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{AccountId, RegionLeader};
+use zinc_flux_ledger::{AccountId, MessageScan, MissingAccount, RegionId, RegionLeader};
 
 use super::account_search::{read_resolutions, request_resolutions};
 use crate::context::Context;
@@ -19,12 +19,18 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 const CANCELLATION_ATTEMPT_COUNT: u32 = 5;
 /// The messages of an account count as undeliverable after this many attempts, about 5 s.
 const MAX_PROMPT_ATTEMPT_COUNT: u32 = 8;
+/// After examining this many messages, the router leaves the node to other work for `RESUME_DELAY`.
+const MAX_EXAMINED_MESSAGE_COUNT: usize = 4096;
+const RESUME_DELAY: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 struct Addressee {
     attempt_count: u32,
     /// `None` during a search.
     retry_time: Option<Duration>,
+    /// Where an interrupted attempt resumes.
+    cursor: Option<(u64, u64)>,
+    region_hint: Option<RegionId>,
 }
 
 /// The accounts of one search, each with the number of its latest message at the start.
@@ -36,7 +42,8 @@ pub(super) struct MessageRouter {
     retries: BTreeSet<(Duration, AccountId)>,
     pending_searches: BTreeMap<RequestId, SearchedAccounts>,
     /// The searches whose results wait for an open tick to end.
-    finished_searches: Vec<(SearchedAccounts, Vec<Resolution>)>,
+    finished_searches: VecDeque<((AccountId, u64), Resolution)>,
+    resume_time: Duration,
     expiry_time: Option<Duration>,
 }
 
@@ -48,7 +55,8 @@ impl MessageRouter {
     pub fn handle_response(&mut self, id: RequestId, result: RequestResult) {
         if let Some(accounts) = self.pending_searches.remove(&id) {
             let resolutions = read_resolutions(result, accounts.len());
-            self.finished_searches.push((accounts, resolutions));
+            self.finished_searches
+                .extend(accounts.into_iter().zip(resolutions));
         }
     }
 
@@ -69,33 +77,54 @@ impl MessageRouter {
 
     pub fn advance(&mut self, context: &mut Context, leader: &mut RegionLeader) {
         let now = context.now.monotonic;
-        for (accounts, resolutions) in std::mem::take(&mut self.finished_searches) {
-            for ((account, last_number), resolution) in accounts.into_iter().zip(resolutions) {
-                match resolution {
-                    _ if leader.holds_account(account) => {
-                        leader.deliver_held_messages(account, false)
-                    }
-                    Resolution::Exists(region) if region != leader.get_id() => {
-                        leader.forward_held_messages(account, region)
-                    }
-                    Resolution::Absent => leader.return_held_messages(account, last_number),
-                    _ => {}
+        if now < self.resume_time {
+            return;
+        }
+        let mut scan = MessageScan {
+            cursor: None,
+            remaining_count: MAX_EXAMINED_MESSAGE_COUNT,
+        };
+        while scan.remaining_count > 0
+            && let Some(((account, last_number), resolution)) = self.finished_searches.pop_front()
+        {
+            scan.cursor = self.addressees[&account].cursor;
+            match resolution {
+                _ if leader.holds_account(account) => {
+                    leader.deliver_held_messages(account, false, &mut scan)
                 }
-                self.finish_attempt(now, leader, account);
+                Resolution::Exists(region) if region != leader.get_id() => {
+                    leader.forward_held_messages(account, region, &mut scan)
+                }
+                Resolution::Absent => leader.return_held_messages(account, last_number, &mut scan),
+                _ => scan.cursor = None,
             }
+            self.finish_attempt(now, leader, account, scan.cursor);
         }
         let (mut accounts, mut requests) = (Vec::new(), Vec::new());
         while accounts.len() < MAX_BATCH_ACCOUNT_COUNT
+            && scan.remaining_count > 0
             && let Some((account, repeats_cancellations)) = self.pop_due_account(now, leader)
         {
-            leader.deliver_held_messages(account, repeats_cancellations);
+            let addressee = &self.addressees[&account];
+            scan.cursor = addressee.cursor;
+            leader.deliver_held_messages(account, repeats_cancellations, &mut scan);
             match leader.find_last_held_message(account) {
                 Some(last_number) if !leader.holds_account(account) => {
+                    // Either the hinted region or the registry may be unreachable.
+                    let is_hinted = addressee.attempt_count.is_multiple_of(2);
+                    let region_hint = addressee.region_hint.filter(|_| is_hinted);
                     accounts.push((account, last_number));
-                    requests.push((account, leader.describe_recipient(account)));
+                    let recipient = MissingAccount {
+                        region_hint,
+                        ..leader.describe_recipient(account)
+                    };
+                    requests.push((account, recipient));
                 }
-                _ => self.finish_attempt(now, leader, account),
+                _ => self.finish_attempt(now, leader, account, scan.cursor),
             }
+        }
+        if scan.remaining_count == 0 {
+            self.resume_time = now + RESUME_DELAY;
         }
         if !accounts.is_empty() {
             let claimant = Claimant {
@@ -120,6 +149,9 @@ impl MessageRouter {
             if !self.addressees.contains_key(&account) {
                 self.schedule_retry(account, now);
             }
+            if let Some(region) = leader.take_region_hint(account) {
+                self.addressees.entry(account).or_default().region_hint = Some(region);
+            }
         }
         let &(_, account) = self.retries.first().filter(|(time, _)| *time <= now)?;
         self.retries.pop_first();
@@ -131,14 +163,24 @@ impl MessageRouter {
         ))
     }
 
-    fn finish_attempt(&mut self, now: Duration, leader: &RegionLeader, account: AccountId) {
+    fn finish_attempt(
+        &mut self,
+        now: Duration,
+        leader: &RegionLeader,
+        account: AccountId,
+        cursor: Option<(u64, u64)>,
+    ) {
         if leader.find_last_held_message(account).is_none() {
             self.addressees.remove(&account);
             return;
         }
-        let attempt_count = &mut self.addressees.entry(account).or_default().attempt_count;
-        *attempt_count = attempt_count.saturating_add(1);
-        let delay = compute_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, *attempt_count);
+        let addressee = self.addressees.entry(account).or_default();
+        addressee.cursor = cursor;
+        if cursor.is_some() {
+            return self.schedule_retry(account, now);
+        }
+        addressee.attempt_count = addressee.attempt_count.saturating_add(1);
+        let delay = compute_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY, addressee.attempt_count);
         self.schedule_retry(account, now + delay);
     }
 
@@ -153,6 +195,7 @@ impl MessageRouter {
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
         let retry_time = self.retries.first().map(|&(time, _)| time);
         (retry_time.into_iter().chain(self.expiry_time))
+            .chain([self.resume_time])
             .filter(|&time| time > now)
             .min()
     }

@@ -131,9 +131,10 @@ impl AccountLocator {
         self.resolutions.insert(reply_to, (accounts.len(), results));
         for (index, (account, missing)) in accounts.into_iter().enumerate() {
             let mut search = Search::new(account, missing.needs_claim.then_some(claimant), false);
-            let step = match missing.departure {
-                // The region's trace also names the parcel, which may not have arrived.
-                Some(_) => search.follow_hint(claimant.region),
+            // The region's trace also names the parcel, which may not have arrived.
+            let own_region = missing.departure.map(|_| claimant.region);
+            let step = match own_region.or(missing.region_hint) {
+                Some(region) => search.follow_hint(region),
                 None => search.query_registry(),
             };
             self.begin_task(context, Caller::Resolve(reply_to, index), search, step);

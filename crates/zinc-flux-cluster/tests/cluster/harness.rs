@@ -27,6 +27,24 @@ struct Process {
     next_tick_times: BTreeMap<RegionId, Duration>,
 }
 
+/// A path of limited bandwidth that keeps packets in order and drops none.
+#[derive(Default)]
+pub struct SlowPath {
+    pub byte_duration: Duration,
+    pub sent_byte_count: usize,
+    /// The time at which the last queued packet has been transmitted.
+    pub idle_time: Duration,
+}
+
+impl SlowPath {
+    /// Returns the time until the packet has been transmitted.
+    fn queue_packet(&mut self, now: Duration, byte_count: usize) -> Duration {
+        self.sent_byte_count += byte_count;
+        self.idle_time = self.idle_time.max(now) + self.byte_duration * byte_count as u32;
+        self.idle_time - now
+    }
+}
+
 #[derive(Default)]
 pub struct TestNode {
     process: Option<Process>,
@@ -37,6 +55,8 @@ pub struct TestNode {
     pub blocked_peers: Vec<u32>,
     /// By receiver, the additional delay of this node's packets.
     pub peer_delays: BTreeMap<u32, Duration>,
+    /// By receiver, the paths on which this node's packets queue.
+    pub slow_paths: BTreeMap<u32, SlowPath>,
     /// The nodes from which a packet has arrived, each of which would need a connection.
     pub senders: BTreeSet<u32>,
     pub is_disk_stalled: bool,
@@ -274,6 +294,7 @@ impl TestCluster {
             process: Some(process),
             events,
             peer_delays,
+            slow_paths,
             is_disk_stalled,
             sync_latency,
             ..
@@ -305,7 +326,11 @@ impl TestCluster {
         );
         while let Some((peer, packet)) = core.poll_transmit() {
             let peer_delay = peer_delays.get(&peer.0).copied().unwrap_or_default();
-            let delay = STEP_DURATION + peer_delay + (self.draw_delay)(&mut self.random);
+            let queue_delay = (slow_paths.get_mut(&peer.0)).map_or(Duration::ZERO, |path| {
+                path.queue_packet(self.time, packet.len())
+            });
+            let delay =
+                STEP_DURATION + queue_delay + peer_delay + (self.draw_delay)(&mut self.random);
             self.packets.extend(
                 self.copy_delay
                     .map(|delay| (self.time + delay, node, peer.0, packet.clone())),

@@ -1,13 +1,15 @@
 //! Carries to distant regions, transfers and offers, in a row of nine regions.
 
+mod merges;
+
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{HostEventKind, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::audit::{AuditVerdict, ExportLine};
 use zinc_flux_ledger::{
-    Account, AccountId, AssetSelection, Location, NoticeKind, OfferId, OfferTerms, Operation,
-    Refusal, RegionId, RegionState,
+    Account, AccountId, AssetSelection, Assets, Location, Message, MessageKind, NoticeKind,
+    OfferId, OfferTerms, Operation, Refusal, RegionId, RegionState,
 };
 
 use crate::accounts::{
@@ -15,7 +17,7 @@ use crate::accounts::{
     start_cluster_from, to_refusal,
 };
 use crate::audit::take_backup;
-use crate::harness::{ORE, TestCluster};
+use crate::harness::{ORE, SlowPath, TestCluster};
 use crate::player::expect_variant;
 
 /// The seller starts in region 0, and the buyer in region 8.
@@ -404,6 +406,78 @@ fn a_cancellation_that_overtakes_its_offer_is_repeated() {
 }
 
 #[test]
+fn a_cancellation_outlasts_any_delay_of_its_offer() {
+    let mut cluster = start_market();
+    cluster.apply_command(0, [build_carry(SELLER, 3)]);
+    cluster.run_for(DELIVERY_DURATION);
+    // The offer stays in the outbox of region 3, whose nodes stop once the seller has left.
+    cluster.delay_packets(3, 8, 40);
+    cluster.apply_command(3, [build_offer(600), build_carry(SELLER, 7)]);
+    cluster.nodes[3].blocked_peers = vec![8];
+    cluster.run_for(Duration::from_millis(10));
+    (3..6).for_each(|node| cluster.kill_process(node));
+    cluster.apply_command(7, [build_carry(SELLER, 8)]);
+    cluster.run_for(DELIVERY_DURATION);
+    cluster.apply_command(8, [CANCEL]);
+    cluster.run_for(Duration::from_secs(450));
+    assert!(!cluster.list_notices(8).contains(&NoticeKind::OfferArrived));
+    cluster.nodes[3].blocked_peers.clear();
+    (3..6).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(5));
+    cluster.wait_for_holdings([100, 100], SELLER);
+    assert_eq!(
+        cluster.list_notices(8).pop(),
+        Some(NoticeKind::OfferCancelled)
+    );
+}
+
+#[test]
+fn assets_reach_an_account_whose_former_region_is_down() {
+    for delay in [DELIVERY_DURATION, Duration::from_secs(6)] {
+        let mut cluster = start_market();
+        cluster.apply_command(0, [build_carry(SELLER, 7)]);
+        cluster.apply_command(8, [build_carry(BUYER, 0)]);
+        cluster.run_for(Duration::from_secs(6));
+        cluster.apply_command(7, [build_offer(600), build_carry(SELLER, 4)]);
+        cluster.run_for(delay);
+        (6..9).for_each(|node| cluster.kill_process(node));
+        // The next leader of region 4 must report the arrival.
+        cluster.kill_process(4);
+        cluster.start_node(4);
+        assert_eq!(cluster.execute_batch(RegionId(0), vec![ACCEPT]), [Ok(None)]);
+        cluster.wait_until(15, |cluster| {
+            cluster.get_state(4).get_accounts()[&SELLER].get_balance(ORE) == 129
+        });
+        let transfer = Operation::Transfer {
+            account: BUYER,
+            to_account: SELLER,
+            assets: select_assets(5, &[]),
+        };
+        assert_eq!(
+            cluster.execute_batch(RegionId(0), vec![transfer]),
+            [Ok(None)]
+        );
+        cluster.run_for(DELIVERY_DURATION);
+        assert_eq!(cluster.read_account(SELLER).get_balance(ORE), 134);
+    }
+}
+
+#[test]
+fn a_price_needs_no_registry_while_its_payee_stays_in_one_region() {
+    let mut cluster = start_market();
+    cluster.apply_command(0, [build_carry(SELLER, 6)]);
+    cluster.apply_command(6, [build_offer(600)]);
+    cluster.run_for(Duration::from_secs(6));
+    (0..6).for_each(|node| cluster.kill_process(node));
+    cluster.apply_command(8, [ACCEPT]);
+    cluster.run_for(DELIVERY_DURATION);
+    assert_eq!(
+        cluster.list_notices(6).pop(),
+        Some(NoticeKind::OfferAccepted)
+    );
+}
+
+#[test]
 fn a_price_that_does_not_fit_is_held_for_its_payee() {
     let mut cluster = start_market();
     cluster.apply_command(0, [build_offer(600), build_source(SELLER, u64::MAX - 99)]);
@@ -413,6 +487,25 @@ fn a_price_that_does_not_fit_is_held_for_its_payee() {
     });
     cluster.apply_command(0, [build_transfer(30, &[]), build_carry(SELLER, 2)]);
     cluster.wait_for_holdings([u64::MAX, 101], BUYER);
+}
+
+#[test]
+fn a_message_behind_ten_thousand_undeliverable_ones_arrives() {
+    let mut backup = take_backup(&mut start_market());
+    let mut state = RegionState::decode_snapshot(&backup[0]).unwrap();
+    for amount in std::iter::repeat_n(u64::MAX, 10_000).chain([5]) {
+        state.import_message(Message {
+            from_account: BUYER,
+            to_account: SELLER,
+            kind: MessageKind::Return,
+            assets: Assets {
+                amounts: [(ORE, amount)].into(),
+                ..Assets::default()
+            },
+        });
+    }
+    backup[0] = state.encode_snapshot().into();
+    start_cluster_from(|snapshots| *snapshots = backup).wait_for_holdings([105, 100], SELLER);
 }
 
 #[test]
@@ -479,6 +572,41 @@ fn accounts_that_leave_in_one_command_arrive_in_one_record() {
         };
         assert_eq!(cluster.wait_for(count_accounts), 12);
     }
+}
+
+#[test]
+fn a_large_carry_crosses_a_slow_path_once_and_blocks_no_later_transfer() {
+    let mut cluster = start_market();
+    let accounts = || list_shard_accounts(0).take(8);
+    for account in accounts() {
+        cluster.apply_command(
+            0,
+            ["a", "b", "c"].map(|key| build_put(account, key, 62_500)),
+        );
+    }
+    // The 1.5 MB take 12 s.
+    for (sender, receiver) in
+        (0..6).flat_map(|sender| (6..9).map(move |receiver| (sender, receiver)))
+    {
+        let path = SlowPath {
+            byte_duration: Duration::from_micros(8),
+            ..SlowPath::default()
+        };
+        cluster.nodes[sender].slow_paths.insert(receiver, path);
+    }
+    cluster.execute_batch(
+        RegionId(0),
+        accounts().map(|account| build_carry(account, 8)).collect(),
+    );
+    cluster.execute_batch(RegionId(0), vec![build_transfer(5, &[])]);
+    cluster.run_for(Duration::from_secs(25));
+    assert_eq!(cluster.get_state(0).list_delivery_streams().count(), 0);
+    cluster.wait_for_holdings([95, 105], SELLER);
+    let sent_byte_count = cluster.nodes[0].slow_paths[&8].sent_byte_count;
+    assert!(
+        (1_500_000..2_000_000).contains(&sent_byte_count),
+        "{sent_byte_count}"
+    );
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub struct MissingAccount {
     pub needs_claim: bool,
     /// The region's forwarding record. It is obsolete if the registry grants the ID.
     pub departure: Option<AccountPointer>,
+    /// A region that the search asks before the registry.
+    pub region_hint: Option<RegionId>,
 }
 
 impl Operation {
@@ -128,6 +130,7 @@ impl RegionLeader {
         (!is_known).then_some(MissingAccount {
             needs_claim: is_created,
             departure: departure.copied(),
+            region_hint: None,
         })
     }
 
@@ -136,6 +139,7 @@ impl RegionLeader {
         MissingAccount {
             needs_claim: false,
             departure: self.logged.accounts.departures.get(&account).copied(),
+            region_hint: None,
         }
     }
 

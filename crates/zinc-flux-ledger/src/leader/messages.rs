@@ -12,11 +12,14 @@ use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
 use crate::world::RegionSet;
 use crate::{
-    AccountId, DeliveryBatch, DeliveryReceipt, NoticeKind, QuantityId, Refusal, RegionId, StreamId,
+    AccountId, DeliveryBatch, DeliveryReceipt, MessageScan, NoticeKind, QuantityId, Refusal,
+    RegionId, StreamId,
 };
 
 /// Further held messages and expired offers wait for the next record.
 const FULL_RECORD_BYTES: usize = 4 << 20;
+/// A delivery examines this many held messages of its account. The others wait for a retry.
+const MAX_ARRIVAL_MESSAGE_COUNT: usize = 64;
 
 impl RegionLeader {
     /// Sets the regions of the world, to which commands may carry accounts.
@@ -81,6 +84,7 @@ impl RegionLeader {
                 Payload::Message(message) => (message.to_account, true),
             })
         };
+        let first_new_number = self.logged.held_messages.last_number + 1;
         let is_full = self.logged.held_messages.get_byte_count()
             >= ARRIVAL_LIMIT_MULTIPLE * MAX_HELD_MESSAGE_BYTES;
         if (is_full
@@ -90,8 +94,13 @@ impl RegionLeader {
         {
             return false;
         }
-        for (account, _) in list_accounts() {
-            self.deliver_held_messages(account, false);
+        for (account, is_message) in list_accounts() {
+            let mut scan = MessageScan {
+                cursor: is_message
+                    .then_some((first_new_number, self.logged.held_messages.last_number)),
+                remaining_count: MAX_ARRIVAL_MESSAGE_COUNT,
+            };
+            self.deliver_held_messages(account, false, &mut scan);
             if self.find_last_held_message(account).is_some() {
                 self.unrouted_accounts.push(account);
             }
@@ -141,48 +150,96 @@ impl RegionLeader {
 
     /// Removes the accounts for which messages have been held since the previous call.
     pub fn take_unrouted_accounts(&mut self) -> Vec<AccountId> {
+        if std::mem::take(&mut self.logged.held_messages.has_unrouted_refunds) {
+            let keys = self.logged.held_messages.get_messages().keys();
+            self.unrouted_accounts
+                .extend(keys.map(|&(account, _)| account));
+        }
         std::mem::take(&mut self.unrouted_accounts)
+    }
+
+    /// Removes the region in which the unrouted `account` is likely to be, if one is known.
+    pub fn take_region_hint(&mut self, account: AccountId) -> Option<RegionId> {
+        self.logged.held_messages.region_hints.remove(&account)
     }
 
     /// Returns the number of the latest held message to `account`, if there is one.
     pub fn find_last_held_message(&self, account: AccountId) -> Option<u64> {
-        Some(self.logged.held_messages.list_keys(account).next_back()?.1)
+        Some(
+            self.logged
+                .held_messages
+                .list_keys(account, 0)
+                .next_back()?
+                .1,
+        )
     }
 
     fn process_held_messages(
         &mut self,
         account: AccountId,
+        scan: &mut MessageScan,
         process: impl Fn(&mut Execution, (AccountId, u64)) -> Result<(), Refusal>,
     ) {
-        for key in Vec::from_iter(self.logged.held_messages.list_keys(account)) {
+        let find_next_key = |leader: &Self, number| {
+            leader
+                .logged
+                .held_messages
+                .list_keys(account, number)
+                .next()
+        };
+        let (mut next_number, last_number) =
+            (scan.cursor.take()).unwrap_or((0, self.logged.held_messages.last_number));
+        while let Some(key @ (_, number)) = find_next_key(self, next_number)
+            && number <= last_number
+        {
+            if scan.remaining_count == 0 {
+                scan.cursor = Some((number, last_number));
+                return;
+            }
+            (next_number, scan.remaining_count) = (number + 1, scan.remaining_count - 1);
             if self.get_open_record_bytes() >= FULL_RECORD_BYTES
                 || !self.append_effects(|execution| process(execution, key))
             {
-                return;
+                break;
             }
         }
     }
 
     /// Gives `account`, if the region holds it, the held messages that it can take.
-    pub fn deliver_held_messages(&mut self, account: AccountId, repeats_cancellations: bool) {
+    pub fn deliver_held_messages(
+        &mut self,
+        account: AccountId,
+        repeats_cancellations: bool,
+        scan: &mut MessageScan,
+    ) {
         if self.holds_account(account) {
-            self.process_held_messages(account, |execution, key| {
+            self.process_held_messages(account, scan, |execution, key| {
                 execution.deliver_held_message(key, repeats_cancellations)
             });
         }
     }
 
     /// Sends the held messages of `account` to `to_region`, as far as the outbox takes them.
-    pub fn forward_held_messages(&mut self, account: AccountId, to_region: RegionId) {
-        self.process_held_messages(account, |execution, key| {
+    pub fn forward_held_messages(
+        &mut self,
+        account: AccountId,
+        to_region: RegionId,
+        scan: &mut MessageScan,
+    ) {
+        self.process_held_messages(account, scan, |execution, key| {
             execution.forward_held_message(key, to_region)
         });
     }
 
     /// Returns the held messages up to `last_number` to their senders. The registry must have called
     /// `account` absent after that message was held.
-    pub fn return_held_messages(&mut self, account: AccountId, last_number: u64) {
-        self.process_held_messages(account, |execution, key @ (_, number)| {
+    pub fn return_held_messages(
+        &mut self,
+        account: AccountId,
+        last_number: u64,
+        scan: &mut MessageScan,
+    ) {
+        self.process_held_messages(account, scan, |execution, key @ (_, number)| {
             if number > last_number {
                 return Ok(());
             }

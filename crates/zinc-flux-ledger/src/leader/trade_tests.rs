@@ -7,8 +7,9 @@ use fastrand::Rng;
 use super::RegionLeader;
 use crate::state::StreamId;
 use crate::{
-    AccountId, AssetSelection, Command, CommandKey, CommandOutcome, Location, OfferId, OfferTerms,
-    Operation, QuantityDefinition, QuantityId, RegionDefinition, RegionId, RegionState, TickRate,
+    AccountId, AssetSelection, Assets, Command, CommandKey, CommandOutcome, Location, Message,
+    MessageKind, MessageScan, OfferId, OfferTerms, Operation, QuantityDefinition, QuantityId,
+    RegionDefinition, RegionId, RegionState, TickRate,
 };
 
 const ORE: QuantityId = QuantityId(0);
@@ -27,6 +28,13 @@ fn create_region(id: u32) -> (RegionLeader, RegionState) {
     let mut leader = RegionLeader::new(&state, Default::default());
     leader.set_world_regions(&std::sync::Arc::new((0..2).map(RegionId).collect()));
     (leader, state)
+}
+
+fn create_scan(remaining_count: usize) -> MessageScan {
+    MessageScan {
+        cursor: None,
+        remaining_count,
+    }
 }
 
 fn choose_operation(rng: &mut Rng) -> Operation {
@@ -101,6 +109,7 @@ fn format_state(state: &RegionState) -> String {
         Vec::from_iter(state.accounts.get_table()),
         &state.accounts.departures,
         state.accounts.get_offer_expiries(),
+        Vec::from_iter((0..ACCOUNT_COUNT).map(|id| state.accounts.get_account_size(AccountId(id)))),
     );
     format!(
         "{counters:?} {accounts:?} {:?} {:?}",
@@ -132,12 +141,12 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
         let records = state.list_delivered_accounts();
         leader.drop_departures(records.map(|(id, pointer)| (id, pointer.version)).collect());
         for account in (0..ACCOUNT_COUNT).map(AccountId) {
-            leader.deliver_held_messages(account, true);
+            leader.deliver_held_messages(account, true, &mut create_scan(usize::MAX));
             let is_remote = peer_leader.holds_account(account);
             leader.set_account_location(account, is_remote.then_some(from_region));
             leader.revoke_claim(account);
             if is_remote {
-                leader.forward_held_messages(account, from_region);
+                leader.forward_held_messages(account, from_region, &mut create_scan(usize::MAX));
             } else {
                 leader.add_claim(account, false);
             }
@@ -154,6 +163,9 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
         {
             applied_kinds.extend(command.operations.iter().map(std::mem::discriminant));
         }
+        for account in leader.take_unrouted_accounts() {
+            leader.take_region_hint(account);
+        }
         if let Some(record) = leader.take_record() {
             state.apply_record(step, &record).unwrap();
         }
@@ -168,4 +180,49 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
         }
     }
     assert_eq!(applied_kinds.len(), 9);
+}
+
+#[test]
+fn each_call_examines_a_bounded_number_of_held_messages() {
+    let account = AccountId(1);
+    let message = Message {
+        from_account: AccountId(2),
+        to_account: account,
+        kind: MessageKind::Return,
+        assets: Assets {
+            amounts: [(ORE, 1)].into(),
+            ..Assets::default()
+        },
+    };
+    let [(mut sender, _), (mut receiver, _)] = [0, 1].map(create_region);
+    receiver.add_claim(account, false);
+    let creation = Command {
+        key: CommandKey::new(1, 0),
+        caller: String::new(),
+        operations: vec![Operation::Put {
+            account: Some(account),
+            key: "name".to_owned(),
+            value: Default::default(),
+            expected_version: None,
+        }],
+    };
+    receiver.execute_command(&creation, 1).unwrap();
+    for _ in 0..100 {
+        receiver.logged.import_message(message.clone());
+    }
+    sender.logged.import_message(message);
+    sender.forward_held_messages(account, RegionId(1), &mut create_scan(1));
+    let stream = sender.logged.list_delivery_streams().next().unwrap();
+    let get_balance =
+        |leader: &RegionLeader| leader.logged.get_accounts()[&account].get_balance(ORE);
+
+    receiver.receive_deliveries(&sender.logged.build_delivery_batch(stream, 0).unwrap());
+    assert_eq!(get_balance(&receiver), 1);
+
+    let mut scan = create_scan(0);
+    for expected in [(61, Some((61, 101))), (101, None)] {
+        scan.remaining_count = 60;
+        receiver.deliver_held_messages(account, false, &mut scan);
+        assert_eq!((get_balance(&receiver), scan.cursor), expected);
+    }
 }

@@ -1,6 +1,6 @@
 //! The accounts and the application state of a region.
 //!
-//! Invariant: `balance_count`, `state_bytes` and `offer_expiries` always equal a recount.
+//! Invariant: `balance_count`, `state_bytes`, `account_sizes` and `offer_expiries` always equal a recount.
 
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use super::departures::{Departures, to_pointer_version};
 use super::offers::{OfferKey, list_expiries};
 use super::sizes::{
-    MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_state,
+    MADE_OFFER_BYTES, measure_account, measure_entry, measure_offer, measure_received_offers,
+    measure_state,
 };
 use super::{AccountTable, Undo};
 use crate::limits::{
@@ -87,6 +88,24 @@ impl Account {
     }
 }
 
+/// The bytes that count against the limits of one account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct AccountSize {
+    pub entry_bytes: usize,
+    pub received_offer_bytes: usize,
+}
+
+impl AccountSize {
+    /// Returns `None` if both sizes are zero.
+    fn from_account(account: &Account) -> Option<Self> {
+        let size = Self {
+            entry_bytes: measure_state(&account.state),
+            received_offer_bytes: measure_received_offers(account),
+        };
+        (size != Self::default()).then_some(size)
+    }
+}
+
 /// A region's accounts, forwarding records and application state.
 #[derive(Clone, Debug)]
 pub(crate) struct AccountStore {
@@ -98,11 +117,15 @@ pub(crate) struct AccountStore {
     pub state_version: u64,
     /// The pointer version at which each resident account arrived or was created. Snapshots omit these.
     arrival_versions: FxHashMap<AccountId, u64>,
-    /// That version for the accounts that the store was loaded with.
+    /// For each resident account that a carry brought, the log index before its arrival. Snapshots omit these.
+    pub(super) arrival_indexes: FxHashMap<AccountId, u64>,
+    /// The arrival version for the accounts that the store was loaded with.
     loaded_pointer_version: u64,
     /// The expiry time of each offer that an account holds.
     offer_expiries: BTreeSet<(u64, OfferKey)>,
     state_bytes: usize,
+    /// It lets a limit check take constant time. It may omit an account whose sizes are zero.
+    account_sizes: FxHashMap<AccountId, AccountSize>,
     /// The number of non-zero balances.
     balance_count: usize,
 }
@@ -120,6 +143,9 @@ impl AccountStore {
             .flat_map(|(&id, account)| list_expiries(id, account));
         Self {
             offer_expiries: expiries.collect(),
+            account_sizes: (table.iter())
+                .filter_map(|(&id, account)| Some((id, AccountSize::from_account(account)?)))
+                .collect(),
             state_bytes: account_bytes + measure_state(&application_state),
             balance_count: table.values().map(|account| account.balances.len()).sum(),
             table,
@@ -127,6 +153,7 @@ impl AccountStore {
             application_state,
             state_version,
             arrival_versions: FxHashMap::default(),
+            arrival_indexes: FxHashMap::default(),
             loaded_pointer_version: to_pointer_version(state_version),
         }
     }
@@ -153,6 +180,10 @@ impl AccountStore {
 
     pub fn get_state_bytes(&self) -> usize {
         self.state_bytes
+    }
+
+    pub fn get_account_size(&self, account: AccountId) -> AccountSize {
+        (self.account_sizes.get(&account).copied()).unwrap_or_default()
     }
 
     pub fn get_balance_count(&self) -> usize {
@@ -261,21 +292,30 @@ impl AccountStore {
         let version = self.get_pointer_version();
         match account {
             Some(_) => self.arrival_versions.insert(account_id, version),
-            None => self.arrival_versions.remove(&account_id),
+            None => {
+                self.arrival_indexes.remove(&account_id);
+                self.arrival_versions.remove(&account_id)
+            }
         };
+        // A merged account shares expiries with the previous one, so those are removed first.
+        if let Some(previous) = self.table.get(&account_id) {
+            for expiry in list_expiries(account_id, previous) {
+                self.offer_expiries.remove(&expiry);
+            }
+            self.state_bytes -= measure_account(previous);
+            self.balance_count -= previous.balances.len();
+        }
         if let Some(account) = &account {
             self.state_bytes += measure_account(account);
             self.offer_expiries
                 .extend(list_expiries(account_id, account));
             self.balance_count += account.balances.len();
         }
-        self.table.replace(account_id, account).inspect(|previous| {
-            for expiry in list_expiries(account_id, previous) {
-                self.offer_expiries.remove(&expiry);
-            }
-            self.state_bytes -= measure_account(previous);
-            self.balance_count -= previous.balances.len();
-        })
+        match account.as_ref().and_then(AccountSize::from_account) {
+            Some(size) => self.account_sizes.insert(account_id, size),
+            None => self.account_sizes.remove(&account_id),
+        };
+        self.table.replace(account_id, account)
     }
 
     #[inline]
@@ -347,16 +387,20 @@ impl AccountStore {
             None => &mut self.application_state,
         };
         let state_version = self.state_version;
+        let measure_bytes = |entry: &StateEntry| measure_entry(&key, &entry.value);
+        let added_bytes = entry.as_ref().map_or(0, measure_bytes);
         let previous = match entry {
             Some(entry) => {
-                self.state_bytes += measure_entry(&key, &entry.value);
                 self.state_version = state_version.max(entry.version);
                 state.insert(key.clone(), entry)
             }
             None => state.remove(&key),
         };
-        if let Some(previous) = &previous {
-            self.state_bytes -= measure_entry(&key, &previous.value);
+        let removed_bytes = previous.as_ref().map_or(0, measure_bytes);
+        self.state_bytes = self.state_bytes + added_bytes - removed_bytes;
+        if let Some(account_id) = account {
+            let size = self.account_sizes.entry(account_id).or_default();
+            size.entry_bytes = size.entry_bytes + added_bytes - removed_bytes;
         }
         Ok(Undo::StateEntry {
             account,
@@ -392,12 +436,15 @@ impl AccountStore {
     pub(super) fn replace_offer(&mut self, key: OfferKey, offer: Option<Offer>) -> Option<Offer> {
         let map_key = (key.from_account, key.offer);
         let previous = self.update_offers(key.account, |maps| maps.received.remove(&map_key));
+        let [added_bytes, removed_bytes] =
+            [&offer, &previous].map(|offer| offer.as_ref().map_or(0, measure_offer));
+        self.state_bytes = self.state_bytes + added_bytes - removed_bytes;
+        let size = self.account_sizes.entry(key.account).or_default();
+        size.received_offer_bytes = size.received_offer_bytes + added_bytes - removed_bytes;
         if let Some(previous) = &previous {
-            self.state_bytes -= measure_offer(previous);
             self.offer_expiries.remove(&(previous.expiry_unix_ms, key));
         }
         if let Some(offer) = offer {
-            self.state_bytes += measure_offer(&offer);
             self.offer_expiries.insert((offer.expiry_unix_ms, key));
             self.update_offers(key.account, |maps| maps.received.insert(map_key, offer));
         }

@@ -241,11 +241,12 @@ impl RegionState {
         version: u64,
         parcel: Option<ParcelId>,
     ) -> AccountTrace {
-        if let Some(contents) = self.accounts.get_account(account) {
-            return AccountTrace::Present(contents.clone());
-        }
+        // While the parcel is pending, a resident account with its ID is a duplicate.
         if parcel.is_some_and(|parcel| self.is_parcel_pending(parcel)) {
             return AccountTrace::ParcelPending;
+        }
+        if let Some(contents) = self.accounts.get_account(account) {
+            return AccountTrace::Present(contents.clone());
         }
         match self.accounts.departures.get(&account) {
             Some(&pointer) if pointer.version > version && pointer.is_closure() => {
@@ -267,6 +268,26 @@ impl RegionState {
         (self.accounts.departures.iter())
             .filter(move |(account, _)| !parcel_accounts.contains(account))
             .map(|(&account, &pointer)| (account, pointer))
+    }
+
+    pub(super) fn record_arrival(&mut self, account: AccountId) {
+        (self.accounts.arrival_indexes).insert(account, self.applied_index);
+    }
+
+    /// Returns the first `max_count` arrivals after `cursor` whose accounts are still resident, each as
+    /// a log index and an account. A replica knows only the arrivals since it loaded its snapshot.
+    pub fn list_arrivals(
+        &self,
+        cursor: Option<(u64, AccountId)>,
+        max_count: usize,
+    ) -> Vec<(u64, AccountId)> {
+        let mut arrivals: Vec<_> = (self.accounts.arrival_indexes.iter())
+            .map(|(&account, &index)| (index, account))
+            .filter(|&arrival| Some(arrival) > cursor)
+            .collect();
+        arrivals.sort_unstable();
+        arrivals.truncate(max_count);
+        arrivals
     }
 
     /// Returns the first `max_count` accounts from `first_account` on that `is_selected` accepts and

@@ -26,6 +26,14 @@ pub struct DeliveryBatch {
 }
 
 impl DeliveryBatch {
+    /// Returns a batch without deliveries, which only requests the stream's receipt.
+    pub fn build_probe(&self) -> Self {
+        Self {
+            deliveries: Vec::new(),
+            ..*self
+        }
+    }
+
     /// Returns the sequence number of the last delivery.
     pub fn get_last_sequence(&self) -> u64 {
         (self.deliveries.last()).map_or(0, |delivery| delivery.id.sequence)
@@ -206,7 +214,9 @@ impl RegionState {
         self.check_quantities(units.iter().copied())?;
         let credit_undo = match delivery.payload {
             Payload::Account(id, account) => {
-                self.credit_account(id, &account, delivery.id.sequence)?
+                let undo = self.credit_account(id, &account, delivery.id.sequence)?;
+                self.record_arrival(id);
+                undo
             }
             Payload::Message(message) => self.hold_message(message),
         };

@@ -5,10 +5,20 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::message::Message;
-use crate::AccountId;
+use crate::{AccountId, RegionId};
 
 /// The addressee of a held message, and a number that increases in order of arrival.
 pub(crate) type MessageKey = (AccountId, u64);
+
+/// A resumable pass over the held messages of one account.
+#[derive(Clone, Copy, Debug)]
+pub struct MessageScan {
+    /// The first and last number of the messages that an interrupted pass has yet to examine. A pass
+    /// excludes the messages that are held after its start, such as a cancellation that it repeats.
+    pub cursor: Option<(u64, u64)>,
+    /// How many more messages may be examined before the pass is interrupted.
+    pub remaining_count: usize,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HeldMessages {
@@ -16,6 +26,12 @@ pub(crate) struct HeldMessages {
     pub last_number: u64,
     #[serde(skip)]
     byte_count: usize,
+    /// Whether a merge of accounts has added messages that the leader has yet to route.
+    #[serde(skip)]
+    pub has_unrouted_refunds: bool,
+    /// In a leader, the region in which the addressee of a new settlement made its offer.
+    #[serde(skip)]
+    pub region_hints: BTreeMap<AccountId, RegionId>,
 }
 
 impl HeldMessages {
@@ -23,9 +39,16 @@ impl HeldMessages {
         &self.messages
     }
 
-    /// Iterates over the keys of the messages to `account`, oldest first.
-    pub fn list_keys(&self, account: AccountId) -> impl DoubleEndedIterator<Item = MessageKey> {
-        (self.messages.range((account, 0)..=(account, u64::MAX))).map(|(&key, _)| key)
+    /// Iterates over the keys of the messages to `account` from `first_number` on, oldest first.
+    pub fn list_keys(
+        &self,
+        account: AccountId,
+        first_number: u64,
+    ) -> impl DoubleEndedIterator<Item = MessageKey> {
+        (self
+            .messages
+            .range((account, first_number)..=(account, u64::MAX)))
+        .map(|(&key, _)| key)
     }
 
     pub fn get_byte_count(&self) -> usize {

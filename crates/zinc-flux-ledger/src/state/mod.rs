@@ -50,6 +50,7 @@ pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount
 pub use dispatch::{DeliveryBatch, DeliveryReceipt};
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
 pub(crate) use format_1_account::Format1Parcel;
+pub use held_messages::MessageScan;
 pub use history::HistoryContext;
 pub(crate) use history::{NumberSkip, raise_versions};
 pub(crate) use keys::KeyClock;

@@ -4,7 +4,7 @@
 
 use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
-use super::{Parcel, RegionState, Undo};
+use super::{Message, MessageKind, Parcel, RegionState, Undo};
 use crate::limits::MAX_OUTBOUND_BYTES;
 use crate::sign::Sign;
 use crate::{Account, AccountId, AccountPointer, Location, Refusal, RegionId};
@@ -63,6 +63,7 @@ impl RegionState {
     pub(crate) fn credit_parcel(&mut self, link: usize, parcel: Parcel) -> Result<Undo, Refusal> {
         let credit_undo =
             self.credit_account(parcel.account_id, &parcel.account, parcel.state_version)?;
+        self.record_arrival(parcel.account_id);
         (self.links[link].inbound.counters).count_parcel(&parcel, Sign::Credit);
         let counter_undo = Undo::from_closure(move |state| {
             (state.links[link].inbound.counters).count_parcel(&parcel, Sign::Debit);
@@ -79,18 +80,31 @@ impl RegionState {
     ) -> Result<Undo, Refusal> {
         self.accounts
             .check_arrival_limits(std::iter::once(account), 0)?;
-        let merged = self.build_merged_account(account_id, account)?;
+        let (merged, refunds) = self.build_merged_account(account_id, account)?;
         let undo = self.accounts.move_account(account_id, Some(merged), None);
         self.accounts.state_version = self.accounts.state_version.max(state_version);
-        Ok(undo)
+        if refunds.is_empty() {
+            return Ok(undo);
+        }
+        self.held_messages.has_unrouted_refunds = true;
+        let keys = Vec::from_iter(
+            refunds
+                .into_iter()
+                .map(|refund| self.held_messages.push(refund)),
+        );
+        let refund_undo = Undo::from_closure(move |state| {
+            (keys.into_iter().rev()).for_each(|key| state.held_messages.revert_push(key));
+        });
+        Ok(Undo::Pair(Box::new([undo, refund_undo])))
     }
 
-    /// Returns the sum of `account` and the resident one with `account_id`, if there is one.
+    /// Returns the sum of `account` and the resident one with `account_id`, if there is one, and the
+    /// refunds of the offers that both hold.
     pub(crate) fn build_merged_account(
         &self,
         account_id: AccountId,
         account: &Account,
-    ) -> Result<Account, Refusal> {
+    ) -> Result<(Account, Vec<Message>), Refusal> {
         self.check_quantities(account.list_units())?;
         let mut merged = self
             .accounts
@@ -105,29 +119,38 @@ impl RegionState {
             );
         }
         merge_state(&mut merged.state, &account.state);
-        merge_offers(&mut merged, account)?;
-        Ok(merged)
+        let refunds = merge_offers(account_id, &mut merged, account);
+        Ok((merged, refunds))
     }
 }
 
-/// Adds the offers of `arriving`. If both copies hold one offer, the parcel waits for its settlement.
-fn merge_offers(resident: &mut Account, arriving: &Account) -> Result<(), Refusal> {
-    for (&key @ (from_account, offer), terms) in arriving.offers.get_received() {
-        let previous =
-            (resident.offers).update_maps(|maps| maps.received.insert(key, terms.clone()));
-        if previous.is_some() {
-            return Err(Refusal::OfferExists {
-                from_account,
-                offer,
-            });
-        }
+/// Adds the offers of `arriving`. Of two with one ID, it keeps the later and returns the other's
+/// refund. That is no settlement, because the offering account still has an open offer with the ID.
+fn merge_offers(account_id: AccountId, resident: &mut Account, arriving: &Account) -> Vec<Message> {
+    let mut refunds = Vec::new();
+    for (&key @ (offering_account, _), terms) in arriving.offers.get_received() {
+        resident.offers.update_maps(|maps| {
+            let mut retained = terms.clone();
+            if let Some(mut refunded) = maps.received.remove(&key) {
+                if refunded.nonce >= retained.nonce {
+                    std::mem::swap(&mut refunded, &mut retained);
+                }
+                refunds.push(Message {
+                    from_account: account_id,
+                    to_account: offering_account,
+                    kind: MessageKind::Return,
+                    assets: refunded.give,
+                });
+            }
+            maps.received.insert(key, retained);
+        });
     }
     for (&id, &offer) in arriving.offers.get_made() {
         resident
             .offers
             .update_maps(|maps| maps.made.insert(id, offer));
     }
-    Ok(())
+    refunds
 }
 
 #[cfg(test)]

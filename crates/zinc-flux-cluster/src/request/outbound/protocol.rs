@@ -14,11 +14,29 @@ use super::{
 use crate::backoff::compute_backoff;
 use crate::context::{Channel, Context};
 use crate::message::{
-    AnyRequest, Destination, RegionResponse, RequestError, RequestId, RequestResult, Response,
-    get_group_id,
+    AnyRegionRequest, AnyRequest, Destination, RegionPeerRequest, RegionResponse, RequestError,
+    RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::removal::redirect_to_heir;
 use crate::request::{InboundRequest, ReplyTo, RequestMessage};
+
+/// A larger batch of deliveries is sent to each target once. Copies would queue behind it on a slow path.
+const MAX_RETRANSMITTED_BATCH_BYTES: usize = 8 << 10;
+
+/// Returns what is retransmitted instead of a large batch. Its receipt shows whether the batch was lost.
+fn build_delivery_probe(request: &AnyRequest) -> Option<AnyRequest> {
+    let AnyRequest::Region(region, AnyRegionRequest::Peer(RegionPeerRequest::Deliver(batch))) =
+        request
+    else {
+        return None;
+    };
+    (batch.measure_bytes() > MAX_RETRANSMITTED_BATCH_BYTES).then(|| {
+        AnyRequest::Region(
+            *region,
+            RegionPeerRequest::Deliver(batch.build_probe()).into(),
+        )
+    })
+}
 
 /// Reports an unknown outcome for each command that another copy of the request may still execute.
 fn mask_unstored_errors(result: &mut RequestResult) {
@@ -241,11 +259,15 @@ impl Context {
         if target == Some(node) {
             local_request = Some(pending.request.clone());
         } else if let Some(peer) = target {
+            let is_repeated = pending.unanswered_count > 1;
+            let probe = is_repeated
+                .then(|| build_delivery_probe(&pending.request))
+                .flatten();
             let message = RequestMessage::Request {
                 id,
                 group,
                 is_resent,
-                request: &pending.request,
+                request: probe.as_ref().unwrap_or(&pending.request),
             };
             let byte_count = self.send_request_message(peer, &message) as u64;
             delay += Duration::from_nanos(byte_count * RETRANSMIT_NANOSECONDS_PER_BYTE);

@@ -13,7 +13,7 @@ use crate::state::effect::Effect;
 use crate::state::held_messages::MessageKey;
 use crate::state::message::{Message, MessageKind};
 use crate::state::offers::OfferKey;
-use crate::state::sizes::{measure_received_offers, measure_state};
+use crate::state::sizes::measure_state;
 use crate::{
     AccountId, Assets, Location, MadeOffer, Notice, NoticeKind, Offer, OfferId, Refusal, RegionId,
 };
@@ -122,7 +122,8 @@ impl Execution<'_> {
                     offers.len() + 1,
                     MAX_OFFER_COUNT,
                 )?;
-                let offer_bytes = measure_received_offers(contents) + message.measure_bytes();
+                let size = self.state.accounts.get_account_size(account);
+                let offer_bytes = size.received_offer_bytes + message.measure_bytes();
                 check_limit(
                     "the bytes of the account's received offers",
                     offer_bytes,
@@ -234,7 +235,7 @@ impl Execution<'_> {
             MessageKind::MissedCancellation { offer, nonce } => {
                 return (self.find_made_offer(account, offer, nonce))
                     .map_or(Ok(()), |made_offer| {
-                        self.repeat_cancellation(account, offer, made_offer)
+                        self.send_cancellation(account, offer, made_offer)
                     });
             }
         };

@@ -12,7 +12,7 @@ use super::accounts::check_limit;
 use super::deliveries::{Delivery, Payload, StreamId};
 use super::effect::{Effect, Imbalance};
 use super::offers::OfferKey;
-use super::sizes::{measure_entry, measure_parcel, measure_state};
+use super::sizes::{measure_entry, measure_parcel};
 use super::{RegionState, Undo};
 use crate::codec::write_value;
 use crate::fields::FieldStore;
@@ -371,8 +371,7 @@ impl<'a> Execution<'a> {
             )?;
             if let Some(account_id) = account {
                 let account_bytes =
-                    measure_state(&self.state.accounts.get_table()[&account_id].state)
-                        + added_bytes;
+                    self.state.accounts.get_account_size(account_id).entry_bytes + added_bytes;
                 check_limit(
                     "the account's state bytes",
                     account_bytes,

@@ -17,9 +17,6 @@ use crate::{
     OfferTerms, Refusal, RegionId,
 };
 
-/// The attempts of one cancellation, which take about a minute.
-const MAX_CANCELLATION_COUNT: u8 = 100;
-
 impl Execution<'_> {
     /// Removes the assets that `selection` names from `account`.
     fn debit_assets(
@@ -160,32 +157,17 @@ impl Execution<'_> {
         if std::mem::replace(&mut made_offer.is_cancelling, true) {
             return Ok(());
         }
+        self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
         self.send_cancellation(from_account, offer, made_offer)
     }
 
-    /// Repeats a cancellation that found no offer. After too many, only the expiry remains.
-    pub(super) fn repeat_cancellation(
-        &mut self,
-        from_account: AccountId,
-        offer: OfferId,
-        mut made_offer: MadeOffer,
-    ) -> Result<(), Refusal> {
-        made_offer.miss_count = made_offer.miss_count.wrapping_add(1) % MAX_CANCELLATION_COUNT;
-        made_offer.is_cancelling = made_offer.miss_count > 0;
-        self.send_cancellation(from_account, offer, made_offer)
-    }
-
-    /// Stores `made_offer`, and sends its cancellation if that is requested.
-    fn send_cancellation(
+    /// Sends the cancellation of `made_offer`. Each miss repeats it, until the offer is settled.
+    pub(super) fn send_cancellation(
         &mut self,
         from_account: AccountId,
         offer: OfferId,
         made_offer: MadeOffer,
     ) -> Result<(), Refusal> {
-        self.emit_effect(Effect::SetMadeOffer(from_account, offer, Some(made_offer)))?;
-        if !made_offer.is_cancelling {
-            return Ok(());
-        }
         let MadeOffer {
             to_account, nonce, ..
         } = made_offer;
@@ -212,7 +194,7 @@ impl Execution<'_> {
     fn send_settlement(
         &mut self,
         key: OfferKey,
-        to_region: RegionId,
+        offer_region: RegionId,
         outcome: NoticeKind,
         assets: Assets,
     ) -> Result<(), Refusal> {
@@ -223,15 +205,12 @@ impl Execution<'_> {
             kind: MessageKind::Settlement { offer, outcome },
             assets,
         };
-        let state = &self.state;
-        if !self.is_remote_region(to_region)
-            || state.get_accounts().contains_key(&message.to_account)
-            || state
-                .check_delivery_capacity(to_region, message.measure_bytes())
-                .is_err()
+        // A delivery cannot be redirected, so none goes to a region that the account may have left.
+        if self.is_remote_region(offer_region)
+            && !self.state.accounts.holds_account(key.from_account)
         {
-            return self.post_message(message);
+            (self.state.held_messages.region_hints).insert(key.from_account, offer_region);
         }
-        self.send_message(to_region, message)
+        self.post_message(message)
     }
 }
