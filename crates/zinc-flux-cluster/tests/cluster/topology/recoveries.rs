@@ -218,8 +218,10 @@ fn discarded_removal_cannot_be_repeated() {
 fn audit_before_the_regions_have_reported_reuses_no_discarded_epoch() {
     let (mut cluster, mut discarded_epoch) = (start_world_with_separate_directory(), 0);
     cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
-        discarded_epoch = cluster.run_audit(3, true).result.epoch;
-        (4..6).for_each(|node| cluster.kill_process(node));
+        for _ in 0..3 {
+            discarded_epoch = cluster.run_audit(3, true).result.epoch;
+        }
+        (3..6).for_each(|node| cluster.kill_process(node));
     });
     cluster.run_for(Duration::from_secs(5));
     assert!(cluster.run_audit(2, false).result.epoch > discarded_epoch);
