@@ -411,7 +411,7 @@ pub struct FeedEntry {
     pub tick: u64,
     /// The command.
     pub command: Command,
-    /// Its result.
+    /// Its result. Since format 3, it omits the outputs of `Get` operations.
     pub outcome: CommandOutcome,
 }
 

@@ -123,7 +123,7 @@ fn apply_entries(
                 summary.tick = Some(state.tick);
             }
             Entry::Command(command) => {
-                state.apply_command(&command, summary)?;
+                state.apply_command(&command, reader.get_version(), summary)?;
                 summary.command_count += 1;
             }
             Entry::Effects(effects) => state.apply_effects(effects, &[], summary)?,
@@ -135,7 +135,7 @@ fn apply_entries(
                 state.apply_format_1_command(fingerprint, &feed_entry, bytes)?;
                 summary.command_count += 1;
             }
-            Entry::Event(event) => state.apply_event(*event, summary)?,
+            Entry::Event(event) => state.apply_event(*event, reader.get_version(), summary)?,
         }
     }
     Ok(())
@@ -200,6 +200,7 @@ impl RegionState {
     fn apply_event(
         &mut self,
         event: Event,
+        format_version: u8,
         summary: &mut AppliedRecord,
     ) -> Result<(), RecordError> {
         let link_count = self.links.len();
@@ -227,7 +228,7 @@ impl RegionState {
                 summary.marker = Some(marker);
             }
             Event::KeyClock(clock) => {
-                self.keys.advance_clock(clock);
+                self.keys.advance_clock(clock, format_version);
                 self.expire_frozen_keys();
             }
             Event::Topology(position, event) => {
@@ -282,7 +283,7 @@ impl RegionState {
             Event::SettleEpoch(epoch) => self.deliveries.settle_epoch(epoch),
             Event::Format1Arrival { link, parcel } => {
                 let parcel = parcel.into();
-                self.apply_event(Event::Arrival { link, parcel }, summary)?;
+                self.apply_event(Event::Arrival { link, parcel }, format_version, summary)?;
             }
             Event::Arrival { link, parcel } => {
                 let link = check_link(link)?;

@@ -6,22 +6,34 @@ use super::deliveries::Payload;
 use super::effect::{Effect, Imbalance};
 use super::execution::Execution;
 use super::{AppliedRecord, Arrival, RecordError, RegionState};
-use crate::codec::{Reader, check_field};
+use crate::codec::{Reader, check_field, write_value};
 use crate::record::LoggedCommand;
-use crate::{CommandKey, CommandOutcome, FeedEntry, NoticeKind, Operation};
+use crate::{CommandKey, CommandOutcome, FeedEntry, NoticeKind, Operation, OperationOutput};
 
 impl RegionState {
     pub(super) fn apply_command(
         &mut self,
         command: &LoggedCommand,
+        format_version: u8,
         summary: &mut AppliedRecord,
     ) -> Result<(), RecordError> {
         let (mut reader, fingerprint) =
             (Reader::new(command.feed_entry), command.fingerprint.into());
+        let mut entry_without_reads = None;
         let operations = if command.has_outputs {
-            let entry: FeedEntry = reader.read_value()?;
+            let mut entry: FeedEntry = reader.read_value()?;
             (self.keys).apply_result(entry.command.key, fingerprint, entry.tick, &entry.outcome);
             self.command_count = entry.sequence;
+            // Format 2 retained read values, and its records must evict the same entries as they did.
+            if format_version > 2
+                && let CommandOutcome::Applied { outputs } = &mut entry.outcome
+            {
+                let output_count = outputs.len();
+                outputs.retain(|output| !matches!(output, OperationOutput::Read { .. }));
+                if outputs.len() < output_count {
+                    write_value(&entry, entry_without_reads.insert(Vec::new()));
+                }
+            }
             entry.command.operations
         } else {
             let (sequence, _unix_time_ms, tick, key): (u64, u64, u64, CommandKey) =
@@ -34,7 +46,7 @@ impl RegionState {
         (self.feed).push(
             self.command_count,
             command.has_source_or_sink,
-            command.feed_entry,
+            entry_without_reads.as_deref().unwrap_or(command.feed_entry),
         );
         self.apply_effects(command.effects, &operations, summary)
     }

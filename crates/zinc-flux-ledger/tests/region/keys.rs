@@ -166,6 +166,8 @@ fn a_backdated_key_is_as_young_as_its_command() {
         ..timed.create_command(0, &write_nothing())
     };
     timed.execute_command(&backdated).unwrap();
+    // Only its age may retain the key, so it must not be among the last `MIN_KEY_COUNT`.
+    timed.run_load(MIN_KEY_COUNT.div_ceil(1000) as u64, 1, 0, &write_nothing());
     timed.run_load(MIN_KEY_RETENTION_MS, 100_000, 0, &write_nothing());
     timed.assert_retained(&backdated);
     timed.run_load(5 * SECOND_MS, 100_000, 0, &write_nothing());
@@ -239,4 +241,27 @@ fn a_rolled_back_tick_leaves_no_key_and_commands_in_ticks_age() {
         (timed.region).commit_tick(|tick| tick.execute_command(&command, unix_time_ms).unwrap());
     }
     timed.assert_expired(&commands[0]);
+}
+
+#[test]
+fn large_reads_evict_none_of_the_last_keys_with_a_small_result() {
+    let mut timed = TimedRegion::new();
+    let command = timed.run_load(1, 1000, 0, &write_nothing());
+    let first_read = timed.run_load(300, 1000, 0, &read_map());
+    timed.run_load(20 * SECOND_MS, 1_000_000, 0, &write_nothing());
+    timed.assert_expired(&first_read);
+    timed.assert_retained(&command);
+    let snapshot = timed.region.state.encode_snapshot();
+    assert!(snapshot.len() < MAX_OUTCOME_BYTES);
+    assert!(RegionState::decode_snapshot(&snapshot).unwrap() == timed.region.state);
+}
+
+#[test]
+fn the_key_table_retains_read_values_and_the_feed_does_not() {
+    let mut timed = TimedRegion::new();
+    let first_read = timed.run_load(40, 1000, 0, &read_map());
+    let page = timed.region.state.read_feed(0, usize::MAX);
+    assert_eq!(page.entries.len() as u64, page.last_sequence);
+    let reply = timed.execute_command(&first_read).unwrap();
+    assert!(matches!(reply.outcome, CommandOutcome::Applied { outputs } if outputs.len() == 1));
 }

@@ -16,6 +16,12 @@ use crate::{CommandKey, CommandOutcome, OperationOutput};
 const ID_BYTES: usize = 5;
 const SUFFIX_BYTES: usize = 16 - ID_BYTES;
 const SUFFIX_BITS: usize = 8 * SUFFIX_BYTES;
+/// Only read values make an encoded outcome larger than this.
+const MAX_SMALL_OUTCOME_BYTES: usize = 2 << 10;
+/// The size of a row without its outcome is below this.
+const MAX_ROW_HEADER_BYTES: usize = 40;
+/// Replaces a dropped outcome. It is not a valid encoding.
+const DROPPED_OUTCOME: &[u8] = &[u8::MAX];
 
 /// The date of a bucket's keys, in units of 256 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,6 +70,14 @@ fn read_row<'a>(
         outcome: reader.read_bytes(outcome_length)?,
     };
     Ok((suffix, result))
+}
+
+fn write_row(suffix: &[u8], result: StoredResult<&[u8]>, first_tick: u64, rows: &mut Vec<u8>) {
+    rows.extend_from_slice(suffix);
+    rows.extend_from_slice(&result.fingerprint.to_le_bytes());
+    write_integer(result.tick.wrapping_sub(first_tick), rows);
+    write_integer(result.outcome.len() as u64, rows);
+    rows.extend_from_slice(result.outcome);
 }
 
 /// The amounts that count against the key table's limits.
@@ -139,7 +153,7 @@ impl Bucket {
         })
     }
 
-    /// Returns the result of `key`. Its outcome is `None` if the stored bytes are damaged.
+    /// Returns the result of `key`. Its outcome is `None` if the stored bytes are dropped or damaged.
     pub fn find_result(&mut self, key: CommandKey) -> Option<StoredResult<Option<CommandOutcome>>> {
         let rows = self.rows.as_slice();
         let get_stored_suffix = |&offset: &u32| &rows[offset as usize..][..SUFFIX_BYTES];
@@ -170,15 +184,16 @@ impl Bucket {
     pub fn push_row(&mut self, key: CommandKey, result: StoredResult<&CommandOutcome>) -> Usage {
         let rows = Arc::make_mut(&mut self.rows);
         let start_offset = rows.len();
-        rows.extend_from_slice(&get_suffix(key));
-        rows.extend_from_slice(&result.fingerprint.to_le_bytes());
-        write_integer(result.tick.wrapping_sub(self.first_tick), rows);
         let mut outcome_bytes = Vec::new();
         if !matches!(result.outcome, CommandOutcome::Applied { outputs } if outputs.is_empty()) {
             write_value(result.outcome, &mut outcome_bytes);
         }
-        write_integer(outcome_bytes.len() as u64, rows);
-        rows.extend_from_slice(&outcome_bytes);
+        let encoded_result = StoredResult {
+            fingerprint: result.fingerprint,
+            tick: result.tick,
+            outcome: outcome_bytes.as_slice(),
+        };
+        write_row(&get_suffix(key), encoded_result, self.first_tick, rows);
         let usage = Usage {
             key_count: 1,
             byte_count: rows.len() - start_offset,
@@ -195,6 +210,39 @@ impl Bucket {
         if self.indexed_bytes > self.usage.byte_count {
             (self.index, self.indexed_bytes) = Default::default();
         }
+    }
+
+    /// Returns whether the latest insertion is `age_ms` old at the table's `elapsed_ms`.
+    pub fn has_age(&self, elapsed_ms: u64, age_ms: u64) -> bool {
+        (self.insertion_time_ms).is_some_and(|time_ms| elapsed_ms.saturating_sub(time_ms) >= age_ms)
+    }
+
+    /// Returns an upper bound of the usage after [`drop_large_outcomes`](Self::drop_large_outcomes).
+    pub fn estimate_trimmed_usage(&self) -> Usage {
+        let max_bytes = self.usage.key_count * (MAX_ROW_HEADER_BYTES + MAX_SMALL_OUTCOME_BYTES);
+        Usage {
+            byte_count: self.usage.byte_count.min(max_bytes),
+            ..self.usage
+        }
+    }
+
+    /// Drops the outcomes above `MAX_SMALL_OUTCOME_BYTES`, whose keys then count as expired.
+    pub fn drop_large_outcomes(&mut self) {
+        if self.usage.read_byte_count == 0 {
+            return;
+        }
+        let (mut reader, mut rows) = (Reader::new(&self.rows), Vec::new());
+        while let Ok((suffix, mut result)) = read_row(&mut reader, self.first_tick) {
+            if result.outcome.len() > MAX_SMALL_OUTCOME_BYTES {
+                let outcome = postcard::from_bytes(result.outcome);
+                let read_bytes = outcome.map_or(0, |outcome| count_read_bytes(&outcome));
+                self.usage.read_byte_count = self.usage.read_byte_count.saturating_sub(read_bytes);
+                result.outcome = DROPPED_OUTCOME;
+            }
+            write_row(suffix, result, self.first_tick, &mut rows);
+        }
+        (self.usage.byte_count, self.rows) = (rows.len(), Arc::new(rows));
+        self.release_memory();
     }
 
     /// Frees the index and the spare capacity, which most buckets never need again.

@@ -170,8 +170,9 @@ impl KeyTable {
         }
     }
 
-    /// Ages the keys, and evicts those that the table need not retain.
-    pub fn advance_clock(&mut self, clock: KeyClock) {
+    /// Ages the keys, and evicts those that the table need not retain. In a record of format 2, large
+    /// results also evict the last `MIN_KEY_COUNT` keys.
+    pub fn advance_clock(&mut self, clock: KeyClock, format_version: u8) {
         self.elapsed_ms = self.elapsed_ms.saturating_add(clock.interval_ms);
         let max_step_ms = (clock.interval_ms).saturating_add(clock.interval_ms / CATCH_UP_DIVISOR);
         // The first reading may be wrong already, which an earlier key then reveals.
@@ -184,7 +185,8 @@ impl KeyTable {
                 bucket.release_memory();
             }
         }
-        for bucket_id in self.select_evicted_buckets(clock.unix_time_ms) {
+        let retains_last_keys = format_version > 2;
+        for bucket_id in self.select_evicted_buckets(clock.unix_time_ms, retains_last_keys) {
             if let Some(bucket) = self.buckets.remove(&bucket_id)
                 && let Some((first, last)) = bucket.find_key_range(bucket_id)
             {
@@ -192,8 +194,25 @@ impl KeyTable {
                 self.expired_keys.insert_range(first, last);
             }
         }
+        if retains_last_keys {
+            self.drop_large_outcomes();
+        }
         let past_time_ms = self.get_trusted_time_ms().saturating_sub(MIN_AGE_MS);
         (self.expired_keys).merge_ranges(past_time_ms, clock.unix_time_ms);
+    }
+
+    /// Shrinks a table that is above its target, without evicting the keys with small results.
+    fn drop_large_outcomes(&mut self) {
+        for bucket in self.buckets.values_mut() {
+            if self.usage.byte_count <= MAX_OUTCOME_BYTES {
+                break;
+            }
+            if bucket.has_age(self.elapsed_ms, MIN_AGE_MS) {
+                self.usage -= bucket.usage;
+                bucket.drop_large_outcomes();
+                self.usage += bucket.usage;
+            }
+        }
     }
 
     fn get_trusted_time_ms(&self) -> u64 {
@@ -202,21 +221,24 @@ impl KeyTable {
 
     /// An evicted key expires its neighbors too. Keys with a date that a correct client may still
     /// use are therefore never selected, and those far in the future only as a last resort.
-    fn select_evicted_buckets(&self, unix_time_ms: u64) -> Vec<BucketId> {
-        let has_age = |bucket: &Bucket, age_ms| {
-            (bucket.insertion_time_ms)
-                .is_some_and(|time_ms| self.elapsed_ms.saturating_sub(time_ms) >= age_ms)
-        };
+    fn select_evicted_buckets(&self, unix_time_ms: u64, retains_last_keys: bool) -> Vec<BucketId> {
+        let has_age = |bucket: &Bucket, age_ms| bucket.has_age(self.elapsed_ms, age_ms);
         let past_end = BucketId::from_time(unix_time_ms.saturating_sub(MIN_AGE_MS));
         let retained_start =
             BucketId::from_time(self.get_trusted_time_ms().saturating_sub(KEY_RETENTION_MS));
         let (mut usage, mut bucket_ids) = (self.usage, Vec::new());
         for (&bucket_id, bucket) in self.buckets.range(..past_end) {
+            let has_last_keys = usage.key_count - bucket.usage.key_count < MIN_KEY_COUNT;
+            // A bucket that exceeds the target by itself could keep the table full forever.
+            if retains_last_keys
+                && has_last_keys
+                && !is_above_target(bucket.estimate_trimmed_usage())
+            {
+                break;
+            }
             let min_age_ms = if is_above_target(usage) {
                 MIN_AGE_MS
-            } else if bucket_id < retained_start
-                && usage.key_count - bucket.usage.key_count >= MIN_KEY_COUNT
-            {
+            } else if bucket_id < retained_start && !has_last_keys {
                 KEY_RETENTION_MS
             } else {
                 break;
