@@ -252,6 +252,13 @@ impl Client {
         Ok(self.fetch_token_list().await?.tokens)
     }
 
+    /// Like [`list_tokens`](Self::list_tokens), but linearizable. It needs the directory.
+    pub async fn list_current_tokens(&self) -> Result<Vec<Token>, ClientError> {
+        let request = ApiRequest::new(Method::GET, "/v1/tokens?is_linearizable=true");
+        let list: TokenList = self.transport.fetch_json(request).await?;
+        Ok(list.tokens)
+    }
+
     /// Returns whether this client's token is the `http.bootstrap_token` of the node that answers.
     pub async fn has_bootstrap_token(&self) -> Result<bool, ClientError> {
         Ok(self.fetch_token_list().await?.is_bootstrap_caller)

@@ -97,7 +97,10 @@ impl From<RequestError> for Failure {
             | RequestError::Control(ControlError::KeyExpired(_)) => ZfStatus::KeyExpired,
             RequestError::CutEvicted { .. }
             | RequestError::Control(
-                ControlError::Invalid(_) | ControlError::NotFound(_) | ControlError::Conflict(_),
+                ControlError::Invalid(_)
+                | ControlError::NotFound(_)
+                | ControlError::Conflict(_)
+                | ControlError::UnknownQuantity(_),
             ) => ZfStatus::Refused,
         };
         Self::new(status, error)

@@ -127,12 +127,12 @@ pub async fn run_token_command(
             )
         }
         TokenCommand::Revoke { name } => {
-            // The list may lag, so the revocation is sent in any case.
             let was_listed = client
-                .list_tokens()
+                .list_current_tokens()
                 .await?
                 .iter()
                 .any(|token| token.name == name);
+            // The request is sent in any case, because its error explains a reserved name.
             client.revoke_token(&name).await?;
             ensure!(
                 was_listed,

@@ -92,3 +92,30 @@ fn a_recovery_from_one_replica_needs_each_other_node_stopped_or_declared() {
         workspace.run_json_command("status")["regions"][4]["leader"] == 2
     });
 }
+
+#[test]
+fn revocation_succeeds_although_an_isolated_node_lacks_the_token() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    let mut cluster_file = cluster.read_cluster_file();
+    cluster_file["nodes"].as_array_mut().unwrap().truncate(2);
+    wait_until("node 2 is safe to restart", || {
+        (cluster.workspace.try_command("node check-restart 2").status).success()
+    });
+    isolate_node(&mut cluster, 2);
+    let workspace = &cluster.workspace;
+    fs::write(
+        workspace.get_path("majority.json"),
+        cluster_file.to_string(),
+    )
+    .unwrap();
+    // Each command begins at a random node.
+    std::thread::scope(|scope| {
+        for index in 0..16 {
+            scope.spawn(move || {
+                let options = "--scope read --cluster majority.json";
+                workspace.run_command(&format!("token create shop-{index} {options}"));
+                workspace.run_command(&format!("token revoke shop-{index}"));
+            });
+        }
+    });
+}

@@ -77,6 +77,9 @@ pub enum ControlError {
     /// The result for this key is no longer retained. An earlier attempt may have taken effect.
     #[error("key {0} has expired; the outcome of an earlier request with it is unknown")]
     KeyExpired(CommandKey),
+    /// The request names a quantity that is not registered.
+    #[error("{0}")]
+    UnknownQuantity(String),
 }
 
 impl From<TopologyError> for ControlError {

@@ -109,6 +109,9 @@ impl From<RequestError> for ApiError {
                 (StatusCode::NOT_FOUND, "not_found")
             }
             RequestError::Control(ControlError::Conflict(_)) => (StatusCode::CONFLICT, "conflict"),
+            RequestError::Control(ControlError::UnknownQuantity(_)) => {
+                (StatusCode::BAD_REQUEST, "unknown_quantity")
+            }
             RequestError::Control(ControlError::KeyExpired(_)) => (StatusCode::GONE, "key_expired"),
             RequestError::Control(ControlError::Unavailable(_)) => {
                 return Self::from_unavailable(error);

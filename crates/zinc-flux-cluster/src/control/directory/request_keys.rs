@@ -82,9 +82,9 @@ impl RequestKeys {
         use ControlError::*;
         match &mut result {
             Err(Unavailable(_) | KeyExpired(_)) => return result,
-            Err(Invalid(message) | NotFound(message) | Conflict(message)) => {
-                *message = message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].to_owned()
-            }
+            Err(
+                Invalid(message) | NotFound(message) | Conflict(message) | UnknownQuantity(message),
+            ) => *message = message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].to_owned(),
             Ok(()) => {}
         }
         (self.results).insert(key.value, (key.checksum, result.clone()));

@@ -3,6 +3,7 @@
 //! Invariant: a command gets the same document whether it is sent alone, in a batch or again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::extract::Path;
 use axum::http::header::{CONNECTION, UPGRADE};
@@ -27,6 +28,9 @@ use crate::http::connections::Connection;
 use crate::http::operations::decode_operation;
 
 const _: () = assert!(MAX_BATCH_COMMAND_COUNT <= zinc_flux_cluster::MAX_BATCH_COMMAND_COUNT);
+
+/// How long the valid commands of a batch wait for the lookup of another command's quantity.
+const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 
 /// Executes one command atomically, at most once per idempotency key.
 ///
@@ -208,13 +212,15 @@ pub(in crate::http) async fn execute_in_region(
     commands: &[&api::Command],
 ) -> ApiResult<Vec<ApiResult<CommandResult>>> {
     let (mut valid_commands, mut errors) = decode_commands(&session, commands);
-    if errors
-        .iter()
-        .flatten()
-        .any(|error| error.0.code == "unknown_quantity")
-    {
-        session.refresh_view().await?;
-        (valid_commands, errors) = decode_commands(&session, commands);
+    let lacks_quantity = |error: &ApiError| error.0.code == "unknown_quantity";
+    if errors.iter().flatten().any(lacks_quantity) {
+        match refresh_quantities(&mut session, !valid_commands.is_empty()).await {
+            Ok(()) => (valid_commands, errors) = decode_commands(&session, commands),
+            // The other commands need no directory.
+            Err(refresh_error) => (errors.iter_mut().flatten())
+                .filter(|error| lacks_quantity(error))
+                .for_each(|error| *error = refresh_error.clone()),
+        }
     }
     if valid_commands.is_empty() {
         return Ok(errors.into_iter().flatten().map(Err).collect());
@@ -232,6 +238,19 @@ pub(in crate::http) async fn execute_in_region(
         }
     });
     Ok(results.collect())
+}
+
+/// Reads the view from the directory. With `has_valid_commands`, it waits at most [`MAX_REFRESH_DELAY`].
+async fn refresh_quantities(session: &mut Session, has_valid_commands: bool) -> ApiResult<()> {
+    let refresh = session.refresh_view();
+    if !has_valid_commands {
+        return refresh.await;
+    }
+    (tokio::time::timeout(MAX_REFRESH_DELAY, refresh).await).map_err(|_| {
+        ApiError::from_unavailable(
+            "the command names a quantity that this node does not know, and the directory has not answered",
+        )
+    })?
 }
 
 /// Returns the valid commands, and for every command its error, if any.

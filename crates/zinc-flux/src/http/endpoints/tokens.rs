@@ -60,9 +60,25 @@ pub async fn create_token(
     change_tokens(&session, query, ControlRequest::CreateToken(record)).await
 }
 
+#[derive(Deserialize, IntoParams)]
+pub struct TokenListQuery {
+    /// Whether the node first reads the directory. Otherwise the list may lag.
+    #[serde(default)]
+    is_linearizable: bool,
+}
+
 /// Lists the tokens that this node accepts, except its bootstrap token.
-#[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = TokenList)))]
-pub async fn list_tokens(Extension(session): Extension<Session>) -> JsonResult<TokenList> {
+#[utoipa::path(get, path = "/v1/tokens", params(TokenListQuery),
+    responses((status = OK, body = TokenList)))]
+pub async fn list_tokens(
+    Extension(mut session): Extension<Session>,
+    Query(query): Query<TokenListQuery>,
+) -> JsonResult<TokenList> {
+    if query.is_linearizable {
+        session.refresh_view().await.map_err(|_| {
+            ApiError::from_unavailable("this node cannot read the tokens from the directory")
+        })?;
+    }
     if session.view.world.is_none() && session.view.tokens.is_empty() {
         return Err(ApiError::from_unavailable(
             "this node has not yet received a world's tokens",

@@ -60,6 +60,9 @@ pub async fn change_topology(
             Some(error) => Err((Some(change), error)),
             None => Ok(change),
         },
+        Err(error) if error.0.code == "unknown_quantity" => {
+            Err((None, ControlError::UnknownQuantity(error.0.detail)))
+        }
         Err(error) => Err((None, ControlError::Invalid(error.0.detail))),
     };
     let key = query.resolve_directory_key(&session).await?.0;

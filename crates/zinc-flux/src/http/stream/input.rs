@@ -38,7 +38,8 @@ pub(super) struct Input {
     /// Lines that the window did not admit, and the start of an incomplete one.
     bytes: Vec<u8>,
     has_lines: bool,
-    reservation: Option<OwnedSemaphorePermit>,
+    /// The memory of `bytes` in the token's quota and in the node's.
+    reservation: Option<[OwnedSemaphorePermit; 2]>,
 }
 
 impl Input {
@@ -113,7 +114,11 @@ impl Input {
             self.bytes.shrink_to(2 * MAX_UNTRACKED_BYTES);
         } else if self.has_lines || self.bytes.len() <= MAX_BODY_BYTES {
             let quota = &self.session.server.request_bytes;
-            self.reservation = Some(quota.reserve_amount(self.bytes.len())?);
+            let token_quota = self.session.get_incomplete_body_quota();
+            self.reservation = Some([
+                token_quota.reserve_amount(self.bytes.len())?,
+                quota.reserve_amount(self.bytes.len())?,
+            ]);
         } else {
             let error = ApiError::from_size_limit("line", MAX_BODY_BYTES);
             let mut output = self.output.lock();

@@ -187,3 +187,41 @@ async fn isolated_node_with_an_empty_disk_lists_nothing() {
         "{problems}"
     );
 }
+
+#[tokio::test]
+async fn addition_with_an_unknown_quantity_keeps_its_code() {
+    let cluster = HttpCluster::start(1);
+    let addition = build_addition(700, "mana");
+    for _ in 0..2 {
+        let (status, body) = addition.fetch_answer(&cluster).await;
+        assert_eq!((status, &body["code"]), (400, &json!("unknown_quantity")));
+    }
+}
+
+#[tokio::test]
+async fn unknown_quantity_fails_alone_without_the_directory() {
+    let mut cluster = HttpCluster::start(8);
+    let directory_nodes = cluster.nodes[0].get_cluster_view().directory_nodes.clone();
+    let other_nodes = (0..8).filter(|&id| directory_nodes.iter().all(|node| node.0 != id));
+    let region_nodes = Vec::from_iter(other_nodes.take(3));
+    poll_until(async || {
+        let progress = cluster.client.move_region(0, &region_nodes).await;
+        progress.unwrap().is_complete
+    })
+    .await;
+    (cluster.nodes).retain(|node| region_nodes.contains(&node.get_config().node_id.0));
+    let commands = ["ore", "mana", "ore"].map(|quantity| {
+        let mut operations = [super::build_source(quantity, 1)];
+        // A new account would need the registry.
+        operations[0]["to"] = json!({"cell": 0});
+        json!({"region": 0, "key": generate_command_key(), "operations": operations})
+    });
+    let body = json!({"commands": commands}).to_string();
+    poll_until(async || {
+        let request = cluster.build_request(Method::POST, "/v1/commands");
+        let results = &fetch_json(request.body(body.clone())).await.1["results"];
+        assert_eq!(results[1]["problem"]["status"], 503, "{results}");
+        results[0]["applied"].is_object() && results[2]["applied"].is_object()
+    })
+    .await;
+}

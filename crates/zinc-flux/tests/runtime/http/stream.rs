@@ -228,3 +228,26 @@ async fn clients_that_share_a_tick_each_get_their_own_results() {
     cluster.nodes.clear();
     scheduler.join().unwrap();
 }
+
+#[tokio::test]
+async fn incomplete_lines_of_one_token_leave_memory_for_another() {
+    const MAX_BUFFERED_BYTES: u32 = 1 << 20;
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.max_buffered_bytes = MAX_BUFFERED_BYTES.try_into().unwrap();
+        http.limits.io_timeout_ms = 600_000.try_into().unwrap();
+    });
+    let secret = super::access::create_token(&cluster, "gateway", &[Scope::Command]).await;
+    let send_incomplete_line = async || {
+        let (mut writer, mut replies) = open_stream(&cluster, &secret, "").await;
+        // The node may close the stream before the last byte.
+        let _ = (writer.write_all(&vec![b'{'; MAX_BUFFERED_BYTES as usize / 2])).await;
+        replies.read_line().await
+    };
+    // One stream closes, and the other keeps its memory.
+    let streams = [(); 2].map(|()| Box::pin(send_incomplete_line()));
+    let (line, _, _open_streams) = futures_util::future::select_all(streams).await;
+    assert_eq!(line, None);
+    let operations = json!([{"type": "get", "key": "map"}]);
+    let (status, body) = cluster.post_new_command(operations).await;
+    assert_eq!(status, 200, "{body}");
+}
