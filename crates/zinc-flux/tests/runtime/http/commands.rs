@@ -2,7 +2,7 @@
 
 use zinc_flux::CommandKey;
 use zinc_flux::limits::{
-    KEY_RETENTION_MS, MAX_OUTCOME_BYTES, MAX_STATE_VALUE_BYTES, MIN_KEY_RETENTION_MS,
+    KEY_RETENTION_MS, MAX_OUTCOME_BYTES, MAX_STATE_VALUE_BYTES, MIN_KEY_COUNT, MIN_KEY_RETENTION_MS,
 };
 use zinc_flux_client::ClientError;
 use zinc_flux_client::api::Command;
@@ -118,6 +118,15 @@ async fn never_executes_an_expired_or_future_key() {
     for _ in 0..=MAX_OUTCOME_BYTES / MAX_STATE_VALUE_BYTES {
         let get = parse_operations([json!({"type": "get", "key": "map"})]);
         cluster.client.execute_operations(0, get).await.unwrap();
+    }
+    // The last `MIN_KEY_COUNT` keys never expire.
+    for _ in 0..2 * MIN_KEY_COUNT / 1024 {
+        let operations = json!([{"type": "require_account", "account": "42"}]);
+        let build_command =
+            |_| json!({"region": 0, "key": generate_command_key(), "operations": operations});
+        let body = json!({"commands": Vec::from_iter((0..1024).map(build_command))});
+        let request = cluster.build_request(Method::POST, "/v1/commands");
+        assert_eq!(fetch_json(request.body(body.to_string())).await.0, 200);
     }
     while cluster.post_command(key, mine.clone()).await.0 == 200 {
         assert!(start_time.elapsed() < TIMEOUT, "the key is still retained");
