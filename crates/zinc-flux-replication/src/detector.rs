@@ -67,8 +67,10 @@ pub(crate) struct FailureDetector {
     /// The length of the packet gap that contains a random recent instant. Bursts do not lower it.
     mean_gap: Duration,
     probe: Option<Probe>,
-    /// The latest samples, of which the smallest counts. A healed connection delivers old probes.
+    /// The latest samples, of which the smallest counts.
     round_trips: [Option<Duration>; ROUND_TRIP_SAMPLE_COUNT],
+    /// When the latest of them arrived.
+    sample_time: Duration,
     /// The longest recent delay of an answer, and when it was measured.
     noise: (Duration, Duration),
 }
@@ -83,6 +85,7 @@ impl FailureDetector {
             mean_gap: MAX_QUIET_PERIOD,
             probe: None,
             round_trips: Default::default(),
+            sample_time: Duration::ZERO,
             noise: Default::default(),
         }
     }
@@ -124,9 +127,19 @@ impl FailureDetector {
         !std::mem::replace(&mut self.is_alive, true)
     }
 
-    pub fn record_round_trip(&mut self, round_trip: Duration) {
+    /// Records the answer to the probe of `probe_time`. Returns whether it was so late that another
+    /// probe should follow at once, because a busy peer is otherwise probed only while it stalls.
+    pub fn record_answer(&mut self, now: Duration, probe_time: Duration) -> bool {
+        let round_trip = now.saturating_sub(probe_time).min(MAX_ROUND_TRIP);
+        // After an outage, TCP delivers all its probes together. They count as one sample.
+        if probe_time.as_micros() < self.sample_time.as_micros() {
+            self.round_trips[0] = self.round_trips[0].min(Some(round_trip));
+            return false;
+        }
+        let is_outlier = round_trip > PROBE_INTERVAL.max(2 * self.get_round_trip());
         self.round_trips.rotate_right(1);
-        self.round_trips[0] = Some(round_trip.min(MAX_ROUND_TRIP));
+        (self.round_trips[0], self.sample_time) = (Some(round_trip), now);
+        is_outlier
     }
 
     /// Records evidence that the process is gone, and returns whether the peer was alive.
@@ -239,11 +252,17 @@ impl FailureDetector {
     }
 
     fn create_probe(
-        &self,
+        &mut self,
         now: Duration,
         shared_timeout: Option<Duration>,
         min_timeout: Duration,
     ) -> Probe {
+        let max_noise_delay =
+            (min_timeout * MAX_NOISE_TIMEOUT_MULTIPLE).clamp(MAX_NOISE_DELAY, MAX_NOISE_OUTAGE);
+        if self.noise.0 > MAX_NOISE_DELAY && max_noise_delay == MAX_NOISE_DELAY {
+            // That outage counted as noise only while failovers were slow.
+            self.noise = Default::default();
+        }
         let base_timeout = match shared_timeout {
             Some(timeout) => timeout.clamp(MIN_SHARED_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT),
             None => (2 * self.get_quiet_period() - (2 * MIN_QUIET_PERIOD - MIN_PROBE_TIMEOUT))
@@ -257,8 +276,7 @@ impl FailureDetector {
             next_time: now,
             remaining_timeout: timeout,
             is_shared: shared_timeout.is_some(),
-            max_noise_delay: (min_timeout * MAX_NOISE_TIMEOUT_MULTIPLE)
-                .clamp(MAX_NOISE_DELAY, MAX_NOISE_OUTAGE),
+            max_noise_delay,
         };
         probe.schedule_next(now, self.get_probe_interval());
         probe
@@ -273,5 +291,61 @@ impl Probe {
     fn schedule_next(&mut self, now: Duration, interval: Duration) {
         let delay = interval.min(self.remaining_timeout);
         (self.next_time, self.remaining_timeout) = (now + delay, self.remaining_timeout - delay);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// Answers `probe_times_ms` at `now_ms`, and each further probe after `round_trip_ms`.
+    fn answer_probes(
+        detector: &mut FailureDetector,
+        probe_times_ms: &[u32],
+        mut now_ms: u32,
+        round_trip_ms: u32,
+    ) {
+        let mut needs_probe = false;
+        for &time_ms in probe_times_ms {
+            needs_probe |= detector.record_answer(now_ms * MILLISECOND, time_ms * MILLISECOND);
+        }
+        while needs_probe {
+            needs_probe = detector
+                .record_answer((now_ms + round_trip_ms) * MILLISECOND, now_ms * MILLISECOND);
+            now_ms += round_trip_ms;
+        }
+    }
+
+    #[test]
+    fn probes_that_outages_delay_do_not_lengthen_the_round_trip() {
+        let mut detector = FailureDetector::new(true);
+        for start_ms in (0..100_000).step_by(10_000) {
+            let probe_times_ms = [0, 25, 50, 150, 250, 350].map(|offset_ms| start_ms + offset_ms);
+            answer_probes(&mut detector, &probe_times_ms, start_ms + 4000, 3);
+            assert_eq!(detector.get_round_trip(), 3 * MILLISECOND);
+        }
+    }
+
+    #[test]
+    fn long_stall_lengthens_timeouts_only_while_failovers_are_slow() {
+        let mut detector = FailureDetector::new(true);
+        let allowance = 960 * MILLISECOND;
+        detector.record_packet(Duration::ZERO);
+        detector.poll_action(300 * MILLISECOND, allowance);
+        let now = 1300 * MILLISECOND;
+        detector.record_packet(now);
+        let timeouts = [allowance, Duration::ZERO]
+            .map(|min_timeout| detector.create_probe(now, None, min_timeout).get_deadline() - now);
+        assert_eq!(timeouts, [1500 * MILLISECOND, MAX_PROBE_TIMEOUT]);
+    }
+
+    #[test]
+    fn round_trip_follows_a_slower_network() {
+        let mut detector = FailureDetector::new(true);
+        answer_probes(&mut detector, &[0], 3, 3);
+        answer_probes(&mut detector, &[1000], 1300, 300);
+        assert_eq!(detector.get_round_trip(), 300 * MILLISECOND);
     }
 }

@@ -10,6 +10,14 @@ use zinc_flux_replication::{NodeId, Outbox};
 use super::overlay::Path;
 use super::{PathKind, RELAY_CHANNEL};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ProbeSideEffect {
+    /// The last relay also answers.
+    Receipt,
+    /// The destination checks its own path to the source, if that is not the reverse path.
+    ReturnPathCheck,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Content {
     /// A message of `channel` follows. If `is_detour`, the destination answers on the reverse path.
@@ -17,10 +25,10 @@ pub(super) enum Content {
         channel: u8,
         is_detour: bool,
     },
-    /// The destination returns `send_time`. If `needs_receipt`, the last relay also answers.
+    /// The destination returns `send_time` on the reverse path.
     Probe {
         send_time: Duration,
-        needs_receipt: bool,
+        side_effect: Option<ProbeSideEffect>,
     },
     ProbeReply {
         send_time: Duration,

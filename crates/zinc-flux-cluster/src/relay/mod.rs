@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::{NodeId, Outbox};
 
-use self::envelope::{Content, Envelope};
+use self::envelope::{Content, Envelope, ProbeSideEffect};
 use self::overlay::{Overlay, Path};
 use self::search::{Round, Searches};
 use self::shortcuts::Shortcuts;
@@ -126,7 +126,7 @@ impl Relay {
             Some((path, DetourRole::Chosen { probe_time })) => {
                 if now >= *probe_time {
                     *probe_time = now + DEFAULT_PATH_PROBE_INTERVAL;
-                    send_control(outbox, default_path, key.1, build_probe(now, false));
+                    send_control(outbox, default_path, key.1, build_probe(now, None));
                 }
                 return (path.clone(), true);
             }
@@ -170,9 +170,19 @@ impl Relay {
     /// Records that an answer from `peer` is overdue, and looks for a detour if its path is the cause.
     pub fn check_path(&mut self, outbox: &mut Outbox, now: Duration, (peer, kind): PathKey) {
         let key = self.build_key(peer, kind);
-        if self.is_member && peer != self.node && self.searches.start_search(now, key) {
+        self.start_search(outbox, now, key, Some(ProbeSideEffect::ReturnPathCheck));
+    }
+
+    fn start_search(
+        &mut self,
+        outbox: &mut Outbox,
+        now: Duration,
+        key: PathKey,
+        side_effect: Option<ProbeSideEffect>,
+    ) {
+        if self.is_member && key.0 != self.node && self.searches.start_search(now, key) {
             let (path, _) = self.select_path(outbox, now, key);
-            send_control(outbox, path, key.1, build_probe(now, false));
+            send_control(outbox, path, key.1, build_probe(now, side_effect));
         }
     }
 
@@ -197,7 +207,10 @@ impl Relay {
                     outbox,
                     path,
                     kind,
-                    build_probe(now, kind == PathKind::Overlay),
+                    build_probe(
+                        now,
+                        (kind == PathKind::Overlay).then_some(ProbeSideEffect::Receipt),
+                    ),
                 );
             }
         }
@@ -222,7 +235,7 @@ impl Relay {
             });
             if later_nodes.is_empty()
                 && let Content::Probe {
-                    needs_receipt: true,
+                    side_effect: Some(ProbeSideEffect::Receipt),
                     ..
                 } = envelope.content
             {
@@ -255,7 +268,17 @@ impl Relay {
                     payload,
                 }));
             }
-            Content::Probe { send_time, .. } => {
+            Content::Probe {
+                send_time,
+                side_effect,
+            } => {
+                // The two ends' paths differ while their views or their shortcuts do.
+                let key = self.build_key(source, kind);
+                if side_effect == Some(ProbeSideEffect::ReturnPathCheck)
+                    && self.select_path(outbox, now, key).0 != path
+                {
+                    self.start_search(outbox, now, key, None);
+                }
                 send_control(outbox, path, kind, Content::ProbeReply { send_time })
             }
             Content::ProbeReply { send_time } => {
@@ -307,10 +330,10 @@ impl Relay {
     }
 }
 
-fn build_probe(send_time: Duration, needs_receipt: bool) -> Content {
+fn build_probe(send_time: Duration, side_effect: Option<ProbeSideEffect>) -> Content {
     Content::Probe {
         send_time,
-        needs_receipt,
+        side_effect,
     }
 }
 
@@ -321,4 +344,42 @@ fn send_control(outbox: &mut Outbox, path: Path, kind: PathKind, content: Conten
         content,
     }
     .send(outbox, |_| {});
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_replication::split_packet;
+
+    use super::*;
+
+    #[test]
+    fn overdue_answer_repairs_a_return_path_that_differs_from_the_probed_one() {
+        let (lost_node, client, server) = (NodeId(0), NodeId(1), NodeId(2));
+        let mut nodes = Vec::from_iter((0..5).map(|node| {
+            let mut relay = Relay::new(NodeId(node), 4, 1);
+            relay.set_members((0..5).map(NodeId).collect(), Vec::new());
+            (relay, Outbox::default())
+        }));
+        let uses_lost_node = |(relay, outbox): &mut (Relay, Outbox), now| {
+            let (path, _) = relay.select_path(outbox, now, (client, PathKind::Overlay));
+            path.contains(&lost_node)
+        };
+        let mut now = Duration::ZERO;
+        assert!(uses_lost_node(&mut nodes[2], now));
+        let (relay, outbox) = &mut nodes[1];
+        assert!(relay.shortcuts.accept_shortcut(now, server));
+        relay.check_path(outbox, now, (server, PathKind::Overlay));
+        for sender in (1..5).cycle().take(1000) {
+            now += Duration::from_millis(1);
+            let (relay, outbox) = &mut nodes[sender];
+            relay.run_timers(outbox, now);
+            while let Some((receiver, packet)) = nodes[sender].1.pop() {
+                let (relay, outbox) = &mut nodes[receiver.0 as usize];
+                for (_, message) in split_packet(&packet).flatten() {
+                    (relay.handle_message(outbox, now, NodeId(sender as u32), message)).unwrap();
+                }
+            }
+        }
+        assert!(!uses_lost_node(&mut nodes[2], now));
+    }
 }

@@ -250,8 +250,9 @@ impl Peers {
         peer.condition = Some((now, heartbeat.condition));
         if heartbeat.is_reply {
             let probe_time = Duration::from_micros(heartbeat.probe_time_us);
-            peer.detector
-                .record_round_trip(now.saturating_sub(probe_time));
+            if peer.detector.record_answer(now, probe_time) {
+                self.send_probe(now, node, sync_meter);
+            }
         } else {
             (heartbeat.is_reply, heartbeat.condition) =
                 (true, self.describe_condition(now, sync_meter));
