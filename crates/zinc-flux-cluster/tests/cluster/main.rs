@@ -11,6 +11,7 @@ mod failover;
 mod handover;
 mod harness;
 mod healing;
+mod health;
 mod history;
 mod operator;
 mod outdated_views;
