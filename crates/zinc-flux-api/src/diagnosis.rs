@@ -125,9 +125,11 @@ impl ClusterStatus {
         }
         [
             select_nodes(severity, silence, |node| !node.is_live),
+            // A node in a minority is unready because of the silence above.
             select_nodes(Severity::Warning, "not ready".to_owned(), |node| {
                 node.is_live && !node.is_ready
-            }),
+            })
+            .filter(|_| !self.is_partial),
             select_nodes(
                 Severity::Critical,
                 EXPIRED_MESSAGE.to_owned(),
