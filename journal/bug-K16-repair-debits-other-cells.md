@@ -18,5 +18,5 @@ split a conveyor's items or take a deposit from a touched cell. [Partial checkpo
 model test and the simulator's `fields.rs` required many repairs, and now require none. The repair's own tests cut the
 checkpoint off a record to get a state of format 2.
 
-**Cost.** Rivers, wind and deferred sources log their group's changed cells in most ticks, as in format 1. `docs/performance.md`
-has the figures of `zinc-flux-rivers`. No change of format.
+**Cost.** Rivers, wind and deferred sources log their group's changed cells in most ticks, as in format 1. The cost is
+unmeasured. No change of format.
