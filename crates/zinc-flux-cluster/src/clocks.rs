@@ -3,6 +3,7 @@
 //! Invariant: every replication packet has a reading, so a leader knows the clocks of its quorum.
 //! Readings decide which keys are accepted and retained, and never whether one is executed twice.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -86,10 +87,18 @@ impl PeerClocks {
         }
     }
 
-    /// Returns the median of `readings` and this node's clock. Of two middle values, the one that
-    /// has not stepped since the confirmed reading counts. Without that reading it is the later one,
-    /// because a late time refuses no correct key.
+    /// Returns the later middle value, because a late time refuses no correct key.
     fn find_median_ms<'a>(&self, now: Now, readings: impl Iterator<Item = &'a Reading>) -> u64 {
+        *self.find_median_range_ms(now, readings).end()
+    }
+
+    /// Returns the middle values of `readings` and this node's clock. They differ only if there are
+    /// two and no confirmed reading, which selects the one that has not stepped since.
+    fn find_median_range_ms<'a>(
+        &self,
+        now: Now,
+        readings: impl Iterator<Item = &'a Reading>,
+    ) -> RangeInclusive<u64> {
         let extrapolate = |reading: &Reading| reading.extrapolate_time_ms(now);
         let mut times_ms: SmallVec<[u64; 8]> = readings.map(extrapolate).collect();
         times_ms.push(now.get_unix_time_ms());
@@ -97,7 +106,7 @@ impl PeerClocks {
             times_ms.extend(self.confirmed_reading.as_ref().map(extrapolate));
         }
         times_ms.sort_unstable();
-        times_ms[times_ms.len() / 2]
+        times_ms[(times_ms.len() - 1) / 2]..=times_ms[times_ms.len() / 2]
     }
 }
 
@@ -117,13 +126,23 @@ impl GroupClock {
         }
     }
 
-    /// Returns the median of the voters' clocks.
+    /// Returns the median of the voters' clocks, or the later of two middle values.
     pub fn compute_median_ms(
         &mut self,
         now: Now,
         clocks: &PeerClocks,
         replication: &Replication,
     ) -> u64 {
+        *self.compute_median_range_ms(now, clocks, replication).end()
+    }
+
+    /// Returns the earlier and the later middle value of the voters' clocks.
+    pub fn compute_median_range_ms(
+        &mut self,
+        now: Now,
+        clocks: &PeerClocks,
+        replication: &Replication,
+    ) -> RangeInclusive<u64> {
         if now.monotonic >= self.refresh_time {
             self.refresh_time = now.monotonic + VOTER_REFRESH_INTERVAL;
             self.voters = replication
@@ -135,9 +154,9 @@ impl GroupClock {
         let readings = (self.voters.iter()).filter_map(|voter| clocks.readings.get(voter));
         if readings.clone().count() < 2 {
             // A new or demoted group has too few clocks to outvote a wrong one.
-            return clocks.find_median_ms(now, clocks.readings.values());
+            return clocks.find_median_range_ms(now, clocks.readings.values());
         }
-        clocks.find_median_ms(now, readings)
+        clocks.find_median_range_ms(now, readings)
     }
 }
 

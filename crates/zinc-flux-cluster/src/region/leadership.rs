@@ -73,16 +73,16 @@ impl Leadership {
             ..LedgerConfig::default()
         };
         let mut clock = GroupClock::new(get_group_id(state.get_id()));
-        let unix_time_ms =
-            clock.compute_median_ms(context.now, &context.peer_clocks, &context.replication);
+        let time_range_ms =
+            clock.compute_median_range_ms(context.now, &context.peer_clocks, &context.replication);
         let mut leader = Box::new(RegionLeader::new(state, config));
         leader.continue_history(HistoryContext {
             recovery_count: LogId::count_lossy_recoveries(term),
             is_unreplicated: context.config.seed_peers.is_empty(),
-            unix_time: Duration::from_millis(unix_time_ms),
+            unix_time: Duration::from_millis(*time_range_ms.end()),
             random_bits: context.random.u64(..),
         });
-        leader.set_time(context.now.monotonic, unix_time_ms);
+        leader.set_time_range(context.now.monotonic, time_range_ms);
         Self {
             region: state.get_id(),
             term,

@@ -149,9 +149,10 @@ impl WriteExecutor {
         commit_queue: &mut CommitQueue,
         next_tick_time: Option<Duration>,
     ) {
-        let unix_time_ms =
-            (self.clock).compute_median_ms(context.now, &context.peer_clocks, &context.replication);
-        leader.set_time(context.now.monotonic, unix_time_ms);
+        let (earliest_time_ms, unix_time_ms) = (self.clock)
+            .compute_median_range_ms(context.now, &context.peer_clocks, &context.replication)
+            .into_inner();
+        leader.set_time_range(context.now.monotonic, earliest_time_ms..=unix_time_ms);
         self.view_gate.update_leader(context, leader);
         let admits_markers = self.marker_gate.is_open();
         let gate = &mut self.account_gate;

@@ -66,6 +66,16 @@ pub struct TestNode {
     pub stall_ms: u128,
     /// Every host event of this node.
     pub events: Vec<HostEvent>,
+    /// The error of the wall clock with which the node handles packets and timers.
+    pub clock_offset_s: i64,
+}
+
+impl TestNode {
+    fn apply_clock_offset(&self, now: Now) -> Now {
+        let unix_time_s = (now.unix.as_secs()).saturating_add_signed(self.clock_offset_s);
+        let unix = Duration::new(unix_time_s, now.unix.subsec_nanos());
+        Now { unix, ..now }
+    }
 }
 
 pub struct TestCluster {
@@ -272,6 +282,7 @@ impl TestCluster {
                 && !destination.blocked_peers.contains(&sender)
             {
                 self.nodes[receiver as usize].senders.insert(sender);
+                let now = self.nodes[receiver as usize].apply_clock_offset(now);
                 let draw = self.random.f64();
                 let copy_count = usize::from(draw >= self.loss_fraction)
                     + usize::from(draw >= 1.0 - self.loss_fraction);
@@ -284,7 +295,7 @@ impl TestCluster {
         }
         for node in 0..self.nodes.len() {
             if self.time.as_millis() % 100 >= self.nodes[node].stall_ms {
-                self.run_node(node as u32, now);
+                self.run_node(node as u32, self.nodes[node].apply_clock_offset(now));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Carries to distant regions, transfers and offers, in a row of nine regions.
 
+mod clocks;
 mod merges;
 
 use std::time::Duration;

@@ -149,6 +149,7 @@ impl RegionLeader {
             registry_facts: &self.registry_facts,
             unrouted_accounts: &mut self.unrouted_accounts,
             unix_time_ms,
+            earliest_time_ms: (self.clock).map_or(unix_time_ms, |clock| clock.earliest_time_ms),
         };
         Execution::new(&mut self.logged, Some(parts))
     }

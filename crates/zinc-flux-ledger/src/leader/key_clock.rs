@@ -2,6 +2,7 @@
 //!
 //! Invariant: a reading is never logged inside a tick, so a rollback never has to restore evicted keys.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::RegionLeader;
@@ -16,6 +17,8 @@ const READING_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct LeaderClock {
     monotonic_time: Duration,
     pub unix_time_ms: u64,
+    /// The earliest time that may be correct. Offers expire by it.
+    pub earliest_time_ms: u64,
     /// The monotonic time up to which intervals are logged.
     logged_time: Duration,
     /// Whether a tick has executed a command since the latest logged reading.
@@ -27,13 +30,23 @@ impl RegionLeader {
     /// `unix_time_ms` is the median of the replicas' wall clocks.
     #[inline]
     pub fn set_time(&mut self, monotonic_time: Duration, unix_time_ms: u64) {
+        self.set_time_range(monotonic_time, unix_time_ms..=unix_time_ms);
+    }
+
+    /// Like [`set_time`](Self::set_time), for clocks without a majority. Offers expire by the start of
+    /// `time_range_ms`; keys and new offers are dated by its end. A wrong clock thus ends neither early.
+    #[inline]
+    pub fn set_time_range(&mut self, monotonic_time: Duration, time_range_ms: RangeInclusive<u64>) {
+        let (earliest_time_ms, unix_time_ms) = time_range_ms.into_inner();
         let clock = self.clock.get_or_insert(LeaderClock {
             monotonic_time,
             unix_time_ms,
+            earliest_time_ms,
             logged_time: monotonic_time,
             has_tick_command: false,
         });
         (clock.monotonic_time, clock.unix_time_ms) = (monotonic_time, unix_time_ms);
+        clock.earliest_time_ms = earliest_time_ms;
         if clock.has_tick_command || self.logged.keys.is_above_target() {
             self.log_key_clock();
         }

@@ -251,7 +251,8 @@ impl RegionLeader {
     pub fn expire_offers(&mut self) -> Option<u64> {
         loop {
             let &(expiry_unix_ms, key) = self.logged.accounts.get_offer_expiries().first()?;
-            let remaining_ms = expiry_unix_ms.saturating_sub(self.get_unix_time_ms());
+            let earliest_time_ms = self.clock.map_or(0, |clock| clock.earliest_time_ms);
+            let remaining_ms = expiry_unix_ms.saturating_sub(earliest_time_ms);
             if remaining_ms > 0
                 || self.get_open_record_bytes() >= FULL_RECORD_BYTES
                 || !self.append_effects(|execution| {

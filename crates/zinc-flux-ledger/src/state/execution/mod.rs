@@ -49,6 +49,8 @@ pub(crate) struct LeaderParts<'a> {
     /// Receives the addressee of each message that is held.
     pub unrouted_accounts: &'a mut Vec<AccountId>,
     pub unix_time_ms: u64,
+    /// The earliest time that may be correct.
+    pub earliest_time_ms: u64,
 }
 
 /// The context in which operations run.
@@ -228,6 +230,10 @@ impl<'a> Execution<'a> {
 
     fn get_unix_time_ms(&self) -> u64 {
         self.leader.as_ref().map_or(0, |leader| leader.unix_time_ms)
+    }
+
+    fn get_earliest_time_ms(&self) -> u64 {
+        (self.leader.as_ref()).map_or(0, |leader| leader.earliest_time_ms)
     }
 
     fn emit_notice(&mut self, notice: Notice) -> Result<(), Refusal> {

@@ -126,7 +126,7 @@ impl Execution<'_> {
 
     pub(super) fn accept_offer(&mut self, key: OfferKey) -> Result<(), Refusal> {
         let offer = self.state.accounts.find_offer(key)?.clone();
-        if offer.expiry_unix_ms <= self.get_unix_time_ms() {
+        if offer.expiry_unix_ms <= self.get_earliest_time_ms() {
             let OfferKey {
                 from_account,
                 offer,
