@@ -21,3 +21,7 @@ Recoveries, reconciliations and registry scans take no key. A recovery has no qu
 `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, and `redelivery`.
 
 **Cost.** One event variant in format 3. A request without a key takes one more round trip. Time is unmeasured.
+
+**A wrong first test.** It abandoned the request with a client timeout, and failed 1 of 64 runs. That client closes its socket in a background
+task, which the test's thread blocked while it started the other nodes. The caller was thus still connected, and the revocation was right. Blocking
+for 2 s more failed 16 of 16 runs. The test now closes the socket itself and waits for the node's end of it, and passed 400 of 400 runs under load.

@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use reqwest::Method;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use zinc_flux::{Node, RegionId};
 use zinc_flux_client::api::{NodeState, Scope};
 use zinc_flux_client::{Client, ClientConfig, generate_command_key};
 
+use super::limits::{read_status, send_head};
 use super::{HttpCluster, assert_problem, fetch_json, poll_until};
 
 /// A request with its own key.
@@ -79,9 +80,12 @@ async fn abandoned_attempt_without_a_key_is_not_submitted() {
     let client = cluster.client.clone();
     client.create_token("shop", &[Scope::Read]).await.unwrap();
     cluster.nodes.truncate(1);
-    let request = cluster.build_request(Method::DELETE, "/v1/tokens?name=shop");
-    let result = request.timeout(Duration::from_millis(300)).send().await;
-    assert!(!result.is_ok_and(|response| response.status() != 503));
+    let mut stream = send_head(&cluster, "DELETE /v1/tokens?name=shop", "Host: node").await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    // The attempt is abandoned only once the node has seen the end of the connection.
+    stream.shutdown().await.unwrap();
+    let status = read_status(&mut stream).await;
+    assert!(matches!(status, None | Some(503)), "{status:?}");
     for config in &cluster.configs[1..] {
         cluster.nodes.push(Node::start(config.clone()).unwrap());
     }
