@@ -3,13 +3,23 @@
 import base64
 import time
 from functools import partial
+from operator import attrgetter
 
 from ..history import JsonObject
 from .clients import Workload
-from .session import PROGRESS_TIMEOUT_S, Session, generate_key, retry_request
+from .session import (
+    PROGRESS_TIMEOUT_S,
+    Response,
+    Session,
+    decode_batch_result,
+    generate_key,
+    retry_request,
+)
 
 RETAINED_RESULT_BYTES = 16 << 20
+RETAINED_KEY_COUNT = 4096
 VALUE_BYTES = 64 << 10
+MAX_BATCH_COMMANDS = 1024
 
 
 def send_probes(session: Session, workload: Workload) -> None:
@@ -54,8 +64,21 @@ def send_probes(session: Session, workload: Workload) -> None:
     send_probe("absent account", f"/v1/accounts/{absent_account}")
 
 
+def fetch_worst_result(session: Session, commands: list[JsonObject]) -> Response:
+    """Sends `commands` as one batch, and returns the result with the highest status."""
+    response = session.send_request("/v1/commands", {"commands": commands})
+    if response.status != 200:
+        return response
+    return max(map(decode_batch_result, response.body["results"]), key=attrgetter("status"))
+
+
 def evict_keys(session: Session, region: int, state_key: str) -> dict[str, str]:
-    """Overflows the results that `region` retains. Returns the header with the oldest key."""
+    """Overflows the key table of `region`. Returns the header with the oldest key."""
+    # A region retains its last keys at any size, so as many keys must follow the oldest one.
+    deletion = {"region": region, "operations": [{"type": "delete", "key": state_key}]}
+    for _ in range(RETAINED_KEY_COUNT // MAX_BATCH_COMMANDS):
+        commands = [deletion | {"key": generate_key(-3600)} for _ in range(MAX_BATCH_COMMANDS)]
+        retry_request(partial(fetch_worst_result, session, commands))
     value = base64.b64encode(bytes(VALUE_BYTES)).decode()
     operations = [
         {"type": "put", "key": state_key, "value": value},
