@@ -76,13 +76,15 @@ impl<'a> Survey<'a> {
         }
         let mut survey = match (stranded, other) {
             (Some(stranded), Some(other)) if other.precedes_recovery_of(&stranded) => {
-                if other.count_lossy_recoveries() == stranded.count_lossy_recoveries()
-                    || other.has_lost_quorum()
-                {
+                if other.count_lossy_recoveries() == stranded.count_lossy_recoveries() {
                     stranded
-                } else {
+                } else if other.has_lost_quorum() {
                     // The replicas that a lossy recovery gave up can run without a new term, so
                     // either history may have commits that the other lacks.
+                    nodes.extend(other.voters.iter().map(|voter| voter.node));
+                    nodes.insert(other.survivor.node);
+                    stranded
+                } else {
                     nodes.insert(stranded.survivor.node);
                     other
                 }

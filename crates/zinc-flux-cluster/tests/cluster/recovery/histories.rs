@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::{ControlRequest, GroupState, TokenRecord};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use super::operator::{
-    assert_needs_accepted_loss, assert_one_history, read_balance, recover_all, start_funded_world,
-    stop_in_turn, swap_nodes,
+    REGION_GROUP, assert_needs_accepted_loss, assert_one_history, read_balance, recover_all,
+    start_funded_world, stop_in_turn, swap_nodes,
 };
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, mine_ore};
@@ -108,6 +109,26 @@ fn a_recovery_prefers_the_later_history_to_an_abandoned_voter() {
     swap_nodes(&mut cluster, &[1, 2], &[0, 1]);
     recover_all(&mut cluster, 0, false).unwrap();
     cluster.start_node(2);
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
+fn an_abandoned_voter_does_not_discard_what_was_committed_before_its_demotion() {
+    let mut cluster = start_funded_world(3);
+    swap_nodes(&mut cluster, &[1, 2], &[]);
+    recover_all(&mut cluster, 0, true).unwrap();
+    swap_nodes(&mut cluster, &[0], &[1, 2]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    let replication = cluster.get_core(1).get_replication();
+    let quorums = replication.get_group_status(REGION_GROUP).unwrap().quorums;
+    assert!(quorums.can_commit_on(&[NodeId(0), NodeId(2)]));
+
+    swap_nodes(&mut cluster, &[1, 2], &[0, 1]);
+    assert_needs_accepted_loss(recover_all(&mut cluster, 0, false));
+    swap_nodes(&mut cluster, &[0], &[2]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    cluster.start_node(0);
     assert_one_history(&mut cluster, 11);
 }
 
