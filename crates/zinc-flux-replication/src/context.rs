@@ -10,6 +10,7 @@ use crate::disk::Disk;
 use crate::lazy::LazyScheduler;
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::peers::Peers;
+use crate::sync_meter::SlowSync;
 use crate::{GroupEvent, GroupId, NodeId, ReplicaId, ReplicationConfig, ReplicationCounters};
 
 pub(crate) struct Context {
@@ -17,8 +18,8 @@ pub(crate) struct Context {
     pub now: Duration,
     pub random: fastrand::Rng,
     pub disk: Disk,
-    /// The start of the latest sync that exceeds the sync timeout, while the disk is that slow.
-    pub slow_sync_start: Option<Duration>,
+    /// The latest sync that exceeds the sync timeout, while the disk is that slow.
+    pub slow_sync_start: Option<SlowSync>,
     pub peers: Peers,
     /// Whether a route changed since the monitored peers were last derived from the routes.
     pub has_route_changes: bool,
@@ -86,7 +87,7 @@ impl Context {
     /// Whether this node's disk is slow and that of `node` is measurably faster.
     pub fn has_faster_disk(&self, node: NodeId) -> bool {
         (self.slow_sync_start)
-            .is_some_and(|start_time| self.peers.is_disk_fast_since(self.now, node, start_time))
+            .is_some_and(|sync| self.peers.is_disk_fast_since(self.now, node, sync))
     }
 
     pub fn allocate_replica_id(&mut self) -> ReplicaId {

@@ -9,13 +9,15 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_storage::{GroupSnapshot, Wal, WriteBatch};
 
 use crate::message::{NodeMessage, ReplicaReport, encode_value, is_membership_entry};
-use crate::sync_meter::SyncMeter;
+use crate::sync_meter::{HUNG_SYNC_DURATION, SyncMeter};
 use crate::{GroupId, NodeId, ReplicaId};
 
 /// Further messages that wait for one batch are dropped, like lost packets.
 const MAX_HELD_MESSAGE_COUNT: usize = 1 << 15;
 /// While the open batch is larger, entries and snapshots from leaders are dropped.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// A sync of a large batch, such as a snapshot, does not hang while it can be this fast.
+const MIN_WRITE_BYTES_PER_S: usize = 10 << 20;
 
 /// The durable record of a group on this node, besides its snapshot and entries.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ pub(crate) struct Disk {
     /// Whether nothing waits for the entries that are now written.
     pub has_lazy_entries: bool,
     backlog_bytes: usize,
+    in_flight_bytes: usize,
 }
 
 impl Disk {
@@ -68,6 +71,7 @@ impl Disk {
             urgent_batch: 0,
             has_lazy_entries: false,
             backlog_bytes: 0,
+            in_flight_bytes: 0,
         }
     }
 
@@ -110,6 +114,15 @@ impl Disk {
 
     pub fn is_synced(&self, batch: u64) -> bool {
         batch <= self.synced_batch
+    }
+
+    /// Whether the sync in flight has exceeded `HUNG_SYNC_DURATION` and the time for its size.
+    pub fn is_hung(&self, now: Duration) -> bool {
+        let write_duration =
+            Duration::from_secs((self.in_flight_bytes / MIN_WRITE_BYTES_PER_S) as u64);
+        (self.sync_meter)
+            .find_slow_sync(now, HUNG_SYNC_DURATION + write_duration)
+            .is_some_and(|sync| sync.is_in_flight)
     }
 
     pub fn is_backlogged(&self) -> bool {
@@ -159,7 +172,7 @@ impl Disk {
         let batch = self.wal.take_batch()?;
         self.in_flight_waiters = std::mem::take(&mut self.open_waiters);
         self.sync_meter.begin_sync(now);
-        self.backlog_bytes = 0;
+        self.in_flight_bytes = std::mem::take(&mut self.backlog_bytes);
         Some(batch)
     }
 

@@ -1,7 +1,8 @@
 //! Measures the node's syncs, so that timeouts and handovers follow the disk's real speed.
 //!
-//! Invariant: a peer's disk counts as faster only if it was fast throughout this node's slow sync.
-//! Disks that slow down or recover together therefore cause no handover.
+//! Invariant: a peer's disk counts as faster only if it was fast throughout this node's slow sync,
+//! or for `MIN_RECOVERY_DURATION` while that sync is still in flight. Disks that slow down or recover
+//! together therefore cause no handover.
 
 use std::time::Duration;
 
@@ -11,6 +12,17 @@ use serde::{Deserialize, Serialize};
 const MAX_FAST_SYNC_DURATION: Duration = Duration::from_millis(250);
 /// A finished sync stands for the disk's latency until the next ends, or for at most this long.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
+/// A disk that has been fast for this long has left a stall that it shared with another.
+const MIN_RECOVERY_DURATION: Duration = Duration::from_secs(2);
+/// A disk whose sync takes this long hangs. A faster one can still stand in for a failed voter.
+pub(crate) const HUNG_SYNC_DURATION: Duration = Duration::from_secs(10);
+
+/// A sync that has exceeded the sync timeout.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SlowSync {
+    pub start_time: Duration,
+    pub is_in_flight: bool,
+}
 
 /// The state of a disk when a heartbeat left. Ages saturate.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,6 +38,13 @@ impl SyncReport {
     /// Whether the disk has finished a sync that began in the last `duration`, and no slow one.
     pub fn is_fast_throughout(&self, duration: Duration) -> bool {
         (self.last_start_age_ms..self.slow_age_ms).contains(&to_milliseconds(duration))
+    }
+
+    /// Whether the disk's last sync was fast and began in the last `duration`, and none has been
+    /// slow for `MIN_RECOVERY_DURATION`.
+    pub fn has_recovered_within(&self, duration: Duration) -> bool {
+        self.last_start_age_ms <= to_milliseconds(duration).min(self.slow_age_ms)
+            && self.slow_age_ms >= to_milliseconds(MIN_RECOVERY_DURATION)
     }
 }
 
@@ -88,12 +107,15 @@ impl SyncMeter {
         self.recent_durations[0]
     }
 
-    /// Returns the start of the latest sync that takes `timeout` or longer, if the disk is that slow.
-    pub fn find_slow_sync(&self, now: Duration, timeout: Duration) -> Option<Duration> {
+    /// Returns the latest sync that takes `timeout` or longer, if the disk is that slow.
+    pub fn find_slow_sync(&self, now: Duration, timeout: Duration) -> Option<SlowSync> {
         let slow_syncs = self
             .list_syncs(now)
             .filter(|&(duration, _)| duration >= timeout);
-        slow_syncs.last().map(|(_, start_time)| start_time)
+        slow_syncs.last().map(|(_, start_time)| SlowSync {
+            start_time,
+            is_in_flight: self.start_time == Some(start_time),
+        })
     }
 
     pub fn build_report(&self, now: Duration) -> SyncReport {

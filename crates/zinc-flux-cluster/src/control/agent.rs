@@ -278,6 +278,7 @@ impl Agent {
         let mut report = NodeReport {
             view_version: self.cache.view.version,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
+            has_hung_disk: context.replication.is_disk_hung(),
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
             start_error: self.config_status.start_error.clone(),
@@ -304,7 +305,7 @@ impl Agent {
                 continue;
             };
             if !replica.is_healthy_voter {
-                report.lagging_groups.push(group);
+                report.unhealthy_groups.push(group);
             }
             report.unreachable_nodes.extend(replica.unreachable_voters);
             if replica.is_leader {

@@ -10,11 +10,12 @@ use std::time::Duration;
 use zinc_flux_replication::NodeId;
 
 use super::Control;
+use super::disk_check::SYNC_TIMEOUT;
 use super::observations::Observations;
 use super::operation::{BroadcastPurpose, BroadcastResult, Continuation};
 use super::overview::build_status;
 use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
-use super::restart_check::check_restart;
+use super::restart_check::{check_restart, list_live_partners};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
 use crate::message::ControlResponse;
@@ -111,20 +112,34 @@ impl Control {
         Ok(None)
     }
 
-    pub(super) fn finish_restart_check(&self, node: NodeId, broadcast: BroadcastResult) -> Outcome {
+    pub(super) fn finish_restart_check(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        node: NodeId,
+        broadcast: BroadcastResult,
+    ) -> Outcome {
         let mut blockers = Vec::new();
         for (&peer, response) in &broadcast.responses {
             if let PeerResponse::Report(report) = response {
                 blockers.extend(find_config_blocker(peer, report, peer == node));
             }
         }
-        let mut check = check_restart(
-            &collect_observations(broadcast),
-            self.agent.get_view(),
-            node,
-        );
+        let (observations, view) = (collect_observations(broadcast), self.agent.get_view());
+        let mut check = check_restart(&observations, view, node);
         check.blockers.splice(..0, blockers);
-        Ok(Some(ControlResponse::RestartCheck(check)))
+        let partners = list_live_partners(&observations, view, node);
+        if !check.blockers.is_empty() || partners.is_empty() {
+            return Ok(Some(ControlResponse::RestartCheck(check)));
+        }
+        self.operations.start_broadcast(
+            context,
+            &partners,
+            &PeerRequest::SyncDisk,
+            SYNC_TIMEOUT,
+            BroadcastPurpose::CheckDisks(reply_to, check),
+        );
+        Ok(None)
     }
 
     /// Returns this node and the members of its view, and also the seeds while it knows no world.

@@ -7,6 +7,7 @@ mod access;
 mod agent;
 mod creation;
 mod directory;
+mod disk_check;
 mod executor;
 mod handover_queue;
 mod inspection;
@@ -48,6 +49,7 @@ use crate::request::ReplyTo;
 pub use access::AccessStatus;
 use agent::Agent;
 use directory::Directory;
+use disk_check::{SyncWaiters, finish_disk_check};
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 use readiness::ReadinessChecks;
@@ -60,6 +62,7 @@ pub(crate) struct Control {
     operations: Operations,
     status_waiters: Vec<ReplyTo>,
     readiness_checks: ReadinessChecks,
+    sync_waiters: SyncWaiters,
     view_refresher: ViewRefresher,
 }
 
@@ -71,6 +74,7 @@ impl Control {
             operations: Operations::default(),
             status_waiters: Vec::new(),
             readiness_checks: ReadinessChecks::default(),
+            sync_waiters: SyncWaiters::default(),
             view_refresher: ViewRefresher::default(),
         }
     }
@@ -85,6 +89,7 @@ impl Control {
         self.agent.process(context, regions, shards);
         self.directory.process(context);
         self.start_readiness_broadcast(context);
+        self.sync_waiters.send_due_responses(context);
         self.view_refresher.send_due_read(context, &self.agent);
     }
 
@@ -256,6 +261,7 @@ impl Control {
             Peer(PeerRequest::GetReport) => Ok(Some(
                 PeerResponse::Report(self.agent.build_report(context, regions, shards)).into(),
             )),
+            Peer(PeerRequest::SyncDisk) => self.sync_waiters.begin_sync(context, reply_to),
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
             )),
@@ -347,8 +353,12 @@ impl Control {
                 reply_to,
                 self.finish_region_broadcast(context, region, snapshot, &broadcast),
             ),
-            BroadcastPurpose::CheckRestart(reply_to, node) => {
-                (reply_to, self.finish_restart_check(node, broadcast))
+            BroadcastPurpose::CheckRestart(reply_to, node) => (
+                reply_to,
+                self.finish_restart_check(context, reply_to, node, broadcast),
+            ),
+            BroadcastPurpose::CheckDisks(reply_to, check) => {
+                (reply_to, finish_disk_check(check, &broadcast))
             }
             BroadcastPurpose::ConfirmRecovery(reply_to, report) => {
                 (reply_to, recovery::confirm_recovery(report, &broadcast))

@@ -141,17 +141,30 @@ impl Observations {
         })
     }
 
-    /// Returns whether the voter of `group` on `node` is live and has caught up, by its own report and
+    pub fn has_hung_disk(&self, node: NodeId) -> bool {
+        (self.get_live_report(node)).is_some_and(|report| report.has_hung_disk)
+    }
+
+    /// Returns whether the voter of `group` on `node` is live and counts towards a quorum, however slowly.
+    pub fn can_vote(&self, group: GroupId, node: NodeId) -> bool {
+        // A node with an empty disk has no view, so it cannot list the replicas that it lacks.
+        self.get_live_report(node).is_some_and(|report| {
+            report.view_version.index > 0
+                && !report.has_hung_disk
+                && report.lagging_groups.binary_search(&group).is_err()
+        })
+    }
+
+    /// Returns whether the voter of `group` on `node` can vote and keeps up, by its own report and
     /// by that of its leader, if there is one.
     pub fn is_healthy(&self, group: GroupId, node: NodeId) -> bool {
         let leader_report = self.get_leader(group).and(self.get_group_report(group));
         if leader_report.is_some_and(|report| report.unhealthy_nodes.contains(&node)) {
             return false;
         }
-        // A node with an empty disk has no view, so it cannot list the replicas that it lacks.
-        self.get_live_report(node).is_some_and(|report| {
-            report.view_version.index > 0 && report.lagging_groups.binary_search(&group).is_err()
-        })
+        self.can_vote(group, node)
+            && (self.get_live_report(node))
+                .is_some_and(|report| report.unhealthy_groups.binary_search(&group).is_err())
     }
 
     /// Returns two live `nodes` of which the first has no direct path to the second.

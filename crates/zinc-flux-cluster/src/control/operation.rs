@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe, ShardPlan};
 use crate::message::{
     AnyControlRequest, ControlError, ControlResponse, Destination, RecoveryReport, RequestError,
-    RequestId, WorldInput,
+    RequestId, RestartCheck, WorldInput,
 };
 use crate::request::ReplyTo;
 
@@ -45,6 +45,7 @@ pub(super) enum BroadcastPurpose {
     BuildStatus,
     CheckReadiness(Vec<(ReplyTo, Duration)>),
     CheckRestart(ReplyTo, NodeId),
+    CheckDisks(ReplyTo, RestartCheck),
     RecoverGroup(ReplyTo, RecoveryOptions),
     ConfirmRecovery(ReplyTo, RecoveryReport),
 }

@@ -137,15 +137,19 @@ impl StatusBuilder<'_> {
         let demoted_node =
             (observations.find_demotion(group, voter_nodes)).map(|demotion| demotion.node);
         let (lagging_nodes, silent_nodes): (Vec<_>, Vec<_>) = (voter_nodes.iter().copied())
-            .filter(|&node| !observations.is_healthy(group, node) || Some(node) == demoted_node)
+            .filter(|&node| !observations.can_vote(group, node) || Some(node) == demoted_node)
             .partition(|&node| observations.get_live_report(node).is_some());
-        let healthy_count = voter_nodes.len() - lagging_nodes.len() - silent_nodes.len();
+        let voting_count = voter_nodes.len() - lagging_nodes.len() - silent_nodes.len();
+        let healthy_count = (voter_nodes.iter())
+            .filter(|&&node| observations.is_healthy(group, node) && Some(node) != demoted_node)
+            .count();
         let is_majority = |count: usize| 2 * count > voter_nodes.len();
         // The leader may reach voters that the observer does not.
         let report = observations.get_group_report(group);
-        let leader = observations.get_leader(group).filter(|_| {
-            is_majority(healthy_count) || report.is_some_and(|report| report.reaches_all_voters)
-        });
+        let reaches_all_voters = report.is_some_and(|report| report.reaches_all_voters)
+            && !(voter_nodes.iter()).any(|&node| observations.has_hung_disk(node));
+        let leader = (observations.get_leader(group))
+            .filter(|_| is_majority(voting_count) || reaches_all_voters);
         let status = observations.get_region_status(group);
         let state = match leader {
             _ if !self.view.is_running() => GroupState::Creating,
@@ -154,7 +158,7 @@ impl StatusBuilder<'_> {
             Some(_) => GroupState::Serving,
             None if self.is_partial() => GroupState::Unknown,
             None if is_majority(silent_nodes.len()) => GroupState::Unreachable,
-            None if is_majority(healthy_count) => GroupState::Electing,
+            None if is_majority(voting_count) => GroupState::Electing,
             None => GroupState::Blocked,
         };
         let mut blocked_cause = match (leader, state) {
@@ -211,9 +215,12 @@ impl StatusBuilder<'_> {
                 describe_recovery()
             ),
             GroupState::Blocked => {
+                let (hung_nodes, lagging_nodes): (Vec<_>, Vec<_>) = (lagging_nodes.iter())
+                    .partition(|&&node| self.observations.has_hung_disk(node));
                 let causes = [
                     (silent_nodes, "are unreachable"),
-                    (lagging_nodes, "wait to rejoin"),
+                    (&hung_nodes, "have a hung disk"),
+                    (&lagging_nodes, "wait to rejoin"),
                 ];
                 let causes: Vec<_> = (causes.iter())
                     .filter(|(nodes, _)| !nodes.is_empty())

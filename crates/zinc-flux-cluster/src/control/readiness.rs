@@ -41,7 +41,8 @@ impl RequiredGroups {
         let mut lagging_groups = Vec::new();
         for &group in assigned_groups {
             let is_healthy = (context.replication.get_group_status(group))
-                .is_some_and(|status| status.is_healthy_voter && status.route.leader.is_some());
+                .is_some_and(|status| status.is_healthy_voter && status.route.leader.is_some())
+                && context.is_replicated(group);
             if is_healthy || !self.has_been_ready || previous_groups.contains(&group) {
                 self.groups.insert(group);
                 lagging_groups.extend((!is_healthy).then_some(group));

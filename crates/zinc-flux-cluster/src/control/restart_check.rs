@@ -3,7 +3,7 @@
 //! A restarted replica rejoins through every other voter, so all of them must be healthy. A group
 //! with a demoted replica meets that condition, but has no quorum until the restarted node is back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zinc_flux_replication::{GroupId, NodeId};
@@ -47,6 +47,20 @@ pub(super) fn check_restart(
         blockers: blockers.collect(),
         pauses: pauses.collect(),
     }
+}
+
+/// Returns the live nodes whose disks the groups of `node` need during its restart.
+pub(super) fn list_live_partners(
+    observations: &Observations,
+    view: &ClusterView,
+    node: NodeId,
+) -> Vec<NodeId> {
+    let sets = (view.iter_groups())
+        .map(|(group, target_nodes)| observations.get_voter_nodes(group, target_nodes))
+        .filter(|nodes| nodes.contains(&node));
+    let mut partners = BTreeSet::from_iter(sets.flatten().copied());
+    partners.retain(|&peer| peer != node && observations.get_live_report(peer).is_some());
+    Vec::from_iter(partners)
 }
 
 fn find_effect(

@@ -55,6 +55,8 @@ pub(crate) enum PeerRequest {
         /// If set, the request is refused unless these voters are too few to have committed anything.
         lost_minority: Option<Vec<NodeId>>,
     },
+    /// Returns `DiskSynced` once a sync that began after the request has finished.
+    SyncDisk,
 }
 
 /// The result of a request between nodes.
@@ -66,6 +68,7 @@ pub enum PeerResponse {
     Regions(RegionSet),
     /// The version of the directory's view, and the update to it.
     View(LogId, ViewUpdate),
+    DiskSynced,
 }
 
 /// A node's periodic summary. Its size depends only on the node's own groups.
@@ -81,8 +84,12 @@ pub struct NodeReport {
     pub(crate) start_error: Option<String>,
     pub(crate) certificate_expiry: Option<CertificateExpiry>,
     pub(crate) replica_count: u32,
-    /// In ascending order, the groups whose replica on this node is missing or no healthy voter.
+    /// In ascending order, the groups whose replica on this node is missing or cannot vote.
     pub(crate) lagging_groups: Vec<GroupId>,
+    /// In ascending order, the groups whose replica on this node votes, but is no healthy voter.
+    pub(crate) unhealthy_groups: Vec<GroupId>,
+    /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
+    pub(crate) has_hung_disk: bool,
     /// The nodes with a voter of one of this node's groups to which it has no direct path.
     pub(crate) unreachable_nodes: BTreeSet<NodeId>,
     /// In ascending order, the groups whose replica on this node knows of a demotion.

@@ -1,5 +1,7 @@
 //! Readiness, the restart check and the status agree with what a group can survive.
 
+mod disks;
+
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
@@ -7,6 +9,7 @@ use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
+use crate::recovery::operator::{recover_all, stop_in_turn};
 
 fn is_ready(cluster: &mut TestCluster, node: u32) -> bool {
     (cluster.list_blockers(node, ControlRequest::CheckReadiness)).is_empty()
@@ -102,4 +105,17 @@ fn a_voter_that_its_leader_cannot_reach_is_unhealthy() {
 
     (cluster.nodes.iter_mut()).for_each(|node| node.blocked_peers.clear());
     cluster.wait_until(10, |cluster| permits_restart(cluster, 0));
+}
+
+#[test]
+fn the_only_voter_of_a_recovery_is_not_ready() {
+    let mut cluster = start_world(3, 1);
+    stop_in_turn(&mut cluster, &[2, 1]);
+    recover_all(&mut cluster, 0, false).unwrap();
+    for _ in 0..50 {
+        assert!(!is_ready(&mut cluster, 0));
+        cluster.run_for(Duration::from_millis(100));
+    }
+    cluster.start_node(1);
+    cluster.wait_until(30, |cluster| is_ready(cluster, 0));
 }

@@ -1,7 +1,7 @@
 //! Releasing groups after faults beyond the fault model.
 
 mod histories;
-mod operator;
+pub mod operator;
 mod random_schedules;
 mod release;
 

@@ -10,7 +10,7 @@ use super::{Peer, PeerChange, Peers};
 use crate::NodeId;
 use crate::detector::DetectorAction;
 use crate::message::{Heartbeat, NodeCondition, NodeMessage};
-use crate::sync_meter::{SyncMeter, to_milliseconds};
+use crate::sync_meter::{SlowSync, SyncMeter, to_milliseconds};
 
 /// A node repeats a stall allowance, and reports a slow disk, well within these times.
 const STALL_ALLOWANCE_LIFETIME: Duration = Duration::from_secs(5);
@@ -80,14 +80,15 @@ impl Peers {
         })
     }
 
-    /// Whether `node` has reported syncs that began after `start_time`, and only fast ones.
-    pub fn is_disk_fast_since(&self, now: Duration, node: NodeId, start_time: Duration) -> bool {
+    /// Whether `node` has reported fast syncs that began after `sync`, and no stall in common with it
+    /// that may be ending here too.
+    pub fn is_disk_fast_since(&self, now: Duration, node: NodeId, sync: SlowSync) -> bool {
         let peer = self.peers.get(&node).filter(|_| self.is_reachable(node));
         let condition = peer.and_then(|peer| peer.get_condition(now, SYNC_REPORT_LIFETIME));
         condition.is_some_and(|(time, condition)| {
-            condition
-                .disk
-                .is_fast_throughout(time.saturating_sub(start_time))
+            let duration = time.saturating_sub(sync.start_time);
+            condition.disk.is_fast_throughout(duration)
+                || (sync.is_in_flight && condition.disk.has_recovered_within(duration))
         })
     }
 

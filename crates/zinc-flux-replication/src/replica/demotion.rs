@@ -5,17 +5,13 @@
 //! other. In exchange the third cannot stand in for one of them until it is promoted again, so a
 //! voter is demoted only if it can commit with neither of the others. See `journal/demotion.md`.
 
-use std::time::Duration;
-
 use super::consensus::Consensus;
 use super::leader::Followers;
 use crate::NodeId;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member};
 use crate::message::{Readiness, ReplicaMessage};
-
-/// A disk whose sync takes this long hangs. A faster one can still stand in for a failed voter.
-const MAX_VOTER_RESPONSE_TIME: Duration = Duration::from_secs(10);
+use crate::sync_meter::HUNG_SYNC_DURATION;
 
 /// A demotion that the leader's own observations justify.
 pub(super) struct Demotion {
@@ -85,5 +81,5 @@ pub(super) fn find_demotion(
 fn has_hung_disk(context: &Context, followers: &Followers, voter: &Member) -> bool {
     context.slow_sync_start.is_none()
         && followers.is_below(voter, Readiness::Following)
-        && context.peers.get_response_time(context.now, voter.node) >= MAX_VOTER_RESPONSE_TIME
+        && context.peers.get_response_time(context.now, voter.node) >= HUNG_SYNC_DURATION
 }

@@ -219,10 +219,12 @@ impl Replica {
 
     /// Returns whether no message arrived since the last call, at `start_time`, or may be arriving. An
     /// idle follower asks its leader to confirm both their roles, because the last message about them
-    /// may have been lost.
+    /// may have been lost. So does a follower whose other messages wait for a slow sync.
     pub fn check_idle(&mut self, context: &mut Context, start_time: Duration) -> bool {
         let is_idle = !std::mem::take(&mut self.has_received_message);
-        if is_idle && let Some(leader) = self.consensus.find_leader() {
+        if (is_idle || context.slow_sync_start.is_some())
+            && let Some(leader) = self.consensus.find_leader()
+        {
             self.send_follower_status(context, leader);
         }
         is_idle

@@ -39,7 +39,8 @@ impl Reporter {
                 // `raft` leaves this field of an append unused.
                 message.commit_term = consensus.raft.store().get_base_index();
             }
-            if message.to == consensus.raft.leader_id {
+            // A message that waits for a slow sync reports nothing in time.
+            if message.to == consensus.raft.leader_id && context.slow_sync_start.is_none() {
                 self.readiness = Some(readiness);
             }
             // A pre-vote promises nothing.

@@ -9,9 +9,9 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use super::{INCARNATION_HISTORY_KEY, Replication};
+use super::Replication;
 use crate::membership::{Member, Membership, collect_nodes};
-use crate::message::{GroupMessage, NodeMessage, ReplicaMessage, encode_value, peek_group};
+use crate::message::{GroupMessage, NodeMessage, ReplicaMessage, peek_group};
 use crate::peers::PeerChange;
 use crate::replica::{InitialState, Replica};
 use crate::{
@@ -105,10 +105,7 @@ impl Replication {
                 self.periodic_checks.expedite(self.context.now);
             }
             if change == PeerChange::Restarted {
-                let history = encode_value(&self.context.peers.history);
-                self.context
-                    .disk
-                    .write_node_value(INCARNATION_HISTORY_KEY, history);
+                self.write_incarnation_history();
             }
             let replicas = self.groups.replicas.iter_mut();
             let groups = replicas.filter_map(|(&group, replica)| {

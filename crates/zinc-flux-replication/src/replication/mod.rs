@@ -294,6 +294,22 @@ impl Replication {
         self.context.disk.write_node_value(key, value);
     }
 
+    fn write_incarnation_history(&mut self) {
+        let history = crate::encode_value(&self.context.peers.history);
+        (self.context.disk).write_node_value(INCARNATION_HISTORY_KEY, history);
+    }
+
+    /// Makes the disk sync even if nothing else is written. Returns the number of that batch.
+    pub fn request_sync(&mut self) -> u64 {
+        self.write_incarnation_history();
+        self.context.disk.get_last_written_batch()
+    }
+
+    /// Whether `batch`, from [`request_sync`](Self::request_sync), is durable.
+    pub fn is_batch_synced(&self, batch: u64) -> bool {
+        self.context.disk.is_synced(batch)
+    }
+
     /// Whether every entry, vote and node value written so far is durable.
     pub fn is_synced(&self) -> bool {
         self.context
@@ -304,6 +320,11 @@ impl Replication {
     /// Whether this node's syncs take over a second while those of a peer are fast.
     pub fn is_disk_stalled(&self) -> bool {
         (self.context.peers.iter_monitored_nodes()).any(|node| self.context.has_faster_disk(node))
+    }
+
+    /// Whether a sync has been in flight for 10 s, or longer if its batch is large.
+    pub fn is_disk_hung(&self) -> bool {
+        self.context.disk.is_hung(self.context.now)
     }
 
     /// Returns the time that this node's last sync took.

@@ -1,0 +1,144 @@
+//! A slow disk is unhealthy but votes. A hung disk does neither, and its replicas are replaced.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::NodeId;
+use zinc_flux_cluster::control::{GroupOverview, GroupState};
+
+use super::{is_ready, permits_restart};
+use crate::harness::TestCluster;
+use crate::operator::start_world;
+use crate::player::{REGION_0, mine_ore};
+
+fn list_groups(cluster: &mut TestCluster, node: u32) -> Vec<GroupOverview> {
+    let status = cluster.get_status(node);
+    let groups = (status.regions.iter().map(|region| &region.group))
+        .chain(status.shards.iter().map(|shard| &shard.group))
+        .chain([&status.directory]);
+    groups.cloned().collect()
+}
+
+fn start_settled_world(node_count: u32, is_ticking: bool) -> TestCluster {
+    let mut cluster = start_world(node_count, node_count);
+    cluster.is_ticking = is_ticking;
+    cluster.run_for(Duration::from_secs(5));
+    cluster
+}
+
+fn assert_demoted_everywhere(cluster: &mut TestCluster, node: u32) {
+    for group in list_groups(cluster, (node + 1) % 3) {
+        assert_eq!(group.demoted_node, Some(NodeId(node)), "{group:?}");
+    }
+}
+
+#[test]
+fn a_group_with_a_slow_disk_and_a_lost_node_is_serving() {
+    let mut cluster = start_settled_world(3, true);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.nodes[1].sync_latency = Duration::from_millis(1500);
+    cluster.run_for(Duration::from_secs(15));
+    let mut min_healthy_count = u8::MAX;
+    for _ in 0..50 {
+        for group in list_groups(&mut cluster, 0) {
+            assert_eq!(group.state, GroupState::Serving, "{group:?}");
+            min_healthy_count = min_healthy_count.min(group.healthy_replica_count);
+        }
+        cluster.run_for(Duration::from_millis(200));
+    }
+    assert_eq!(min_healthy_count, 1);
+    cluster.wait_for_ticks(5);
+}
+
+#[test]
+fn a_group_with_a_hung_disk_and_a_lost_node_is_blocked() {
+    let mut cluster = start_settled_world(3, true);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.nodes[1].is_disk_stalled = true;
+    cluster.run_for(Duration::from_secs(13));
+    for group in list_groups(&mut cluster, 0) {
+        assert_eq!(group.state, GroupState::Blocked, "{group:?}");
+        let cause = group.blocked_cause.unwrap();
+        assert!(cause.contains("nodes [1] have a hung disk"), "{cause}");
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_after_a_common_stall_is_unhealthy() {
+    for hung_node in 0..3 {
+        let mut cluster = start_settled_world(3, true);
+        (cluster.nodes.iter_mut()).for_each(|node| node.is_disk_stalled = true);
+        cluster.run_for(Duration::from_millis(600));
+        for (node, test_node) in (0..).zip(&mut cluster.nodes) {
+            test_node.is_disk_stalled = node == hung_node;
+        }
+        cluster.run_for(Duration::from_secs(5));
+        let other_node = (hung_node + 1) % 3;
+        for group in list_groups(&mut cluster, other_node) {
+            assert_eq!(group.healthy_replica_count, 2, "{group:?}");
+        }
+        assert!(!is_ready(&mut cluster, hung_node));
+        cluster.run_for(Duration::from_secs(7));
+        assert_demoted_everywhere(&mut cluster, hung_node);
+    }
+}
+
+#[test]
+fn the_restart_check_fails_as_soon_as_the_disk_of_a_partner_hangs() {
+    for is_ticking in [true, false] {
+        let mut cluster = start_settled_world(3, is_ticking);
+        assert!(permits_restart(&mut cluster, 1));
+        cluster.nodes[2].is_disk_stalled = true;
+        assert!(!permits_restart(&mut cluster, 1));
+    }
+}
+
+#[test]
+fn the_restart_check_passes_if_all_disks_are_slow() {
+    let mut cluster = start_settled_world(3, true);
+    (cluster.nodes.iter_mut()).for_each(|node| node.sync_latency = Duration::from_millis(900));
+    cluster.run_for(Duration::from_secs(10));
+    assert!((0..3).all(|node| permits_restart(&mut cluster, node)));
+}
+
+#[test]
+fn idle_groups_demote_a_hung_disk() {
+    for hung_node in 1..3 {
+        let mut cluster = start_settled_world(3, false);
+        cluster.nodes[hung_node as usize].is_disk_stalled = true;
+        // The other disks finish their last sync before the hung one begins.
+        (cluster.nodes[0].peer_delays).insert(hung_node, Duration::from_millis(100));
+        cluster.execute_operation(REGION_0, mine_ore(1));
+        cluster.run_for(Duration::from_secs(12));
+        assert_demoted_everywhere(&mut cluster, hung_node);
+    }
+}
+
+#[test]
+fn a_hung_disk_is_demoted_although_its_first_reports_are_lost() {
+    for start_ms in (0..100).step_by(10) {
+        let mut cluster = start_settled_world(3, true);
+        cluster.run_for(Duration::from_millis(start_ms));
+        cluster.nodes[2].is_disk_stalled = true;
+        cluster.loss_fraction = 0.2;
+        cluster.run_for(Duration::from_secs(3));
+        cluster.loss_fraction = 0.0;
+        cluster.run_for(Duration::from_secs(10));
+        assert_demoted_everywhere(&mut cluster, 2);
+    }
+}
+
+#[test]
+fn the_replicas_of_a_hung_disk_are_replaced() {
+    for hung_node in 0..4 {
+        let mut cluster = start_settled_world(4, true);
+        cluster.nodes[hung_node as usize].is_disk_stalled = true;
+        cluster.run_for(Duration::from_secs(20));
+        let other_node = (hung_node + 1) % 4;
+        for group in list_groups(&mut cluster, other_node) {
+            assert_eq!(group.healthy_replica_count, 3, "{group:?}");
+        }
+        assert!(permits_restart(&mut cluster, other_node));
+    }
+}
