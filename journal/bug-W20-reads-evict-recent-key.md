@@ -6,13 +6,23 @@
 
 **Cause.** Above 16 MiB, eviction ignored the minimum key count.
 
-**Fix.** Eviction stops at the last 4,096 keys. If the table is still too large, it drops only results above 2 KiB, which only `get` produces.
+**Fix.** Eviction stops at the last 4,096 keys, also inside a 256 ms bucket that exceeds the target by itself. If the table is still too large,
+results above 2 KiB lose their read values and keep the versions. A retry takes each value from the entry, because a version determines it.
 Records of format 2 evict as before.
 
-The fix is partial: a retry of such a large read itself still gets 410. Retaining 4,096 of them would take up to 1 GiB per replica and snapshot.
-A group of over 8,000 keys that are dated within 256 ms and exceed the table's target by themselves is also still evicted whole.
+**What remains.** The retry gets 410 if such an entry has since changed or left the region. Its old value is then stored nowhere. The last 4,096
+results can hold 1 GiB of distinct values, and the manual limits a region's keys to 128 MiB, so one of three things must give:
 
-**Test.** `large_reads_evict_none_of_the_last_keys_with_a_small_result`. `a_backdated_key_is_as_young_as_its_command` expected one of 451 keys to
+| Option | Consequence |
+|---|---|
+| Retain them all | Up to 1 GiB per replica, snapshot and backup. Ordinary reads could exhaust a node's memory, and exceed what a restore accepts |
+| Refuse further large reads | A program whose results average over 32 KiB would be refused permanently, at any rate |
+| Answer 410, as now | The command still executes only once |
+
+Returning the current value instead would be a wrong answer.
+
+**Test.** `large_reads_evict_none_of_the_last_keys_with_a_small_result` and `the_last_keys_outlast_a_burst_that_exceeds_the_limit_within_one_date`.
+`a_large_read_among_the_last_keys_is_retained_after_its_entry_changes` is expected to fail. `a_backdated_key_is_as_young_as_its_command` expected one of 451 keys to
 expire, which was this bug. It now adds 5,000 later keys, with its assertions unchanged.
 
 **Cost.** The table can exceed its 16 MiB target by about 8 MiB.

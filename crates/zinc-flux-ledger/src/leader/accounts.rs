@@ -145,7 +145,7 @@ impl RegionLeader {
 
     /// Returns whether `command` is new, and accepts an offer that has not reached its account.
     pub fn awaits_offer(&mut self, command: &Command) -> bool {
-        self.logged.lacks_offer(command) && self.logged.keys.find_reply(command.key, 0) == Ok(None)
+        self.logged.lacks_offer(command) && self.logged.is_new_key(command.key)
     }
 
     /// Makes new accounts start above `version`, which the registry has stated with a grant.
@@ -164,7 +164,7 @@ impl RegionLeader {
         let named_accounts = command.operations.iter().flat_map(Operation::list_accounts);
         if self.logged.holds_accounts(command)
             || command.validate().is_err()
-            || self.logged.keys.find_reply(command.key, 0) != Ok(None)
+            || !self.logged.is_new_key(command.key)
         {
             return false;
         }

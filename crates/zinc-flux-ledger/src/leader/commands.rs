@@ -119,7 +119,7 @@ impl RegionLeader {
         let mut encoded_request = Vec::new();
         write_value(request, &mut encoded_request);
         let fingerprint = xxh3_64(&encoded_request);
-        if self.logged.keys.find_reply(key, fingerprint)?.is_some() {
+        if self.logged.find_reply(key, fingerprint, &[])?.is_some() {
             return Ok(false);
         }
         self.check_key_date(key, unix_time_ms)?;
@@ -161,7 +161,10 @@ impl RegionLeader {
     ) -> Result<CommandReply, CommandError> {
         command.validate()?;
         let (key, fingerprint) = (command.key, self.command_buffers.begin_command(command));
-        if let Some(reply) = self.logged.keys.find_reply(key, fingerprint)? {
+        if let Some(reply) = self
+            .logged
+            .find_reply(key, fingerprint, &command.operations)?
+        {
             return Ok(reply);
         }
         let present_ms = self.clock.map_or(unix_time_ms, |clock| clock.unix_time_ms);

@@ -80,7 +80,7 @@ impl RegionState {
         };
         Some(
             keys.table
-                .find_reply(key, fingerprint)
+                .find_reply(key, fingerprint, &[], None)
                 .and_then(|reply| reply.ok_or(error)),
         )
     }

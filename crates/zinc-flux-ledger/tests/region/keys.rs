@@ -71,6 +71,11 @@ impl TimedRegion {
         first_command.unwrap()
     }
 
+    /// Afterwards, only the key table has the value that earlier reads returned.
+    fn overwrite_map(&mut self) {
+        self.run_load(1, 1000, 0, &put_entry("map", &[2], None));
+    }
+
     #[track_caller]
     fn assert_retained(&mut self, command: &Command) {
         assert!(self.execute_command(command).unwrap().is_duplicate);
@@ -154,6 +159,7 @@ fn a_full_table_refuses_new_reads_instead_of_evicting_young_keys() {
 
     timed.run_load(5 * SECOND_MS, 100_000, 0, &write_nothing());
     timed.run_load(1, 1000, 0, &read_map());
+    timed.overwrite_map();
     timed.assert_expired(&first_read);
 }
 
@@ -179,6 +185,7 @@ fn a_client_that_is_ahead_expires_no_new_key() {
     let mut timed = TimedRegion::new();
     let first_read = timed.run_load(300, 1000, 30 * SECOND_MS, &read_map());
     timed.run_load(50 * SECOND_MS, 2000, 0, &write_nothing());
+    timed.overwrite_map();
     timed.assert_expired(&first_read);
 }
 
@@ -248,7 +255,11 @@ fn large_reads_evict_none_of_the_last_keys_with_a_small_result() {
     let mut timed = TimedRegion::new();
     let command = timed.run_load(1, 1000, 0, &write_nothing());
     let first_read = timed.run_load(300, 1000, 0, &read_map());
+    let reply = timed.execute_command(&first_read);
     timed.run_load(20 * SECOND_MS, 1_000_000, 0, &write_nothing());
+    timed.region.fail_over();
+    assert_eq!(timed.execute_command(&first_read), reply);
+    timed.overwrite_map();
     timed.assert_expired(&first_read);
     timed.assert_retained(&command);
     let snapshot = timed.region.state.encode_snapshot();
@@ -264,4 +275,45 @@ fn the_key_table_retains_read_values_and_the_feed_does_not() {
     assert_eq!(page.entries.len() as u64, page.last_sequence);
     let reply = timed.execute_command(&first_read).unwrap();
     assert!(matches!(reply.outcome, CommandOutcome::Applied { outputs } if outputs.len() == 1));
+}
+
+#[test]
+#[should_panic(expected = "KeyExpired")]
+fn a_large_read_among_the_last_keys_is_retained_after_its_entry_changes() {
+    let mut timed = TimedRegion::new();
+    let first_read = timed.run_load(300, 1000, 0, &read_map());
+    timed.run_load(20 * SECOND_MS, 1_000_000, 0, &put_entry("map", &[2], None));
+    timed.assert_retained(&first_read);
+}
+
+#[test]
+fn the_last_keys_outlast_a_burst_that_exceeds_the_limit_within_one_date() {
+    let mut timed = TimedRegion::new();
+    let old_commands =
+        Vec::from_iter((0..MAX_KEY_COUNT).map(|_| timed.create_command(0, &write_nothing())));
+    let last_commands =
+        Vec::from_iter((0..MIN_KEY_COUNT).map(|_| timed.create_command(0, &write_nothing())));
+    for commands in old_commands.chunks(1024).chain([&last_commands[..]]) {
+        commands
+            .iter()
+            .for_each(|command| _ = timed.execute_command(command).unwrap());
+        timed.region.commit_all();
+    }
+    timed.elapsed_ms += SECOND_MS;
+    timed.run_load(20 * SECOND_MS, 1_000_000, 0, &write_nothing());
+    timed.assert_expired(&old_commands[MAX_KEY_COUNT - 1]);
+    timed.assert_retained(&last_commands[0]);
+    let snapshot = timed.region.state.encode_snapshot();
+    assert!(RegionState::decode_snapshot(&snapshot).unwrap() == timed.region.state);
+}
+
+#[test]
+#[should_panic(expected = "KeyExpired")]
+fn a_new_key_is_executed_at_a_date_that_wrong_clocks_have_used() {
+    let mut timed = TimedRegion::new();
+    timed.run_load(SECOND_MS, 100_000, 0, &write_nothing());
+    timed.clock_error_ms = DAY_MS;
+    timed.run_load(20 * SECOND_MS, 25, DAY_MS, &write_nothing());
+    (timed.clock_error_ms, timed.elapsed_ms) = (0, DAY_MS + 2 * SECOND_MS);
+    timed.run_load(1, 1000, 0, &write_nothing());
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{DecodeError, Reader, check_field, write_integer, write_value};
-use crate::{CommandKey, CommandOutcome, OperationOutput};
+use crate::{CommandKey, CommandOutcome, OperationOutput, StateEntry};
 
 /// A row omits the leading bytes of its key, which equal the bucket's ID.
 const ID_BYTES: usize = 5;
@@ -20,8 +20,8 @@ const SUFFIX_BITS: usize = 8 * SUFFIX_BYTES;
 const MAX_SMALL_OUTCOME_BYTES: usize = 2 << 10;
 /// The size of a row without its outcome is below this.
 const MAX_ROW_HEADER_BYTES: usize = 40;
-/// Replaces a dropped outcome. It is not a valid encoding.
-const DROPPED_OUTCOME: &[u8] = &[u8::MAX];
+/// Precedes an outcome whose read values are dropped. No outcome's encoding starts with it.
+const DROPPED_VALUES_PREFIX: u8 = u8::MAX;
 
 /// The date of a bucket's keys, in units of 256 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,6 +52,13 @@ pub(super) struct StoredResult<Outcome> {
     pub fingerprint: u32,
     pub tick: u64,
     pub outcome: Outcome,
+}
+
+/// The outcome in a row.
+pub(crate) enum StoredOutcome {
+    Complete(CommandOutcome),
+    /// Each entry that was read has its version, and an empty value.
+    WithoutValues(CommandOutcome),
 }
 
 /// Reads the key suffix, the fingerprint, the tick and the encoded outcome, which is empty for an
@@ -153,8 +160,8 @@ impl Bucket {
         })
     }
 
-    /// Returns the result of `key`. Its outcome is `None` if the stored bytes are dropped or damaged.
-    pub fn find_result(&mut self, key: CommandKey) -> Option<StoredResult<Option<CommandOutcome>>> {
+    /// Returns the result of `key`. Its outcome is `None` if the stored bytes are damaged.
+    pub fn find_result(&mut self, key: CommandKey) -> Option<StoredResult<Option<StoredOutcome>>> {
         let rows = self.rows.as_slice();
         let get_stored_suffix = |&offset: &u32| &rows[offset as usize..][..SUFFIX_BYTES];
         let hash_row = |offset: &u32| xxh3_64(get_stored_suffix(offset));
@@ -172,10 +179,15 @@ impl Bucket {
             fingerprint: result.fingerprint,
             tick: result.tick,
             outcome: match result.outcome {
-                [] => Some(CommandOutcome::Applied {
+                [] => Some(StoredOutcome::Complete(CommandOutcome::Applied {
                     outputs: Vec::new(),
-                }),
-                bytes => postcard::from_bytes(bytes).ok(),
+                })),
+                [DROPPED_VALUES_PREFIX, bytes @ ..] => postcard::from_bytes(bytes)
+                    .ok()
+                    .map(StoredOutcome::WithoutValues),
+                bytes => postcard::from_bytes(bytes)
+                    .ok()
+                    .map(StoredOutcome::Complete),
             },
         })
     }
@@ -226,20 +238,43 @@ impl Bucket {
         }
     }
 
-    /// Drops the outcomes above `MAX_SMALL_OUTCOME_BYTES`, whose keys then count as expired.
+    /// Drops the read values of the outcomes above `MAX_SMALL_OUTCOME_BYTES`.
     pub fn drop_large_outcomes(&mut self) {
         if self.usage.read_byte_count == 0 {
             return;
         }
         let (mut reader, mut rows) = (Reader::new(&self.rows), Vec::new());
         while let Ok((suffix, mut result)) = read_row(&mut reader, self.first_tick) {
-            if result.outcome.len() > MAX_SMALL_OUTCOME_BYTES {
-                let outcome = postcard::from_bytes(result.outcome);
-                let read_bytes = outcome.map_or(0, |outcome| count_read_bytes(&outcome));
+            let mut trimmed_outcome;
+            if result.outcome.len() > MAX_SMALL_OUTCOME_BYTES
+                && let Ok(mut outcome) = postcard::from_bytes(result.outcome)
+            {
+                let read_bytes = count_read_bytes(&outcome);
                 self.usage.read_byte_count = self.usage.read_byte_count.saturating_sub(read_bytes);
-                result.outcome = DROPPED_OUTCOME;
+                list_read_entries(&mut outcome).for_each(|(_, entry)| entry.value.clear());
+                trimmed_outcome = vec![DROPPED_VALUES_PREFIX];
+                write_value(&outcome, &mut trimmed_outcome);
+                result.outcome = &trimmed_outcome;
             }
             write_row(suffix, result, self.first_tick, &mut rows);
+        }
+        (self.usage.byte_count, self.rows) = (rows.len(), Arc::new(rows));
+        self.release_memory();
+    }
+
+    /// Removes all rows but the last `key_count`.
+    pub fn retain_last_rows(&mut self, key_count: usize) {
+        let mut reader = Reader::new(&self.rows);
+        let mut rows = Vec::new();
+        while let Ok((suffix, result)) = read_row(&mut reader, self.first_tick) {
+            if self.usage.key_count <= key_count {
+                write_row(suffix, result, self.first_tick, &mut rows);
+                continue;
+            }
+            let read_bytes = postcard::from_bytes(result.outcome)
+                .map_or(0, |outcome| count_read_bytes(&outcome));
+            self.usage.read_byte_count = self.usage.read_byte_count.saturating_sub(read_bytes);
+            self.usage.key_count -= 1;
         }
         (self.usage.byte_count, self.rows) = (rows.len(), Arc::new(rows));
         self.release_memory();
@@ -289,4 +324,21 @@ fn count_read_bytes(outcome: &CommandOutcome) -> usize {
         _ => 0,
     });
     lengths.sum()
+}
+
+/// Iterates over the entries that `outcome` has read, each with the index of its operation.
+pub(super) fn list_read_entries(
+    outcome: &mut CommandOutcome,
+) -> impl Iterator<Item = (usize, &mut StateEntry)> {
+    let outputs = match outcome {
+        CommandOutcome::Applied { outputs } => outputs.as_mut_slice(),
+        CommandOutcome::Refused { .. } => &mut [],
+    };
+    outputs.iter_mut().filter_map(|output| match output {
+        OperationOutput::Read {
+            operation_index,
+            entry: Some(entry),
+        } => Some((usize::from(*operation_index), entry)),
+        _ => None,
+    })
 }

@@ -10,11 +10,12 @@ mod format_1;
 
 use std::collections::BTreeMap;
 
-use bucket::{Bucket, BucketId, StoredResult, Usage};
+use bucket::{Bucket, BucketId, StoredOutcome, StoredResult, Usage, list_read_entries};
 use expired::ExpiredKeys;
 use format_1::Format1Keys;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::AccountStore;
 use crate::codec::{DecodeError, Reader, check_field};
 use crate::limits::{
     KEY_RETENTION_MS, MAX_KEY_COUNT, MAX_KEY_TABLE_BYTES, MAX_OUTCOME_BYTES, MAX_READ_RESULT_BYTES,
@@ -70,10 +71,40 @@ fn is_above_target(usage: Usage) -> bool {
     usage.key_count > MAX_KEY_COUNT || usage.byte_count > MAX_OUTCOME_BYTES
 }
 
+/// Returns `outcome` with its read values, if each entry still has its version, which determines its value.
+fn restore_values(
+    mut outcome: CommandOutcome,
+    operations: &[Operation],
+    accounts: &AccountStore,
+) -> Option<CommandOutcome> {
+    for (operation_index, entry) in list_read_entries(&mut outcome) {
+        let Operation::Get { account, key, .. } = operations.get(operation_index)? else {
+            return None;
+        };
+        entry.clone_from(
+            accounts
+                .read_entry(*account, key, Some(entry.version))
+                .ok()??,
+        );
+    }
+    Some(outcome)
+}
+
 impl RegionState {
     /// Returns whether `key` is neither stored nor expired.
     pub fn is_new_key(&mut self, key: CommandKey) -> bool {
-        matches!(self.keys.find_reply(key, 0), Ok(None))
+        matches!(self.keys.find_result(key), Ok(None))
+    }
+
+    /// Returns the stored reply to the command with `key` and `operations`, or `None` if `key` may be executed.
+    pub(crate) fn find_reply(
+        &mut self,
+        key: CommandKey,
+        fingerprint: u64,
+        operations: &[Operation],
+    ) -> Result<Option<CommandReply>, CommandError> {
+        self.keys
+            .find_reply(key, fingerprint, operations, Some(&self.accounts))
     }
 }
 
@@ -83,27 +114,44 @@ impl KeyTable {
         is_above_target(self.usage)
     }
 
-    /// Returns the stored reply, or `None` if `key` may be executed.
-    pub fn find_reply(
+    fn find_result(
+        &mut self,
+        key: CommandKey,
+    ) -> Result<Option<StoredResult<Option<StoredOutcome>>>, CommandError> {
+        let bucket = self.buckets.get_mut(&BucketId::from_key(key));
+        if let Some(result) = bucket.and_then(|bucket| bucket.find_result(key)) {
+            return Ok(Some(result));
+        }
+        match self.expired_keys.find_next_range(key) {
+            Some((first, watermark)) if first <= key => {
+                Err(CommandError::KeyExpired { key, watermark })
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the stored reply, or `None` if `key` may be executed. Dropped read values come from
+    /// `accounts`, whose versions must be those of the table's region.
+    pub(super) fn find_reply(
         &mut self,
         key: CommandKey,
         fingerprint: u64,
+        operations: &[Operation],
+        accounts: Option<&AccountStore>,
     ) -> Result<Option<CommandReply>, CommandError> {
-        let bucket = self.buckets.get_mut(&BucketId::from_key(key));
-        let Some(result) = bucket.and_then(|bucket| bucket.find_result(key)) else {
-            return match self.expired_keys.find_next_range(key) {
-                Some((first, watermark)) if first <= key => {
-                    Err(CommandError::KeyExpired { key, watermark })
-                }
-                _ => Ok(None),
-            };
+        let Some(result) = self.find_result(key)? else {
+            return Ok(None);
         };
         if result.fingerprint != fingerprint as u32 {
             return Err(CommandError::KeyReused { key });
         }
+        let outcome = result.outcome.and_then(|outcome| match outcome {
+            StoredOutcome::Complete(outcome) => Some(outcome),
+            StoredOutcome::WithoutValues(outcome) => restore_values(outcome, operations, accounts?),
+        });
         let watermark = key;
         Ok(Some(CommandReply {
-            outcome: (result.outcome).ok_or(CommandError::KeyExpired { key, watermark })?,
+            outcome: outcome.ok_or(CommandError::KeyExpired { key, watermark })?,
             tick: result.tick,
             is_duplicate: true,
         }))
@@ -187,11 +235,20 @@ impl KeyTable {
         }
         let retains_last_keys = format_version > 2;
         for bucket_id in self.select_evicted_buckets(clock.unix_time_ms, retains_last_keys) {
-            if let Some(bucket) = self.buckets.remove(&bucket_id)
+            if let Some(mut bucket) = self.buckets.remove(&bucket_id)
                 && let Some((first, last)) = bucket.find_key_range(bucket_id)
             {
                 self.usage -= bucket.usage;
                 self.expired_keys.insert_range(first, last);
+                // A lookup finds a retained row before it consults the expired range.
+                if retains_last_keys
+                    && self.usage.key_count < MIN_KEY_COUNT
+                    && bucket.usage.key_count > MIN_KEY_COUNT
+                {
+                    bucket.retain_last_rows(MIN_KEY_COUNT);
+                    self.usage += bucket.usage;
+                    self.buckets.insert(bucket_id, bucket);
+                }
             }
         }
         if retains_last_keys {
