@@ -46,8 +46,9 @@ pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
     BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, HaltCause,
     HistoryContext, KnownAccount, LazySnapshot, LinkCounters, MergePayload, Message, MessageKind,
-    MessageScan, MigrationError, ParcelId, ReceiverState, ReconcileError, Reconciliation,
-    RecordError, RegionOutline, RegionPhase, RegionState, SettledCut, StepPosition, StreamId,
+    MessageScan, MigrationError, Occupancy, ParcelId, ReceiverState, ReconcileError,
+    Reconciliation, RecordError, RegionOutline, RegionPhase, RegionState, Removal, SettledCut,
+    StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

@@ -321,7 +321,10 @@ impl Agent {
                     shard_status: (ShardId::from_group(group)
                         .and_then(|shard| shards.get_status(shard)))
                     .map(Box::new),
-                    status: regions.get_status(region),
+                    status: regions.get_status(region).map(|mut status| {
+                        (status.inherited_regions).remove_all(&self.cache.view.removals.regions);
+                        status
+                    }),
                     achieved_tick_hz: None,
                 });
             }

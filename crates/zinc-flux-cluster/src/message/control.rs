@@ -106,7 +106,7 @@ pub enum ControlRequest {
         /// The change.
         change: Arc<TopologyChange>,
     },
-    /// Returns `TopologyChange` once the change with this version is complete, or after 3 s.
+    /// Returns `TopologyChange` once the pending or recent change with this version is complete, or after 3 s.
     AwaitTopologyChange(u64),
     /// Returns `Topology`, which includes the changes that are not complete yet.
     GetTopology,
@@ -125,6 +125,9 @@ pub enum ControlRequest {
         /// Why the receiving node refuses the change.
         error: ControlError,
     },
+    /// Executes a request of the directory only at this revision, which changes with each request
+    /// that stores a key and with each leader. Otherwise it returns `Revision`.
+    Conditional(LogId, Box<ControlRequest>),
 }
 
 /// Anything that the control plane serves.
@@ -163,6 +166,7 @@ impl ControlRequest {
                 | Self::AwaitTopologyChange(_)
                 | Self::GetTopology
                 | Self::Keyed(..)
+                | Self::Conditional(..)
                 | Self::RefuseTopologyChange { .. }
                 | Self::GetCutRegions(_)
                 | Self::Audit { .. }
@@ -180,6 +184,7 @@ impl ControlRequest {
     /// Returns how long a caller should wait for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
+            Self::Conditional(_, request) => request.get_timeout(),
             Self::Audit { .. }
             | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
@@ -253,6 +258,8 @@ pub enum ControlResponse {
         /// The regions whose states form the cut.
         regions: RegionSet,
     },
+    /// The directory's revision, which differs from that of a `Conditional` request.
+    Revision(LogId),
 }
 
 /// The state of a world's creation.

@@ -8,12 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::{CutReport, LostTotal};
+use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
     CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount,
-    MergePayload, Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase, StateEntry,
-    TickRate, TopologyStep,
+    MergePayload, Occupancy, Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase,
+    Removal, StateEntry, TickRate, TopologyStep,
 };
+use zinc_flux_replication::LogId;
 
 use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
 use super::region_status::RegionStatus;
@@ -117,6 +119,9 @@ pub enum RegionRequest {
     /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats. The key is
     /// retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
+    /// Executes the request only at this revision, which changes with each `Keyed` request and each
+    /// leader. Otherwise it returns `Revision`.
+    Conditional(LogId, Box<RegionRequest>),
 }
 
 /// A request that only the control plane or a coordinator may send to a region.
@@ -153,6 +158,8 @@ pub(crate) enum RegionPeerRequest {
     ExecuteStep(Box<TopologyStep>),
     /// Returns `MergePayload`, if the region is sealed.
     ReadMergePayload,
+    /// Returns `Occupancy`. The read is linearizable.
+    ReadOccupancy,
     /// Returns `Commands`, from the keys of this removed region.
     ReplayCommands(RegionId, Arc<Vec<Command>>),
 }
@@ -219,7 +226,9 @@ impl AnyRegionRequest {
             Self::Peer(RegionPeerRequest::ExecuteStep(_)) => true,
             Self::Peer(RegionPeerRequest::ReadMergePayload) => phase == RegionPhase::Sealed,
             _ if matches!(phase, RegionPhase::Staged { .. }) => false,
-            Self::Peer(RegionPeerRequest::ListAccounts(_)) => true,
+            Self::Peer(RegionPeerRequest::ListAccounts(_) | RegionPeerRequest::ReadOccupancy) => {
+                true
+            }
             Self::Peer(
                 RegionPeerRequest::Deliver(_)
                 | RegionPeerRequest::TraceAccount(_)
@@ -303,9 +312,14 @@ pub enum RegionResponse {
     /// The region's quantities, each with its default escrow bound.
     #[doc(hidden)]
     Quantities(Vec<(QuantityDefinition, u64)>),
-    /// What a sealed region gives to its heir.
+    /// What a sealed region gives to its heir, and the regions that it has inherited.
     #[doc(hidden)]
-    MergePayload(Box<MergePayload>),
+    MergePayload(Box<MergePayload>, RegionSet),
+    /// The sizes of the region's contents, and the removal that has sealed it.
+    #[doc(hidden)]
+    Occupancy(Occupancy, Option<Removal>),
+    /// The region's revision, which differs from that of a `Conditional` request.
+    Revision(LogId),
 }
 
 /// The committed values of consecutive cells.

@@ -37,9 +37,11 @@ pub struct RegionStatus {
     pub phase: RegionPhase,
     /// Whether a restore or a lossy recovery has discarded a part of the region's history.
     pub has_discarded_history: bool,
-    /// All borders, if a change of the topology has added or removed one.
+    /// The topology version of the latest step that the region has executed.
+    pub step_version: u64,
+    /// All borders, unless `step_version` is 0.
     pub changed_borders: BTreeMap<RegionId, BorderShape>,
-    /// The removed regions that this one has inherited recently.
+    /// The removed regions that this one has inherited. A report omits those that its view has as removed.
     pub inherited_regions: RegionSet,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,

@@ -45,6 +45,8 @@ const MAX_TICK_LATENESS: Duration = Duration::from_millis(100);
 pub(super) struct Leadership {
     region: RegionId,
     pub term: u64,
+    /// The term, and the number of `Keyed` requests that this leader has received.
+    pub revision: LogId,
     /// The speculative state, or `None` while it is checked out for a tick.
     pub leader: Option<Box<RegionLeader>>,
     /// Whether the replica has advanced during the open tick, and so may have postponed work.
@@ -86,6 +88,7 @@ impl Leadership {
         Self {
             region: state.get_id(),
             term,
+            revision: LogId { term, index: 0 },
             leader: Some(leader),
             has_advanced_in_tick: false,
             exchange: LinkExchange::new(state, config, context.random.u64(..)),
@@ -321,6 +324,9 @@ impl Leadership {
             Peer(RegionPeerRequest::ReadInitialCut | RegionPeerRequest::ReadQuantities) => {
                 unreachable!("the replica answers these without its leadership")
             }
+            Public(RegionRequest::Conditional(..)) => Err(RequestError::Invalid(
+                "`Conditional` cannot be nested".to_owned(),
+            )),
             Peer(RegionPeerRequest::Deliver(ref batch)) => {
                 self.writes.marker_gate.observe_marker(batch.marker);
                 self.writes.queue.push(reply_to, request)
@@ -382,6 +388,7 @@ impl Leadership {
             )
             | Peer(
                 RegionPeerRequest::InspectBorder(..)
+                | RegionPeerRequest::ReadOccupancy
                 | RegionPeerRequest::TraceAccount(TraceRequest {
                     revoked_grant: None,
                     ..

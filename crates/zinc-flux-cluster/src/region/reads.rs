@@ -88,6 +88,13 @@ pub(super) fn evaluate_read(
         AnyRegionRequest::Peer(RegionPeerRequest::ReadMergePayload) => {
             return Ok(RegionResponse::MergePayload(
                 state.build_merge_payload().into(),
+                state.list_inherited_regions(),
+            ));
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::ReadOccupancy) => {
+            return Ok(RegionResponse::Occupancy(
+                state.measure_occupancy(),
+                state.get_removal(),
             ));
         }
         AnyRegionRequest::Peer(request) => {

@@ -149,7 +149,7 @@ impl Replica {
         context: &mut Context,
         shared: &mut SharedResources,
         reply_to: ReplyTo,
-        request: AnyRegionRequest,
+        mut request: AnyRegionRequest,
     ) {
         let region = self.state.get_id();
         if let Some(response) = self.read_without_leadership(&request) {
@@ -159,6 +159,19 @@ impl Replica {
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };
+        if let AnyRegionRequest::Public(RegionRequest::Conditional(expected_revision, change)) =
+            request
+        {
+            let revision = leadership.revision;
+            if expected_revision != revision {
+                let response = Response::Region(RegionResponse::Revision(revision));
+                return context.respond(reply_to, Ok(response));
+            }
+            request = AnyRegionRequest::Public(*change);
+        }
+        if let AnyRegionRequest::Public(RegionRequest::Keyed(..)) = request {
+            leadership.revision.index += 1;
+        }
         if let AnyRegionRequest::Public(RegionRequest::Keyed(key, change)) = &request
             && matches!(**change, RegionRequest::ResumeTicks)
             && self.state.is_new_key(*key)

@@ -13,7 +13,7 @@ use crate::halo::HaloEncoder;
 use crate::record::Event;
 use crate::sign::Sign;
 use crate::state::{TopologyEvent, raise_versions};
-use crate::world::DEFAULT_ESCROW_BOUND;
+use crate::world::{DEFAULT_ESCROW_BOUND, RegionSet};
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker,
     LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId, RecordError,
@@ -57,10 +57,12 @@ pub enum StepAction {
     },
     /// Ends the region's ticks and commands.
     Stop,
-    /// Makes the contents of the stopped region final. It must have no links.
-    Seal,
-    /// Takes over a sealed region.
-    Inherit(Box<MergePayload>),
+    /// Makes the contents of the stopped region final, for `heir`. It must have no links.
+    Seal { heir: RegionId },
+    /// Takes over a sealed region, and the regions that it has inherited.
+    Inherit(Box<MergePayload>, RegionSet),
+    /// Makes the region ignore every earlier step, unless it has inherited this region.
+    ExcludeInheritance(RegionId),
 }
 
 /// Why a step cannot be executed now.
@@ -77,6 +79,8 @@ pub enum StepError {
     CellsFull(QuantityId),
     #[error("the heir is at topology version {version}, and has not inherited region {region}")]
     NotInherited { region: RegionId, version: u64 },
+    #[error("it has inherited region {0}")]
+    AlreadyInherited(RegionId),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -99,6 +103,11 @@ impl RegionLeader {
         {
             return Err(StepError::AbandonedAttempt);
         }
+        if let StepAction::ExcludeInheritance(region) = step.action
+            && self.logged.list_inherited_regions().contains(region)
+        {
+            return Err(StepError::AlreadyInherited(region));
+        }
         let position = step.position;
         if position <= self.logged.topology.position {
             return self.answer_repeated_step(&step);
@@ -110,6 +119,8 @@ impl RegionLeader {
         if self.check_quantity_count(step.registry.len()).is_ok() {
             self.append_registry(&step.registry);
         }
+        let mut following_event = (!skipped_accounts.is_empty())
+            .then(|| TopologyEvent::SkipAccounts(skipped_accounts.clone()));
         let event = match step.action {
             StepAction::AddLinks { mut links, .. } => {
                 for link in &mut links {
@@ -148,14 +159,18 @@ impl RegionLeader {
                 self.checkpoint_fields();
                 TopologyEvent::SetPhase(RegionPhase::Stopped)
             }
-            StepAction::Seal => match self.logged.list_delivery_streams().next() {
+            StepAction::Seal { heir } => match self.logged.list_delivery_streams().next() {
                 Some(stream) => return Err(StepError::DeliveryPending(stream.to_region)),
-                None => TopologyEvent::SetPhase(RegionPhase::Sealed),
+                None => TopologyEvent::Seal(heir),
             },
-            StepAction::Inherit(mut payload) => {
+            StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
+            StepAction::Inherit(mut payload, mut regions) => {
                 self.credit_merge_payload_cells(&mut payload)?;
                 self.logged.raise_inherited_versions(&mut payload);
                 self.unrouted_accounts.extend(payload.list_addressees());
+                regions.insert(payload.get_region());
+                regions.insert_all(&self.logged.list_recent_inheritances());
+                following_event = Some(TopologyEvent::RecordInheritances(regions));
                 TopologyEvent::Inherit(payload)
             }
         };
@@ -177,8 +192,7 @@ impl RegionLeader {
         if changes_links {
             self.halo_encoders = HaloEncoder::for_links(&self.logged.links).collect();
         }
-        if !skipped_accounts.is_empty() {
-            let event = TopologyEvent::SkipAccounts(skipped_accounts.clone());
+        if let Some(event) = following_event {
             self.append_event(&Event::Topology(position, event));
         }
         Ok(skipped_accounts)
@@ -189,7 +203,7 @@ impl RegionLeader {
     fn answer_repeated_step(&self, step: &TopologyStep) -> Result<Vec<AccountId>, StepError> {
         let topology = &self.logged.topology;
         match &step.action {
-            StepAction::Inherit(payload)
+            StepAction::Inherit(payload, _)
                 if topology.last_inherited_region != Some(payload.get_region()) =>
             {
                 Err(StepError::NotInherited {

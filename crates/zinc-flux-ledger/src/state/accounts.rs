@@ -36,6 +36,31 @@ pub(super) fn check_limit(parameter: &str, size: usize, maximum: usize) -> Resul
     })
 }
 
+/// Checks the sizes that a region would have after an arrival.
+pub(super) fn check_arrival_sizes(
+    account_count: usize,
+    balance_count: usize,
+    state_bytes: usize,
+) -> Result<(), Refusal> {
+    [
+        ("the account count", account_count, MAX_ACCOUNT_COUNT),
+        (
+            "the region's balance count",
+            balance_count,
+            MAX_BALANCE_COUNT,
+        ),
+        (
+            "the region's state bytes",
+            state_bytes,
+            MAX_REGION_STATE_BYTES,
+        ),
+    ]
+    .into_iter()
+    .try_for_each(|(parameter, size, limit)| {
+        check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
+    })
+}
+
 /// Adds `arriving` to `resident`. An arriving entry whose key is taken gets the suffix `~N`, with
 /// the smallest free N from 1.
 pub(super) fn merge_state(resident: &mut ApplicationState, arriving: &ApplicationState) {
@@ -521,23 +546,7 @@ impl AccountStore {
             balance_count += account.balances.len();
             state_bytes += measure_account(account);
         }
-        [
-            ("the account count", account_count, MAX_ACCOUNT_COUNT),
-            (
-                "the region's balance count",
-                balance_count,
-                MAX_BALANCE_COUNT,
-            ),
-            (
-                "the region's state bytes",
-                state_bytes,
-                MAX_REGION_STATE_BYTES,
-            ),
-        ]
-        .into_iter()
-        .try_for_each(|(parameter, size, limit)| {
-            check_limit(parameter, size, ARRIVAL_LIMIT_MULTIPLE * limit)
-        })
+        check_arrival_sizes(account_count, balance_count, state_bytes)
     }
 
     pub(super) fn sum_balances(&self, quantity_count: usize) -> Vec<u128> {

@@ -176,6 +176,8 @@ impl RegionState {
         write_value(&self.held_messages, &mut snapshot);
         write_value(&self.default_bounds, &mut snapshot);
         write_value(&self.topology.skipped_accounts, &mut snapshot);
+        write_value(&self.topology.inherited_regions, &mut snapshot);
+        write_value(&self.topology.removal, &mut snapshot);
         snapshot
     }
 
@@ -215,6 +217,8 @@ impl RegionState {
             cuts: Default::default(),
         };
         state.topology.skipped_accounts = read_format_3_value(&mut reader)?;
+        state.topology.inherited_regions = read_format_3_value(&mut reader)?;
+        state.topology.removal = read_format_3_value(&mut reader)?;
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;

@@ -67,6 +67,21 @@ pub(crate) struct TopologyState {
     /// stores them separately.
     #[serde(skip)]
     pub skipped_accounts: Vec<AccountId>,
+    /// Every region whose contents this one has received, also through others. Stored separately too.
+    #[serde(skip)]
+    pub inherited_regions: RegionSet,
+    /// The removal that sealed this region. Stored separately too.
+    #[serde(skip)]
+    pub removal: Option<Removal>,
+}
+
+/// The change that may give a sealed region to an heir.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// The topology version of the change.
+    pub version: u64,
+    /// The only region that the change lets inherit.
+    pub heir: RegionId,
 }
 
 /// A region's references to other regions at a cut.
@@ -81,6 +96,8 @@ pub struct RegionOutline {
     acknowledged_receivers: BTreeSet<RegionId>,
     /// The removed regions whose idempotency keys it retains.
     inherited_regions: Vec<RegionId>,
+    /// All regions whose contents it has received.
+    all_inherited_regions: RegionSet,
 }
 
 /// The logged form of a step.
@@ -99,6 +116,12 @@ pub(crate) enum TopologyEvent {
     Inherit(Box<MergePayload>),
     /// Follows the `ImportAccounts` at the same position that omitted these accounts.
     SkipAccounts(Vec<AccountId>),
+    /// Follows the `Inherit` at the same position.
+    RecordInheritances(RegionSet),
+    /// Seals the region for this heir.
+    Seal(RegionId),
+    /// Only raises the position.
+    SkipSteps,
 }
 
 impl RegionState {
@@ -107,16 +130,34 @@ impl RegionState {
         self.topology.phase
     }
 
-    /// Returns the region's borders, if a change of the topology has added or removed one.
+    /// Returns the topology version of the latest step that the region has executed.
+    pub fn get_step_version(&self) -> u64 {
+        self.topology.position.version
+    }
+
+    /// Returns the region's borders, if it has executed a step.
     pub fn list_changed_borders(&self) -> BTreeMap<RegionId, BorderShape> {
-        match self.topology.link_version {
+        match self.get_step_version() {
             0 => BTreeMap::new(),
             _ => self.list_borders(),
         }
     }
 
+    /// Returns the removal that has sealed the region, unless format 2 did that.
+    pub fn get_removal(&self) -> Option<Removal> {
+        self.topology.removal
+    }
+
+    /// Returns the regions whose contents this one has received, also through others. Of those in
+    /// format 2, it knows the last one and those whose keys it retains.
+    pub fn list_inherited_regions(&self) -> RegionSet {
+        let mut regions = self.list_recent_inheritances();
+        regions.insert_all(&self.topology.inherited_regions);
+        regions
+    }
+
     /// Returns the last region that this one has inherited, and those whose keys it retains.
-    pub fn list_recent_inheritances(&self) -> RegionSet {
+    pub(crate) fn list_recent_inheritances(&self) -> RegionSet {
         let regions = self.topology.frozen_keys.iter().map(|keys| keys.region);
         regions.chain(self.topology.last_inherited_region).collect()
     }
@@ -157,6 +198,7 @@ impl RegionState {
             inherited_regions: (self.topology.frozen_keys.iter())
                 .map(|keys| keys.region)
                 .collect(),
+            all_inherited_regions: self.list_inherited_regions(),
         }
     }
 
@@ -176,7 +218,7 @@ impl RegionState {
         let Some(RegionShape { borders, .. }) = topology.regions.get(&self.id) else {
             return;
         };
-        self.topology.phase = RegionPhase::Active;
+        (self.topology.phase, self.topology.removal) = (RegionPhase::Active, None);
         let unpaired_peers = Vec::from_iter(
             self.list_neighbors()
                 .filter(|peer| !borders.contains_key(peer)),
@@ -276,6 +318,15 @@ impl RegionState {
                 }
             }
             TopologyEvent::SkipAccounts(accounts) => self.topology.skipped_accounts = accounts,
+            TopologyEvent::RecordInheritances(regions) => {
+                self.topology.inherited_regions.insert_all(&regions)
+            }
+            TopologyEvent::Seal(heir) => {
+                let version = position.version;
+                self.topology.phase = RegionPhase::Sealed;
+                self.topology.removal = Some(Removal { version, heir });
+            }
+            TopologyEvent::SkipSteps => {}
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
             TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,
         }
@@ -323,7 +374,14 @@ impl WorldTopology {
     ///
     /// The result's version is at least `version` and that of every executed step, because a region
     /// ignores earlier steps. A lossy recovery of the directory can leave `version` below those.
-    pub fn from_cut(version: u64, removed_regions: RegionSet, outlines: &[RegionOutline]) -> Self {
+    pub fn from_cut(
+        version: u64,
+        mut removed_regions: RegionSet,
+        outlines: &[RegionOutline],
+    ) -> Self {
+        for outline in outlines {
+            removed_regions.insert_all(&outline.all_inherited_regions);
+        }
         let step_versions = outlines.iter().map(|outline| outline.step_version);
         let version = step_versions.fold(version, u64::max);
         let regions = outlines

@@ -39,6 +39,17 @@ impl RegionSet {
         self.0.remove(region.0..=region.0);
     }
 
+    /// Adds the IDs of `other`.
+    pub fn insert_all(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+
+    /// Removes the IDs of `other`.
+    pub fn remove_all(&mut self, other: &Self) {
+        let gaps = self.0.iter().flat_map(|range| other.0.gaps(range));
+        self.0 = gaps.collect();
+    }
+
     /// Iterates over the IDs in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = RegionId> {
         self.0.iter().cloned().flatten().map(RegionId)
@@ -291,11 +302,8 @@ impl WorldTopology {
         border.ok_or(TopologyError::UnknownBorder(first, second))
     }
 
-    pub(crate) fn set_border(
-        &mut self,
-        [first, second]: [RegionId; 2],
-        border: Option<BorderShape>,
-    ) {
+    /// Sets or deletes the border between two regions, without validation.
+    pub fn set_border(&mut self, [first, second]: [RegionId; 2], border: Option<BorderShape>) {
         for (region, peer) in [(first, second), (second, first)] {
             if let Some(shape) = self.regions.get_mut(&region) {
                 shape.borders.remove(&peer);

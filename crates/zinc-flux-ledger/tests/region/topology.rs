@@ -35,7 +35,10 @@ fn commit_step(region: &mut Region, step: TopologyStep) -> Result<Vec<AccountId>
 
 fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep {
     let payload = removed_region.state.build_merge_payload();
-    build_step(version, StepAction::Inherit(payload.into()))
+    build_step(
+        version,
+        StepAction::Inherit(payload.into(), Default::default()),
+    )
 }
 
 /// Imports `PLAYER` with version 1 of the entry "sword".

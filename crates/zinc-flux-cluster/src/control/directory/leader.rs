@@ -9,11 +9,12 @@ use zinc_flux_ledger::CutMarker;
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::audit::AuditCoordinator;
-use super::quantities::QuantityCoordinator;
+use super::quantities::{QuantityCoordinator, needs_recovery};
 use super::scheduler::Scheduler;
+use super::service::ChangeRequest;
 use super::shards::{find_new_shard, place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
-use super::topology::{RoundInput, TopologyCommand, TopologyCoordinator};
+use super::topology::{RemovalChecks, RoundInput, TopologyCommand, TopologyCoordinator};
 use crate::context::Context;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::protocol::{Outcome, send_outcome};
@@ -42,6 +43,9 @@ pub(super) struct DirectoryLeader {
     pub scheduler: Scheduler,
     pub topology: TopologyCoordinator,
     pub quantities: QuantityCoordinator,
+    pub removal_checks: RemovalChecks<ChangeRequest>,
+    /// The term, and the number of keys that this leader has proposed.
+    pub revision: LogId,
     /// The number of lossy recoveries before this leader's term.
     pub recovery_count: u64,
     pub start_time: Duration,
@@ -61,6 +65,12 @@ pub(super) struct DirectoryLeader {
 
 impl DirectoryLeader {
     pub fn new(context: &mut Context, term: u64) -> Self {
+        let recovery_count = LogId::count_lossy_recoveries(term);
+        if recovery_count > 0 {
+            // This creates the page of the removals, which only a discarded view may have so far.
+            let command = TopologyCommand::DropHeirs(Default::default());
+            propose_command(context, &DirectoryCommand::Topology(command));
+        }
         propose_command(context, &DirectoryCommand::BeginTerm);
         let now = context.now.monotonic;
         Self {
@@ -68,7 +78,9 @@ impl DirectoryLeader {
             audits: AuditCoordinator::new(context),
             scheduler: Scheduler::new(now, context.config.tuning.max_fast_region_count),
             quantities: QuantityCoordinator::default(),
-            recovery_count: LogId::count_lossy_recoveries(term),
+            removal_checks: RemovalChecks::default(),
+            revision: LogId { term, index: 0 },
+            recovery_count,
             start_time: now,
             waiters: BTreeMap::new(),
             next_round_time: now + ROUND_INTERVAL,
@@ -90,6 +102,11 @@ impl DirectoryLeader {
         for reply_to in waiters
             .chain(self.audits.into_callers())
             .chain(self.topology.into_waiters())
+            .chain(
+                self.removal_checks
+                    .into_callers()
+                    .map(|change| change.reply_to),
+            )
         {
             context.respond(reply_to, Err(RequestError::NotLeader));
         }
@@ -159,7 +176,10 @@ impl DirectoryLeader {
         // A region whose addition was discarded may become reachable at any later time.
         if self.recovery_count > 0
             && now >= self.next_round_time
-            && let Some(command) = state.changes.plan_recovery(&state.view, &self.observations)
+            && let Some(command) =
+                state
+                    .changes
+                    .plan_recovery(&state.view, &self.observations, !needs_recovery(state))
         {
             propose_command(context, &DirectoryCommand::Topology(command));
         }
@@ -201,8 +221,17 @@ impl DirectoryLeader {
         result: RequestResult,
     ) {
         let input = build_round_input(state, &self.observations, &self.audits);
-        self.topology
-            .handle_response(context, &state.changes, input, id, result);
+        if self.topology.is_awaiting(id) {
+            self.topology
+                .handle_response(context, &state.changes, input, id, result);
+        } else if let Some((change, result)) = self
+            .removal_checks
+            .handle_response(context, input, id, result)
+        {
+            let reply_to = change.reply_to;
+            let outcome = self.propose_change(context, state, change, Some(result));
+            send_outcome(context, reply_to, outcome);
+        }
     }
 
     fn run_round(&mut self, context: &mut Context, view: &ClusterView) {
@@ -415,6 +444,7 @@ impl DirectoryLeader {
             propose_command(context, &DirectoryCommand::SetInitialTotals(totals));
         }
         let result = state.apply_command(log_id, command);
+        self.quantities.pending_command.take_if(|id| *id <= log_id);
         self.quantities
             .observe_topology(&previous_topology, &state.changes);
         if records_audit {

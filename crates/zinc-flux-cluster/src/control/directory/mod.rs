@@ -112,16 +112,15 @@ impl Directory {
         self.leader.as_ref().is_some_and(|leader| {
             leader.audits.is_awaiting(id)
                 || leader.topology.is_awaiting(id)
+                || leader.removal_checks.is_awaiting(id)
                 || leader.quantities.is_awaiting(id)
         })
     }
 
     pub fn handle_response(&mut self, context: &mut Context, id: RequestId, result: RequestResult) {
-        if let Some(leader) = self
-            .leader
-            .as_mut()
-            .filter(|leader| leader.topology.is_awaiting(id))
-        {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| {
+            leader.topology.is_awaiting(id) || leader.removal_checks.is_awaiting(id)
+        }) {
             leader.handle_topology_response(context, &self.state, id, result);
         } else if let Some(leader) = &mut self.leader
             && leader.quantities.is_awaiting(id)

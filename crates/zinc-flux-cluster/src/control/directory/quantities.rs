@@ -27,6 +27,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct QuantityCoordinator {
     pending_read: Option<RequestId>,
+    /// The uncommitted entry that records discarded changes.
+    pub pending_command: Option<LogId>,
     recovery_start_time: Option<Duration>,
     next_recovery_time: Duration,
     /// By version, the most quantities that the world could hold before each pending removal that
@@ -96,7 +98,8 @@ impl QuantityCoordinator {
         observations: &Observations,
     ) {
         let (view, now) = (&state.view, context.now.monotonic);
-        if !needs_recovery(state) || self.pending_read.is_some() || now < self.next_recovery_time {
+        let is_waiting = self.pending_read.is_some() || self.pending_command.is_some();
+        if !needs_recovery(state) || is_waiting || now < self.next_recovery_time {
             return;
         }
         self.next_recovery_time = now + RECOVERY_INTERVAL;
@@ -123,8 +126,11 @@ impl QuantityCoordinator {
         // Any node may lead a region whose addition was discarded.
         has_all_reports &= now >= start_time + LIVENESS_TIMEOUT
             || observations.count_live_members(view) == view.iter_members().count();
-        if let Some(command) = state.changes.plan_recovery(view, observations) {
-            propose_command(context, &DirectoryCommand::Topology(command));
+        let command = (state.changes.plan_recovery(view, observations, false)).or_else(|| {
+            has_all_reports.then(|| state.changes.plan_border_recovery(view, observations))?
+        });
+        if let Some(command) = command {
+            self.pending_command = propose_command(context, &DirectoryCommand::Topology(command));
         } else if has_all_reports {
             propose_command(context, &DirectoryCommand::ConfirmQuantities);
         }

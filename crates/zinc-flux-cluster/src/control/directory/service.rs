@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
-use zinc_flux_ledger::{CommandKey, QuantityId, RegionId};
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_ledger::world::TopologyError;
+use zinc_flux_ledger::{CommandKey, QuantityId, RegionId, Removal};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::leader::{DirectoryLeader, propose_command};
 use super::request_keys::RequestKey;
 use super::state::{DirectoryCommand, DirectoryState};
-use super::topology::{TopologyCommand, validate_contents};
+use super::topology::{CheckResult, TopologyCommand, validate_contents};
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
@@ -25,6 +26,15 @@ use crate::message::{
     MemberState, ReplicaNodes, RequestError, TopologyChange, WorldInput, is_region_group,
 };
 use crate::request::ReplyTo;
+
+/// A request whose result the directory stores under a key.
+pub(super) struct ChangeRequest {
+    pub reply_to: ReplyTo,
+    key: RequestKey,
+    request: ControlRequest,
+    /// The only revision at which the leader may propose it.
+    expected_revision: Option<LogId>,
+}
 
 /// Returns the version of the topology change of `request`, if it is accepted and recent.
 fn find_change_version(
@@ -52,6 +62,21 @@ impl DirectoryLeader {
     ) -> Outcome {
         self.observations.now = context.now.monotonic;
         let view = &state.view;
+        let (expected_revision, request) = match request {
+            Public(ControlRequest::Conditional(revision, _)) if revision != self.revision => {
+                return Ok(Some(ControlResponse::Revision(self.revision)));
+            }
+            Public(ControlRequest::Conditional(revision, request)) => {
+                (Some(revision), Public(*request))
+            }
+            request => (None, request),
+        };
+        let build_change = |key, request| ChangeRequest {
+            reply_to,
+            key,
+            request,
+            expected_revision,
+        };
         let command = match request {
             Peer(PeerRequest::SubmitReport(descriptor, report)) => {
                 return self.handle_report(context, state, reply_to.node, *descriptor, report);
@@ -61,11 +86,16 @@ impl DirectoryLeader {
             }
             Public(ControlRequest::Keyed(key, request)) => {
                 let key = RequestKey::new(key, Some(&request));
-                return self.propose_change(context, state, reply_to, key, *request);
+                return self.propose_change(context, state, build_change(key, *request), None);
             }
             Public(ref request @ ControlRequest::ChangeTopology { key, ref change }) => {
                 let key = RequestKey::new(CommandKey(key), Some(change));
-                return self.propose_change(context, state, reply_to, key, request.clone());
+                return self.propose_change(
+                    context,
+                    state,
+                    build_change(key, request.clone()),
+                    None,
+                );
             }
             Public(
                 ref request @ ControlRequest::RefuseTopologyChange {
@@ -73,14 +103,15 @@ impl DirectoryLeader {
                 },
             ) => {
                 let key = RequestKey::new(CommandKey(key), change.as_ref());
-                return self.propose_change(context, state, reply_to, key, request.clone());
+                return self.propose_change(
+                    context,
+                    state,
+                    build_change(key, request.clone()),
+                    None,
+                );
             }
             Public(ControlRequest::AwaitTopologyChange(version)) => {
-                if !(1..=state.changes.topology.version).contains(&version) {
-                    return Err(ControlError::NotFound(format!(
-                        "no topology change has version {version}"
-                    )));
-                }
+                state.changes.check_version(version)?;
                 self.topology.add_waiter(context, reply_to, version);
                 return Ok(None);
             }
@@ -107,21 +138,71 @@ impl DirectoryLeader {
         Ok(None)
     }
 
-    /// Answers `request` from the result of `key`, or else proposes its command or its refusal.
-    fn propose_change(
+    /// Answers `change` from the result of its key, or else proposes its command or its refusal. A
+    /// removal first gets a check, whose result is `removal_check`.
+    pub fn propose_change(
         &mut self,
         context: &mut Context,
         state: &DirectoryState,
-        reply_to: ReplyTo,
-        key: RequestKey,
-        request: ControlRequest,
+        change: ChangeRequest,
+        removal_check: Option<CheckResult>,
     ) -> Outcome {
+        let (reply_to, key, request) = (change.reply_to, change.key, &change.request);
         // A change that was accepted in format 2 has no result in `request_keys`.
-        let accepted_result = find_change_version(state, &request)?.map(|_| Ok(()));
+        let accepted_result = find_change_version(state, request)?.map(|_| Ok(()));
         if let Some(result) = accepted_result.or_else(|| state.request_keys.find_result(key)) {
-            return self.finish_request(context, state, reply_to, &Public(request), result);
+            return self.finish_request(context, state, reply_to, &Public(change.request), result);
         }
-        let plan = match self.plan_change(state, &request) {
+        if change
+            .expected_revision
+            .is_some_and(|revision| revision != self.revision)
+        {
+            return Ok(Some(ControlResponse::Revision(self.revision)));
+        }
+        let mut plan = self.plan_change(state, request);
+        if let (
+            Ok(_),
+            None,
+            ControlRequest::ChangeTopology {
+                change: removal, ..
+            },
+        ) = (&plan, &removal_check, request)
+            && let TopologyChange::RemoveRegion { region, heir } = **removal
+        {
+            let is_placed = |id| state.view.regions.contains_key(&id);
+            match self.validate_removal(state, region, heir) {
+                // Only a lossy recovery makes the check necessary for a removal that replaces none.
+                // The addition of either region may precede it in the log.
+                Ok(None) if self.recovery_count == 0 && !(is_placed(region) && is_placed(heir)) => {
+                }
+                Err(TopologyError::UnknownRegion(_)) if self.recovery_count == 0 => {}
+                Ok(blocked_removal) => {
+                    self.removal_checks.begin_check(
+                        context,
+                        change,
+                        [region, heir],
+                        blocked_removal,
+                    )?;
+                    return Ok(None);
+                }
+                Err(error) => plan = Err(error.into()),
+            }
+        }
+        let plan = match (plan, removal_check) {
+            (Ok(_), Some(Err(error))) => Err(error),
+            (
+                Ok(DirectoryCommand::Topology(TopologyCommand::Accept { key, change })),
+                Some(Ok(Some(version))),
+            ) => Ok(DirectoryCommand::Topology(
+                TopologyCommand::ReplaceRemoval {
+                    version,
+                    key,
+                    change,
+                },
+            )),
+            (plan, _) => plan,
+        };
+        let plan = match plan {
             Err(error @ ControlError::Unavailable(_)) => return Err(error),
             plan => plan.map(Box::new),
         };
@@ -129,7 +210,11 @@ impl DirectoryLeader {
             && let Some(skip) = state
                 .changes
                 .plan_version_skip(&state.view, self.recovery_count)
-            && propose_command(context, &DirectoryCommand::Topology(skip)).is_none()
+            && propose_command(
+                context,
+                &DirectoryCommand::Topology(TopologyCommand::SkipVersions(skip)),
+            )
+            .is_none()
         {
             context.respond(reply_to, Err(RequestError::NotLeader));
             return Ok(None);
@@ -144,8 +229,28 @@ impl DirectoryLeader {
             unix_time_ms,
             plan,
         };
-        self.propose_for_request(context, reply_to, Public(request), &command);
+        self.revision.index += 1;
+        self.propose_for_request(context, reply_to, Public(change.request), &command);
         Ok(None)
+    }
+
+    /// Checks the IDs of a removal, and returns the blocked removal of `region` that it replaces.
+    fn validate_removal(
+        &self,
+        state: &DirectoryState,
+        region: RegionId,
+        heir: RegionId,
+    ) -> Result<Option<Removal>, TopologyError> {
+        let blocked_removal = (state.changes.find_sealing_removal(region))
+            .filter(|removal| self.topology.is_blocked(removal.version));
+        if blocked_removal.is_none() {
+            state.changes.topology.get_region(region)?;
+        }
+        state.changes.topology.get_region(heir)?;
+        if region == heir {
+            return Err(TopologyError::OwnHeir(region));
+        }
+        Ok(blocked_removal)
     }
 
     fn plan_change(

@@ -19,6 +19,11 @@ impl TestCluster {
         self.run_audit(nodes[0], true);
     }
 
+    fn expire_inherited_keys(&mut self, heir: RegionId) {
+        self.run_for(Duration::from_secs(660));
+        self.execute_operation(heir, build_source(ORE, 1));
+    }
+
     /// Like `discard_changes`, but returns before the groups have all their replicas.
     fn recover_without_changes(&mut self, nodes: [u32; 3], make_changes: impl FnOnce(&mut Self)) {
         let [survivor, lost_nodes @ ..] = nodes;
@@ -212,6 +217,45 @@ fn discarded_removal_cannot_be_repeated() {
         cluster.run_audit(3, false).result.quantities[0].source_total,
         REGION_TOTAL
     );
+}
+
+#[test]
+fn discarded_removals_are_recorded_after_their_keys_have_expired() {
+    let mut cluster = start_world_with_separate_directory();
+    let regions = [0, 1, 2].map(|index| RegionId(DUNGEON.0 + index));
+    cluster.apply_change(build_addition(
+        regions[..2].iter().copied().map(build_region).collect(),
+        &[],
+    ));
+    cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(build_removal(regions[0], regions[1]));
+        cluster.apply_change(build_removal(regions[1], REGION_0));
+        cluster.apply_change(build_addition(vec![build_region(regions[2])], &[]));
+        cluster.apply_change(build_removal(regions[2], REGION_0));
+        cluster.expire_inherited_keys(REGION_0);
+    });
+    for region in regions {
+        let request = cluster.build_change_request(build_removal(region, REGION_1));
+        let error = cluster.expect_refusal(3, request).to_string();
+        assert!(error.contains("was removed"), "{error}");
+    }
+    assert_eq!(cluster.take_backup().len(), 2);
+}
+
+#[test]
+fn directory_records_discarded_changes_of_borders_again() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.apply_change(add_dungeon(DUNGEON));
+    let mut expected_regions = Default::default();
+    cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+        cluster.apply_change(TopologyChange::RemoveBorder([REGION_0, DUNGEON]));
+        cluster.apply_change(build_addition(Vec::new(), &[[REGION_1, DUNGEON]]));
+        expected_regions = cluster.get_topology().regions.clone();
+    });
+    assert_eq!(cluster.get_topology().regions, expected_regions);
+    cluster.apply_change(build_removal(DUNGEON, REGION_0));
+    assert_eq!(cluster.take_backup().len(), 2);
 }
 
 #[test]

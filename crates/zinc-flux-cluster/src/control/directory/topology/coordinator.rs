@@ -99,8 +99,11 @@ impl TopologyCoordinator {
             deadline <= now || !state.pending_changes.contains_key(&version)
         };
         for (reply_to, _, version) in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
-            let response = ControlResponse::TopologyChange(self.get_progress(state, version));
-            context.send_control_response(reply_to, Ok(response));
+            let progress = match state.pending_changes.get(&version) {
+                Some(pending) => Ok(self.get_progress(version, pending)),
+                None => state.get_result(version).map_err(Into::into),
+            };
+            context.send_control_response(reply_to, progress.map(ControlResponse::TopologyChange));
         }
         let runs = self.runs.iter_mut();
         runs.filter_map(|(&version, run)| {
@@ -168,10 +171,12 @@ impl TopologyCoordinator {
         }
     }
 
-    fn get_progress(&self, state: &TopologyState, version: u64) -> ChangeProgress {
-        let Some(pending) = state.pending_changes.get(&version) else {
-            return state.get_result(version);
-        };
+    /// Returns whether a round of the current phase of the change with `version` has failed.
+    pub fn is_blocked(&self, version: u64) -> bool {
+        (self.runs.get(&version)).is_some_and(|run| run.obstacle.is_some())
+    }
+
+    fn get_progress(&self, version: u64, pending: &PendingChange) -> ChangeProgress {
         let cause = self
             .runs
             .get(&version)
@@ -188,8 +193,8 @@ impl TopologyCoordinator {
     pub fn list_pending_changes(&self, state: &TopologyState) -> Vec<ChangeProgress> {
         state
             .pending_changes
-            .keys()
-            .map(|&version| self.get_progress(state, version))
+            .iter()
+            .map(|(&version, pending)| self.get_progress(version, pending))
             .collect()
     }
 }

@@ -6,11 +6,13 @@
 mod coordinator;
 mod phases;
 mod recovery;
+mod removal_check;
 mod round;
 mod staging;
 mod state;
 
 pub(super) use coordinator::TopologyCoordinator;
+pub(super) use removal_check::{CheckResult, RemovalChecks};
 pub(super) use round::RoundInput;
 pub(super) use staging::validate_contents;
 pub(super) use state::{TopologyCommand, TopologyState};

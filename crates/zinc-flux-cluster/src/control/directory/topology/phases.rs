@@ -75,6 +75,25 @@ pub(super) struct PendingChange {
 }
 
 impl PendingChange {
+    pub fn new(key: u128, change: Arc<TopologyChange>, borders: Vec<[RegionId; 2]>) -> Self {
+        Self {
+            key: ChangeKey::new(key, &change),
+            change,
+            borders,
+            phase_index: 0,
+            attempts: BTreeMap::new(),
+            skipped_accounts: Vec::new(),
+        }
+    }
+
+    /// Returns the region that the change removes.
+    pub fn get_removed_region(&self) -> Option<RegionId> {
+        match *self.change {
+            TopologyChange::RemoveRegion { region, .. } => Some(region),
+            _ => None,
+        }
+    }
+
     /// Returns the current phase, or `None` after the last.
     pub fn get_phase(&self) -> Option<Phase> {
         use Phase::*;
@@ -173,8 +192,8 @@ impl PendingChange {
             (Phase::Stop, &TopologyChange::RemoveRegion { region, .. }) => {
                 vec![(region, StepAction::Stop)]
             }
-            (Phase::Seal, &TopologyChange::RemoveRegion { region, .. }) => {
-                vec![(region, StepAction::Seal)]
+            (Phase::Seal, &TopologyChange::RemoveRegion { region, heir }) => {
+                vec![(region, StepAction::Seal { heir })]
             }
             (Phase::RetireLinks, _) => self.list_border_steps(StepAction::RetireLinks),
             (Phase::Open | Phase::Close | Phase::Drain, _) => {

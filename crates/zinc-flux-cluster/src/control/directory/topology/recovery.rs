@@ -1,4 +1,4 @@
-//! Records again the additions and removals of regions that a lossy recovery of the directory discarded.
+//! Records again the changes of regions and borders that a lossy recovery of the directory discarded.
 //!
 //! Invariant: the regions have executed these changes, so recording them moves no unit. Otherwise cuts
 //! would omit a region that serves, and a repeated removal would give one region to an heir twice.
@@ -7,21 +7,26 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::world::RegionShape;
+use zinc_flux_ledger::world::{BorderShape, RegionShape};
 use zinc_flux_ledger::{RegionId, RegionPhase};
 use zinc_flux_replication::LogId;
 
+use super::phases::PendingChange;
 use super::state::{TopologyCommand, TopologyState, update_neighbors};
 use crate::control::observations::Observations;
 use crate::control::placement::Topology;
 use crate::message::view_pages::PageKey;
-use crate::message::{ClusterView, ReplicaNodes};
+use crate::message::{ClusterView, ReplicaNodes, TopologyChange, get_group_id};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(in super::super) struct DiscardedChanges {
     added_regions: BTreeMap<RegionId, (RegionShape, ReplicaNodes)>,
     /// By removed region.
     heirs: BTreeMap<RegionId, RegionId>,
+    /// By its regions, the two ends of each border that differs from the directory's.
+    borders: BTreeMap<[RegionId; 2], [Option<BorderShape>; 2]>,
+    /// The version above which a change continues what a discarded one has done to only one end.
+    min_version: u64,
 }
 
 impl TopologyState {
@@ -30,11 +35,13 @@ impl TopologyState {
         !topology.regions.contains_key(&region) && !topology.removed_regions.contains(region)
     }
 
-    /// Returns the command that records the changes that only the regions' reports show.
+    /// Returns the command that records the changes that only the regions' reports show. Until
+    /// `is_recovered`, the directory accepts no change, so any pending one may be complete.
     pub fn plan_recovery(
         &self,
         view: &ClusterView,
         observations: &Observations,
+        is_recovered: bool,
     ) -> Option<TopologyCommand> {
         let members = Vec::from_iter(view.iter_members().map(|(node, _)| node));
         let groups = members
@@ -45,10 +52,9 @@ impl TopologyState {
             let (region, Some(status)) = (RegionId(report.group.0), &report.status) else {
                 continue;
             };
-            if matches!(
-                status.phase,
-                RegionPhase::Staged { .. } | RegionPhase::Sealed
-            ) {
+            if matches!(status.phase, RegionPhase::Staged { .. })
+                || view.removals.regions.contains(region)
+            {
                 continue;
             }
             if self.is_unused_id(region) {
@@ -65,12 +71,61 @@ impl TopologyState {
                 changes.added_regions.insert(region, (shape, nodes));
             }
             for inherited_region in status.inherited_regions.iter() {
-                if self.topology.regions.contains_key(&inherited_region) {
+                // A sealed region's own heir may report the same inheritance.
+                let is_superseded = status.phase == RegionPhase::Sealed
+                    && changes.heirs.contains_key(&inherited_region);
+                let is_pending =
+                    is_recovered && self.find_sealing_removal(inherited_region).is_some();
+                if !(is_superseded
+                    || is_pending
+                    || view.removals.regions.contains(inherited_region))
+                {
                     changes.heirs.insert(inherited_region, region);
                 }
             }
         }
         (changes != DiscardedChanges::default()).then_some(TopologyCommand::Recover(changes))
+    }
+
+    /// Returns the command that records the discarded changes of borders, once every region has reported.
+    pub fn plan_border_recovery(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+    ) -> Option<TopologyCommand> {
+        let topology = &self.topology;
+        let get_status = |region| observations.get_region_status(get_group_id(region));
+        let mut changes = DiscardedChanges::default();
+        for (&region, shape) in &topology.regions {
+            // Only a step of a discarded change has such a version. It follows every pending one.
+            let Some(status) =
+                get_status(region).filter(|status| status.step_version > topology.version)
+            else {
+                continue;
+            };
+            for &peer in shape.borders.keys().chain(status.changed_borders.keys()) {
+                let Some(peer_status) =
+                    get_status(peer).filter(|_| topology.regions.contains_key(&peer))
+                else {
+                    continue;
+                };
+                let listed_border = shape.borders.get(&peer).copied();
+                let peer_end = match peer_status.step_version {
+                    // It has the borders with which it was created.
+                    0 => listed_border,
+                    _ => peer_status.changed_borders.get(&region).copied(),
+                };
+                let ends = [status.changed_borders.get(&peer).copied(), peer_end];
+                if ends != [listed_border; 2] {
+                    changes
+                        .borders
+                        .insert([region.min(peer), region.max(peer)], ends);
+                }
+            }
+        }
+        let recovery_count = LogId::count_lossy_recoveries(view.version.term);
+        changes.min_version = self.plan_version_skip(view, recovery_count).unwrap_or(0);
+        (!changes.borders.is_empty()).then_some(TopologyCommand::Recover(changes))
     }
 
     pub(super) fn recover_changes(
@@ -102,14 +157,78 @@ impl TopologyState {
             }
         }
         for (region, heir) in changes.heirs {
-            if let Ok(neighbors) = topology.remove_region(region, heir) {
-                let borders = Vec::from_iter(neighbors.into_iter().map(|peer| [region, peer]));
-                update_neighbors(view, log_id, &borders, false);
-                view.removals.regions.insert(region);
-                view.removals.retained_regions.insert(region);
-                view.removals.record_heir(region, heir);
-                view.mark_changed(PageKey::Removals, log_id);
-            }
+            self.record_removal(view, log_id, region, heir);
+        }
+        self.record_borders(view, log_id, changes.borders, changes.min_version);
+    }
+
+    fn record_removal(
+        &mut self,
+        view: &mut ClusterView,
+        log_id: LogId,
+        region: RegionId,
+        heir: RegionId,
+    ) {
+        if view.removals.regions.contains(region) {
+            return;
+        }
+        let topology = Arc::make_mut(&mut self.topology);
+        let shape = topology.regions.remove(&region).unwrap_or_default();
+        for &peer in shape.borders.keys() {
+            topology.set_border([region, peer], None);
+        }
+        topology.removed_regions.insert(region);
+        if let Some(placement) = view.regions.get(&region) {
+            let borders = Vec::from_iter(placement.neighbors.iter().map(|&peer| [region, peer]));
+            update_neighbors(view, log_id, &borders, false);
+            view.removals.retained_regions.insert(region);
+        }
+        view.removals.regions.insert(region);
+        let heir = view.removals.find_heir(heir).unwrap_or(heir);
+        view.removals.record_heir(region, heir);
+        view.mark_changed(PageKey::Removals, log_id);
+        // The region can no longer answer the steps of the changes that preceded its removal.
+        for pending in self.pending_changes.values_mut() {
+            pending.borders.retain(|border| !border.contains(&region));
+        }
+        let is_complete =
+            |_: &u64, pending: &mut PendingChange| pending.get_removed_region() == Some(region);
+        for (version, pending) in Vec::from_iter(self.pending_changes.extract_if(.., is_complete)) {
+            self.record_result(version, pending, None);
+        }
+    }
+
+    /// Lists `borders` as their ends have them. If the ends differ, a new change closes the border, or
+    /// removes it if one end is absent; it then holds no escrow.
+    fn record_borders(
+        &mut self,
+        view: &mut ClusterView,
+        log_id: LogId,
+        borders: BTreeMap<[RegionId; 2], [Option<BorderShape>; 2]>,
+        min_version: u64,
+    ) {
+        let mut repairs = Vec::new();
+        for (regions, ends) in borders {
+            let (border, repair) = match ends {
+                [first, second] if first == second => (first, None),
+                [Some(end), Some(_)] => {
+                    let border = BorderShape {
+                        is_closed: true,
+                        ..end
+                    };
+                    (Some(border), Some(TopologyChange::CloseBorder(regions)))
+                }
+                _ => (None, Some(TopologyChange::RemoveBorder(regions))),
+            };
+            Arc::make_mut(&mut self.topology).set_border(regions, border);
+            update_neighbors(view, log_id, &[regions], border.is_some());
+            repairs
+                .extend(repair.map(|change| PendingChange::new(0, change.into(), vec![regions])));
+        }
+        for repair in repairs {
+            let topology = Arc::make_mut(&mut self.topology);
+            topology.version = topology.version.max(min_version);
+            self.enqueue_change(log_id, repair);
         }
     }
 }

@@ -98,7 +98,7 @@ impl Round {
         action: StepAction,
     ) {
         let timeout = match action {
-            StepAction::Inherit(_) | StepAction::ImportAccounts { .. } => TRANSFER_TIMEOUT,
+            StepAction::Inherit(..) | StepAction::ImportAccounts { .. } => TRANSFER_TIMEOUT,
             _ => STEP_TIMEOUT,
         };
         let step = TopologyStep {
@@ -274,9 +274,12 @@ impl Round {
         response: RegionResponse,
     ) -> Result<(), String> {
         match (response, &*pending.change) {
-            (RegionResponse::MergePayload(payload), &TopologyChange::RemoveRegion { heir, .. }) => {
+            (
+                RegionResponse::MergePayload(payload, regions),
+                &TopologyChange::RemoveRegion { heir, .. },
+            ) => {
                 self.pointers = payload.list_pointers(heir).collect();
-                self.send_step(context, input, heir, StepAction::Inherit(payload));
+                self.send_step(context, input, heir, StepAction::Inherit(payload, regions));
             }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
             (RegionResponse::LinkSequences(sequences), _) => {

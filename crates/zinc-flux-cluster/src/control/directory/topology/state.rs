@@ -3,12 +3,13 @@
 //! Invariant: `topology` includes every accepted change, so a later one is validated against their
 //! result. The view, and with it each cut, has a region from its staging until its inheritance.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
-use zinc_flux_ledger::{AccountId, CommandKey, RegionId};
+use zinc_flux_ledger::{AccountId, CommandKey, RegionId, Removal};
 use zinc_flux_replication::LogId;
 
 use super::phases::{Attempt, ChangeKey, PendingChange, Phase};
@@ -50,6 +51,12 @@ pub(in super::super) enum TopologyCommand {
     /// Raises the topology's version to at least this one.
     SkipVersions(u64),
     Recover(DiscardedChanges),
+    /// Accepts a removal instead of the one with `version`, whose heir has excluded the inheritance.
+    ReplaceRemoval {
+        version: u64,
+        key: u128,
+        change: Arc<TopologyChange>,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,7 +64,7 @@ pub(in super::super) struct TopologyState {
     pub topology: Arc<WorldTopology>,
     /// By version.
     pub(super) pending_changes: BTreeMap<u64, PendingChange>,
-    /// Each with its key, in order of completion.
+    /// Each with its key, in order of completion. For a replaced one, `pending_work` is the error.
     complete_changes: VecDeque<(ChangeKey, ChangeProgress)>,
     recovery_count: u64,
 }
@@ -98,12 +105,22 @@ impl TopologyState {
         (self.pending_changes.iter()).map(|(&version, pending)| (version, &*pending.change))
     }
 
-    /// Returns what must precede `Accept`, if a region may have executed a step of the next version.
-    pub fn plan_version_skip(
-        &self,
-        view: &ClusterView,
-        recovery_count: u64,
-    ) -> Option<TopologyCommand> {
+    /// Returns the pending removal of `region`, if it has sealed that.
+    pub fn find_sealing_removal(&self, region: RegionId) -> Option<Removal> {
+        self.pending_changes.iter().find_map(|(&version, pending)| {
+            match (pending.get_phase(), &*pending.change) {
+                (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region: id, heir })
+                    if id == region =>
+                {
+                    Some(Removal { version, heir })
+                }
+                _ => None,
+            }
+        })
+    }
+
+    /// Returns the version to skip to before `Accept`, if a region may have executed a step of the next one.
+    pub fn plan_version_skip(&self, view: &ClusterView, recovery_count: u64) -> Option<u64> {
         // `Accept` adds one increment. Each earlier recovery may have added one that was discarded.
         let earlier_recovery_count = recovery_count.saturating_sub(self.recovery_count + 1);
         let base_version = match view.world.as_ref()?.format_version {
@@ -111,22 +128,29 @@ impl TopologyState {
             _ => self.topology.version,
         };
         let min_version = base_version + earlier_recovery_count * RECOVERY_VERSION_INCREMENT;
-        (min_version > self.topology.version).then_some(TopologyCommand::SkipVersions(min_version))
+        (min_version > self.topology.version).then_some(min_version)
     }
 
-    /// Returns the result of the change with `version`, which must be complete.
-    pub(super) fn get_result(&self, version: u64) -> ChangeProgress {
-        let result = self
-            .complete_changes
-            .iter()
-            .rfind(|(_, progress)| progress.version == version);
-        result.map_or_else(
-            || ChangeProgress {
-                version,
-                ..Default::default()
-            },
-            |(_, progress)| progress.clone(),
-        )
+    /// Returns the result of the change with `version`, which must not be pending.
+    pub(super) fn get_result(&self, version: u64) -> Result<ChangeProgress, ControlError> {
+        let mut results = self.complete_changes.iter().map(|(_, progress)| progress);
+        let progress = results.rfind(|progress| progress.version == version).ok_or_else(|| {
+            ControlError::NotFound(format!(
+                "version {version} is neither that of a pending topology change nor among the latest {MAX_COMPLETE_CHANGE_COUNT}"
+            ))
+        })?;
+        match &progress.pending_work {
+            Some(error) => Err(ControlError::Conflict(error.clone())),
+            None => Ok(progress.clone()),
+        }
+    }
+
+    /// Fails if the change with `version` is unknown or replaced.
+    pub fn check_version(&self, version: u64) -> Result<(), ControlError> {
+        if self.pending_changes.contains_key(&version) {
+            return Ok(());
+        }
+        self.get_result(version).map(drop)
     }
 
     pub fn apply_command(
@@ -171,6 +195,11 @@ impl TopologyState {
                 let topology = Arc::make_mut(&mut self.topology);
                 topology.version = topology.version.max(min_version);
             }
+            TopologyCommand::ReplaceRemoval {
+                version,
+                key,
+                change,
+            } => self.replace_removal(view, log_id, version, key, change)?,
             TopologyCommand::Recover(changes) => self.recover_changes(view, log_id, changes),
             TopologyCommand::DropHeirs(regions) => {
                 view.removals.drop_heirs(&regions);
@@ -205,24 +234,50 @@ impl TopologyState {
         }
         let mut topology = WorldTopology::clone(&self.topology);
         let borders = apply_change(&mut topology, &change, view.get_quantities().len())?;
+        self.topology = Arc::new(topology);
+        self.enqueue_change(log_id, PendingChange::new(key, change, borders));
+        Ok(())
+    }
+
+    /// Gives the next version to `pending`, which `topology` already includes.
+    pub(super) fn enqueue_change(&mut self, log_id: LogId, pending: PendingChange) {
         let recovery_count = LogId::count_lossy_recoveries(log_id.term);
         let has_recovered =
             std::mem::replace(&mut self.recovery_count, recovery_count) != recovery_count;
+        let topology = Arc::make_mut(&mut self.topology);
         topology.version += if has_recovered {
             RECOVERY_VERSION_INCREMENT
         } else {
             1
         };
-        let pending = PendingChange {
-            key: ChangeKey::new(key, &change),
-            change,
-            borders,
-            phase_index: 0,
-            attempts: BTreeMap::new(),
-            skipped_accounts: Vec::new(),
-        };
         self.pending_changes.insert(topology.version, pending);
-        self.topology = Arc::new(topology);
+    }
+
+    fn replace_removal(
+        &mut self,
+        view: &ClusterView,
+        log_id: LogId,
+        version: u64,
+        key: u128,
+        change: Arc<TopologyChange>,
+    ) -> Result<(), ControlError> {
+        let (TopologyChange::RemoveRegion { heir, .. }, Entry::Occupied(entry)) =
+            (&*change, self.pending_changes.entry(version))
+        else {
+            return self.accept_change(view, log_id, key, change);
+        };
+        self.topology.get_region(*heir)?;
+        let replaced = entry.remove();
+        let mut pending = PendingChange::new(key, change, Vec::new());
+        while pending.get_phase() != Some(Phase::Seal) {
+            pending.phase_index += 1;
+        }
+        self.enqueue_change(log_id, pending);
+        let error = format!(
+            "topology change {} has replaced change {version}",
+            self.topology.version
+        );
+        self.record_result(version, replaced, Some(error));
         Ok(())
     }
 
@@ -269,7 +324,7 @@ impl TopologyState {
                 // The topology also counts the regions whose removal is only accepted.
                 let mut removed_regions = self.topology.removed_regions.clone();
                 for other in self.pending_changes.values() {
-                    if let TopologyChange::RemoveRegion { region, .. } = *other.change {
+                    if let Some(region) = other.get_removed_region() {
                         removed_regions.remove(region);
                     }
                 }
@@ -285,12 +340,21 @@ impl TopologyState {
             self.pending_changes.insert(version, pending);
             return;
         }
+        self.record_result(version, pending, None);
+    }
+
+    pub(super) fn record_result(
+        &mut self,
+        version: u64,
+        pending: PendingChange,
+        error: Option<String>,
+    ) {
         if self.complete_changes.len() == MAX_COMPLETE_CHANGE_COUNT {
             self.complete_changes.pop_front();
         }
         let progress = ChangeProgress {
             version,
-            pending_work: None,
+            pending_work: error,
             skipped_accounts: pending.skipped_accounts,
         };
         self.complete_changes.push_back((pending.key, progress));
