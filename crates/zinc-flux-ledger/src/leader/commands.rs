@@ -10,7 +10,10 @@ use crate::codec::write_value;
 use crate::limits::MAX_RECORD_WRITE_BYTES;
 use crate::record::{Event, LoggedCommand};
 use crate::state::{Execution, LeaderParts, Undo};
-use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply};
+use crate::{Command, CommandError, CommandKey, CommandOutcome, CommandReply, Operation};
+
+/// A refused carry takes time in proportion to its account, but logs little. This bounds that time per record.
+const MAX_REFUSED_CARRY_BYTES: usize = 32 << 20;
 
 /// The encoded parts of the command that is being executed.
 #[derive(Default)]
@@ -69,12 +72,13 @@ impl RegionLeader {
         let last_known_index = is_resent
             .then(|| commands.iter().rposition(is_known))
             .flatten();
+        let mut capacity_cause = None;
         let results = commands.iter().enumerate().map(|(index, command)| {
             let deferral_cause = if Some(index) < last_known_index {
                 Some("a later command of the batch was already executed")
             } else {
-                (self.record.count_write_bytes() > MAX_RECORD_WRITE_BYTES)
-                    .then_some("the earlier commands of the batch fill its log record")
+                capacity_cause = capacity_cause.or_else(|| self.find_deferral_cause(command));
+                capacity_cause
             };
             match deferral_cause.filter(|_| self.logged.is_new_key(command.key)) {
                 Some(cause) => command.validate().and(Err(CommandError::Unavailable {
@@ -84,6 +88,17 @@ impl RegionLeader {
             }
         });
         results.collect()
+    }
+
+    /// Returns why `command` and the rest of its batch must wait for another record, if it must.
+    fn find_deferral_cause(&self, command: &Command) -> Option<&'static str> {
+        let is_carry = |operation: &Operation| matches!(operation, Operation::Carry { .. });
+        if self.record.count_write_bytes() > MAX_RECORD_WRITE_BYTES {
+            return Some("the earlier commands of the batch fill its log record");
+        }
+        (self.record.refused_carry_bytes > MAX_REFUSED_CARRY_BYTES
+            && command.operations.iter().any(is_carry))
+        .then_some("too many carries of large accounts were refused just before it")
     }
 
     /// Like [`execute_command`](Self::execute_command), for an open tick.
@@ -186,9 +201,12 @@ impl RegionLeader {
         self.logged.command_count += 1;
         let sequence = self.logged.command_count;
         let mut execution = self.begin_execution(present_ms);
-        let outcome = match execution.execute_operations(&command.operations) {
+        let result = execution.execute_operations(&command.operations);
+        let carried_bytes = execution.carried_bytes;
+        let outcome = match result {
             Ok(outputs) => CommandOutcome::Applied { outputs },
             Err((operation_index, refusal)) => {
+                self.record.refused_carry_bytes += carried_bytes;
                 let refusal = self
                     .resolve_refusal(command, operation_index, refusal)
                     .and_then(|refusal| self.confirm_refusal(key, refusal));

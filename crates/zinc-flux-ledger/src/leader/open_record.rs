@@ -19,6 +19,8 @@ pub(crate) struct OpenRecord {
     bytes: Vec<u8>,
     /// The leading bytes that do not count against [`MAX_RECORD_WRITE_BYTES`].
     exempt_byte_count: usize,
+    /// The bytes of the accounts that its refused commands have copied before their rollback.
+    pub refused_carry_bytes: usize,
     /// Whether its frames need nothing from the committed state.
     is_deferrable: bool,
     sealed_records: RecordArena,
@@ -29,6 +31,7 @@ impl OpenRecord {
         Self {
             bytes: vec![FORMAT_VERSION],
             exempt_byte_count: 0,
+            refused_carry_bytes: 0,
             is_deferrable: true,
             sealed_records: RecordArena::default(),
         }
@@ -74,6 +77,7 @@ impl OpenRecord {
     /// Returns the record, and begins the next.
     pub fn seal(&mut self) -> Bytes {
         (self.exempt_byte_count, self.is_deferrable) = (0, true);
+        self.refused_carry_bytes = 0;
         if self.bytes.len() > MAX_COPIED_RECORD_BYTES {
             self.bytes.shrink_to_fit();
             return std::mem::replace(&mut self.bytes, vec![FORMAT_VERSION]).into();

@@ -178,3 +178,27 @@ fn parcel_escrow_is_bounded_by_count_and_by_bytes() {
         carry_new_account(&mut world, expected_count).unwrap();
     }
 }
+
+#[test]
+fn refused_carries_of_a_large_account_defer_later_carries_of_their_record() {
+    let region = &mut World::create_pair().regions[0];
+    for index in 0..3800 {
+        (region.commit_command(&[put_entry(&index.to_string(), &[], None)])).unwrap();
+    }
+    // The second operation is refused, because the first has removed the account.
+    let operations = [carry_player(1), carry_player(1)];
+    let mut commands = Vec::from_iter((1..1024).map(|key| build_command(key, &operations)));
+    commands.push(build_command(1024, &[mine_ore(0, 1)]));
+    let results = (region.get_leader()).execute_batch(&commands, UNIX_TIME_MS, false);
+    let is_deferred =
+        |result: &Result<_, _>| matches!(result, Err(CommandError::Unavailable { .. }));
+    let executed_count = results.iter().position(is_deferred).unwrap();
+    assert!((100..200).contains(&executed_count), "{executed_count}");
+    assert!(results[executed_count..].iter().all(is_deferred));
+    let results = (region.get_leader()).execute_batch(&commands[1023..], UNIX_TIME_MS, false);
+    assert!(results[0].is_ok(), "a batch without a carry was deferred");
+    region.commit_all();
+    let results =
+        (region.get_leader()).execute_batch(&commands[executed_count..], UNIX_TIME_MS, false);
+    assert!(results[0].is_ok());
+}

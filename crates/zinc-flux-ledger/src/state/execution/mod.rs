@@ -59,7 +59,7 @@ pub(crate) struct Execution<'a> {
     /// `None` for a record of format 1.
     leader: Option<LeaderParts<'a>>,
     initial_state_version: u64,
-    carried_bytes: usize,
+    pub carried_bytes: usize,
 }
 
 impl<'a> Execution<'a> {
