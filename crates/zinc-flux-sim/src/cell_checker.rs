@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zinc_flux_cluster::CellRange;
-use zinc_flux_ledger::{OpenTick, QuantityId, RegionId, RegionState};
+use zinc_flux_ledger::{Direction, LinkId, OpenTick, QuantityId, RegionId, RegionState};
 
 /// Compares cell reads with the live cells. Its world must hold fewer than 2^63 units per region.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,8 @@ pub struct CellCheckCounts {
     pub read_count: u64,
     /// Takeovers of a state with an overdrawn cell or deferred units.
     pub repair_count: u64,
+    /// Sends that exceeded the logged units of their link's cells.
+    pub overdraft_count: u64,
 }
 
 fn sum_cells(values: impl IntoIterator<Item = u64>) -> Result<u64, String> {
@@ -34,6 +36,33 @@ fn sum_cells(values: impl IntoIterator<Item = u64>) -> Result<u64, String> {
         value => Err(format!("a cell has the negative value {value}")),
     };
     values.into_iter().map(check_value).sum()
+}
+
+/// Returns, for each link, the escrow of quantity 0 above which `tick` has sent more than the link's
+/// logged cells hold. It is empty unless the committed `state` is that of the previous tick.
+pub(crate) fn list_overdraft_thresholds(state: &RegionState, tick: &OpenTick) -> Vec<u128> {
+    let quantity = QuantityId(0);
+    let is_current = state.get_tick() + 1 == tick.get_tick()
+        && state
+            .list_neighbors()
+            .map(Some)
+            .eq(tick.list_links().map(|link| tick.get_link_peer(link)));
+    let Some(cells) = state.get_cells(quantity).filter(|_| is_current) else {
+        return Vec::new();
+    };
+    let compute_threshold = |link| {
+        let logged_totals = state
+            .get_link_counters(link, Direction::Inbound)
+            .sum_totals();
+        let applied_total: u128 = (tick.get_applied_counters(link, quantity).iter())
+            .map(|&total| u128::from(total))
+            .sum();
+        let credit = applied_total.saturating_sub(logged_totals.first().copied().unwrap_or(0));
+        let border_values =
+            (tick.get_border_cells(link).iter()).map(|&cell| u128::from(cells[cell as usize]));
+        border_values.sum::<u128>() + credit + u128::from(tick.get_escrow(link, quantity))
+    };
+    tick.list_links().map(compute_threshold).collect()
 }
 
 impl CellChecker {
@@ -55,6 +84,19 @@ impl CellChecker {
             self.lock_observations().live_totals.insert(key);
         }
         Ok(())
+    }
+
+    /// Counts the links on which the physics of `tick` has exceeded its [`list_overdraft_thresholds`].
+    pub(crate) fn count_overdrafts(&self, tick: &OpenTick, thresholds: &[u128]) {
+        let is_overdrawn = |&(link, &threshold): &(LinkId, &u128)| {
+            u128::from(tick.get_escrow(link, QuantityId(0))) > threshold
+        };
+        let link_count = tick
+            .list_links()
+            .zip(thresholds)
+            .filter(is_overdrawn)
+            .count();
+        self.lock_observations().counts.overdraft_count += link_count as u64;
     }
 
     /// Counts a takeover of the committed `state`, if that needs a repair.

@@ -33,6 +33,10 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
     };
     let outcomes: Vec<_> = (0..SEED_COUNT).into_par_iter().map(run_seed).collect();
     let (mut messages, mut read_count, mut repair_count) = (Vec::new(), 0, 0);
+    // In these seeds, no source, command or parcel can cover a send.
+    let overdraft_count: u64 = (outcomes.iter().step_by(4))
+        .map(|(_, counts)| counts.overdraft_count)
+        .sum();
     for (seed, (failures, counts)) in outcomes.into_iter().enumerate() {
         messages.extend(
             failures
@@ -44,5 +48,9 @@ fn no_cut_read_or_new_leader_shows_an_overdrawn_cell() {
     }
     assert!(messages.is_empty(), "{}", messages.join("\n"));
     assert!(read_count > 5 * SEED_COUNT, "read_count is {read_count}");
+    assert!(
+        overdraft_count > SEED_COUNT,
+        "overdraft_count is {overdraft_count}"
+    );
     assert_eq!(repair_count, 0, "a new leader needed a repair");
 }

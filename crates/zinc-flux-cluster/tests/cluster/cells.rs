@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use zinc_flux_cluster::{NodeId, RegionRequest, RegionResponse, Request, RequestId, Response};
-use zinc_flux_ledger::{Flux, LinkId, RegionState};
+use zinc_flux_ledger::{
+    Flux, LedgerConfig, LinkExchange, LinkId, OpenTick, RegionLeader, RegionState,
+};
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{INITIAL_CELL_VALUE, build_sized_plan, build_snapshots};
@@ -164,4 +167,56 @@ fn new_leaders_start_from_the_live_values() {
     assert!(expect_variant!(response, RegionResponse::Cells).columns[0].1 == expected);
     cluster.is_ticking = true;
     cluster.assert_balanced(cluster.get_gateway());
+}
+
+/// Returns `snapshot` after a tick that adds one deferred unit to each cell. The tick lacks the
+/// checkpoint that ends its record, as format 2 permits.
+fn add_unplaced_units(snapshot: &[u8]) -> Bytes {
+    let (state, config) = (
+        RegionState::decode_snapshot(snapshot).unwrap(),
+        LedgerConfig::default(),
+    );
+    let mut exchange = LinkExchange::new(&state, config, 1);
+    let leader = Box::new(RegionLeader::new(&state, config));
+    let mut tick = OpenTick::begin(leader, &mut exchange, Duration::ZERO);
+    (tick.apply_deferred_sources(ORE, "rain", 0, &[1; CELL_COUNT as usize])).unwrap();
+    let (_, record) = tick.seal().finish(&mut exchange);
+    let apply_prefix = |length| {
+        let mut state = state.clone();
+        state.apply_record(0, &record[..length]).ok()?;
+        (!state.get_column(ORE).unwrap().is_current()).then_some(state)
+    };
+    let state = (1..record.len()).rev().find_map(apply_prefix).unwrap();
+    state.encode_snapshot().into()
+}
+
+#[test]
+fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
+    let mut cluster = TestCluster::new(3, |_| ());
+    let plan = build_sized_plan(3, 2, 60.0, CELL_COUNT);
+    let snapshots = build_snapshots(&plan);
+    cluster.is_ticking = false;
+    cluster.begin_world(&plan);
+    cluster.create_region(0, &add_unplaced_units(&snapshots[0]));
+    // A quorum then confirms the read long before the repair commits.
+    for node in &mut cluster.nodes {
+        node.sync_latency = Duration::from_millis(100);
+    }
+    let id = cluster.submit_request(2, Request::Region(REGION_0, READ_ALL_CELLS));
+    cluster.create_region(1, &snapshots[1]);
+    let expected = vec![INITIAL_CELL_VALUE + 1; CELL_COUNT as usize];
+    assert!(
+        wait_for_cells(&mut cluster, id) == expected,
+        "the read lacks the deferred units"
+    );
+    let leader = cluster.wait_for_leader(REGION_0);
+    cluster.kill_process(leader);
+    let gateway = cluster.get_gateway();
+    let id = cluster.submit_request(gateway, Request::Region(REGION_0, READ_ALL_CELLS));
+    assert!(
+        wait_for_cells(&mut cluster, id) == expected,
+        "the failover changed a cell"
+    );
+    cluster.is_ticking = true;
+    cluster.assert_balanced(gateway);
 }

@@ -101,7 +101,7 @@ fn read_sparse_ore(tick: &OpenTick) -> Vec<u64> {
         .collect()
 }
 
-/// Returns the number of failovers that needed a repair.
+/// Returns the number of commands that debited more than the logged value of their cell.
 fn run_schedule(seed: u64) -> usize {
     let random = &mut Rng::with_seed(seed);
     let (mut ore, shift) = (vec![0; AREA], [0, 20, 50][seed as usize % 3]);
@@ -112,7 +112,7 @@ fn run_schedule(seed: u64) -> usize {
         field_checkpoint_interval: Duration::from_millis(200),
         ..LedgerConfig::default()
     };
-    let (mut world, mut max_count, mut repair_count) =
+    let (mut world, mut max_count, mut overdraft_count) =
         (create_world_with_config(ore, config), 3, 0);
     for _ in 0..150 {
         if random.u8(..15) == 0 {
@@ -145,6 +145,7 @@ fn run_schedule(seed: u64) -> usize {
         );
         if let Some((cell, balance)) = random.choice(list_model_values(&model)) {
             let amount = balance.min(1 << 40);
+            overdraft_count += usize::from(region.get_ore()[cell as usize] < amount);
             region.commit_command(&[mine_ore(cell, amount)]).unwrap();
             model[cell as usize] -= amount;
         }
@@ -161,7 +162,10 @@ fn run_schedule(seed: u64) -> usize {
                 assert_eq!(region.get_ore(), model, "seed {seed}");
             }
             choice @ (2 | 3) => {
-                repair_count += usize::from(!region.state.get_column(ORE).unwrap().is_current());
+                assert!(
+                    region.state.get_column(ORE).unwrap().is_current(),
+                    "seed {seed}: a new leader needs a repair"
+                );
                 if choice == 2 {
                     region.fail_over()
                 } else {
@@ -183,13 +187,13 @@ fn run_schedule(seed: u64) -> usize {
         }
     }
     world.assert_balanced();
-    repair_count
+    overdraft_count
 }
 
 #[test]
 fn fields_match_a_plain_array() {
-    let repair_count: usize = (0..9).map(run_schedule).sum();
-    assert_eq!(repair_count, 0);
+    let overdraft_count: usize = (0..9).map(run_schedule).sum();
+    assert!(overdraft_count > 20, "overdraft_count is {overdraft_count}");
 }
 
 #[test]

@@ -188,6 +188,13 @@ impl Region {
         }
     }
 
+    /// Lets the leader use the received acknowledgements without logging them, as in format 2.
+    pub fn discard_acknowledgements(&mut self) {
+        let leader = self.leader.as_mut().unwrap();
+        leader.drain_closed_links(&mut self.exchange);
+        leader.take_record();
+    }
+
     /// Seals the open record, with any urgent input.
     pub fn propose_record(&mut self) {
         let leader = self.leader.as_mut().unwrap();

@@ -61,6 +61,25 @@ fn new_leader_reports_no_escrow_above_the_bound() {
 }
 
 #[test]
+fn new_leader_clamps_the_escrow_of_a_log_without_acknowledgements() {
+    let mut world = World::create_pair();
+    let leader = world.regions[0].get_leader();
+    leader.set_link_bound(LINK, ORE, 20).unwrap();
+    for _ in 0..10 {
+        world.regions[0].commit_all();
+        world.regions[0].discard_acknowledgements();
+        assert_eq!(world.regions[0].commit_send([7, 0, 0, 0]), [7, 0, 0, 0]);
+        world.exchange_until_idle();
+        world.regions[1].run_tick(|_| ());
+        world.exchange_until_idle();
+    }
+    world.regions[0].fail_over();
+    assert_eq!(world.regions[0].get_status().escrow[0], 20);
+    world.drain_escrow();
+    assert_eq!(world.regions[0].get_status().escrow[0], 0);
+}
+
+#[test]
 fn interleaved_sends_on_two_links_arrive_and_roll_back() {
     let mut world = World::new(3, LedgerConfig::default());
     let send_interleaved = |tick: &mut OpenTick| {

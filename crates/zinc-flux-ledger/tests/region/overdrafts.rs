@@ -117,6 +117,16 @@ fn overdrawn_field_shows_its_previous_checkpoint() {
 }
 
 #[test]
+fn interior_flow_without_an_overdraft_logs_no_cell() {
+    let region = &mut create_square_world(vec![10; AREA]).regions[0];
+    region.run_tick(|tick| {
+        tick.apply_fluxes(ORE, &build_outlet_fluxes()).unwrap();
+        assert_eq!(send_from_ends(tick, 0, 10), 40);
+    });
+    assert!(region.uncommitted_records[0].len() < 40);
+}
+
+#[test]
 fn backup_cut_and_cell_read_show_the_live_values() {
     let defer_flow = || {
         let mut world = create_square_world(vec![10; AREA]);

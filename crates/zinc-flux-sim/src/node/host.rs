@@ -17,6 +17,7 @@ use zinc_flux_workload::{DueTick, FrameLoop, Observation, TickGenerator};
 use super::added_regions::{AddedRegions, FIRST_ADDED_REGION};
 use super::{Environment, NodeContext};
 use crate::FaultPath;
+use crate::cell_checker::list_overdraft_thresholds;
 
 /// The cost that ticks report for load balancing, per cell and quantity.
 const TICK_COST_PER_VALUE: Duration = Duration::from_nanos(1);
@@ -114,7 +115,7 @@ impl Host {
             .run_ticks(environment, context, core, now);
         while let Some(due) = self.frame_loop.poll_tick(run_time) {
             match core.begin_tick(now, due.region) {
-                Ok(tick) => self.run_physics(environment, context, tick, due),
+                Ok(tick) => self.run_physics(environment, context, core, tick, due),
                 Err(TickError::Backpressure { .. }) => {
                     context.coverage.mark_path(FaultPath::TickBackpressure)
                 }
@@ -153,14 +154,26 @@ impl Host {
         &mut self,
         environment: &Environment,
         context: &mut NodeContext,
+        core: &NodeCore,
         mut tick: RegionTick,
         due: DueTick,
     ) {
         let term = tick.get_term();
+        let overdraft_check = environment
+            .options
+            .cell_checker
+            .as_ref()
+            .and_then(|checker| {
+                let state = core.get_region_state(due.region)?;
+                Some((checker, list_overdraft_thresholds(&state, &tick)))
+            });
         let observation = self
             .generator
             .run_tick(&mut tick, term, due, &mut ())
             .expect("the generator's writes are valid");
+        if let Some((checker, thresholds)) = overdraft_check {
+            checker.count_overdrafts(&tick, &thresholds);
+        }
         if let Some(checker) = &environment.options.cell_checker
             && let Err(error) = checker.check_tick(&tick)
         {
