@@ -39,12 +39,16 @@ def start_mock_node(
             is_upgrade = has_stream and self.path == "/v1/commands/stream"
             self.send_response(101 if is_upgrade else refusal_status)
             self.end_headers()
-            index = 0
+            index = unanswered_get_count = 0
             while is_upgrade and (line := self.rfile.readline()):
+                if unanswered_get_count >= 256:
+                    continue
                 reply = {}
                 if line.strip():
                     if status := get_status(json.loads(line)["key"]):
                         reply = create_result(status) | {"indexes": [index]}
+                    else:
+                        unanswered_get_count += line.count(b'"get"')
                     index += 1
                 self.wfile.write(json.dumps(reply).encode() + b"\n")
 
@@ -244,3 +248,14 @@ def test_no_attempt_starts_after_the_retry_timeout(monkeypatch: pytest.MonkeyPat
         pytest.raises(zf.OutcomeUnknownError),
     ):
         client.execute_command(0, OPERATIONS)
+
+
+def test_gets_of_a_silent_region_block_no_other_region(monkeypatch: pytest.MonkeyPatch) -> None:
+    # A blocked stream is never replaced, so a command on it gets no result.
+    monkeypatch.setattr("zinc_flux._connection.MAX_SILENCE_S", 2 * TIMEOUT_S)
+    key, gets = zf.generate_command_key(), [zf.Get("map")] * 16
+    with start_mock_node({str(key): 200}.get) as url, zf.Client(url, "token") as client:
+        for _ in range(100):
+            client.submit_command(1, gets)
+        assert client.submit_command(0, OPERATIONS, key=key).result(TIMEOUT_S).tick == 1
+        assert client.submit_command(0, gets, key=key).result(TIMEOUT_S).tick == 1

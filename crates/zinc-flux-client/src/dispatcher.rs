@@ -178,13 +178,8 @@ impl Dispatcher {
         region.sent_count += 1;
         region.silence_start.get_or_insert(self.now);
         self.last_id += 1;
-        let stream_id = self.pool.open_stream(self.now, &region.target);
-        (self.pool).send_command(
-            self.now,
-            stream_id,
-            self.last_id,
-            submission.command.clone(),
-        );
+        let encoded = submission.command.clone();
+        let stream_id = (self.pool).send_command(self.now, &region.target, self.last_id, encoded);
         let command = SentCommand {
             submission,
             attempts: [(stream_id, self.now)].into(),
@@ -330,12 +325,11 @@ impl Dispatcher {
             let encoded = &command.submission.command;
             let region =
                 (self.regions.get_mut(&encoded.region)).expect("every command has a region");
-            let stream_id = self.pool.open_stream(self.now, &region.target);
             if command.submission.repeat_deadline <= Some(self.now)
                 || command
                     .attempts
                     .iter()
-                    .any(|attempt| attempt.0 == stream_id)
+                    .any(|attempt| self.pool.get_url(attempt.0) == Some(&region.target))
             {
                 continue;
             }
@@ -347,8 +341,8 @@ impl Dispatcher {
             if must_wait {
                 region.has_stragglers = true;
             } else {
-                self.pool
-                    .send_command(self.now, stream_id, id, encoded.clone());
+                let stream_id =
+                    (self.pool).send_command(self.now, &region.target, id, encoded.clone());
                 command.attempts.push((stream_id, self.now));
                 command.was_repeated = true;
                 region.probe_count += 1;

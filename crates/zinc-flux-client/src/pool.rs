@@ -1,7 +1,8 @@
 //! The dispatcher's connections, and what it knows about the health of their nodes.
 //!
 //! Invariant: a silent connection is pinged, and closed only if the ping goes unanswered too, so a
-//! slow commit never loses its reply.
+//! slow commit never loses its reply. The gets on a node's main stream never fill the node's window,
+//! so those of an unavailable region block only an overflow stream.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
+use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 
 use crate::connection::{Connection, ConnectionEvent, EncodedCommand, Line};
 use crate::routes::NodeUrl;
@@ -19,6 +21,8 @@ use crate::transport::{CONNECT_TIMEOUT, POOL_IDLE_TIMEOUT, Transport, create_tra
 pub(super) const MIN_SILENCE: Duration = Duration::from_millis(100);
 /// A failed node is probed at most this often.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Further regions share the overflow streams of a node.
+const MAX_OVERFLOW_STREAM_COUNT: usize = 4;
 
 struct Stream {
     url: NodeUrl,
@@ -26,8 +30,11 @@ struct Stream {
     task: AbortHandle,
     unsent_lines: Vec<Line>,
     next_index: u64,
-    /// The dispatcher's ID of each unanswered command, by its number on the connection.
-    command_ids: FxHashMap<u64, u64>,
+    /// The dispatcher's ID and the get count of each unanswered command, by its number on the connection.
+    command_ids: FxHashMap<u64, (u64, usize)>,
+    unanswered_get_count: usize,
+    /// The region that owns this overflow stream, or `None` for the node's main stream.
+    overflow_region: Option<u32>,
     /// The later of the last reply and the time since which a reply is expected.
     activity_time: Instant,
     is_pinged: bool,
@@ -43,6 +50,7 @@ pub(super) struct Pool {
     transport: Arc<Transport>,
     events: UnboundedSender<(u64, ConnectionEvent)>,
     streams: FxHashMap<u64, Stream>,
+    /// The main stream of each node.
     stream_ids: FxHashMap<NodeUrl, u64>,
     last_id: u64,
     /// The streams with unsent lines.
@@ -72,11 +80,34 @@ impl Pool {
         Some(&self.streams.get(&stream_id)?.url)
     }
 
-    /// Returns the ID of the stream to `url`, which it opens if necessary.
-    pub fn open_stream(&mut self, now: Instant, url: &NodeUrl) -> u64 {
+    /// Returns the ID of the main stream to `url`, which it opens if necessary.
+    fn open_stream(&mut self, now: Instant, url: &NodeUrl) -> u64 {
         if let Some(&id) = self.stream_ids.get(url) {
             return id;
         }
+        let id = self.spawn_stream(now, url);
+        self.stream_ids.insert(url.clone(), id);
+        id
+    }
+
+    /// Returns the ID of the overflow stream of `region`. It takes an idle or a new one if necessary.
+    fn open_overflow_stream(&mut self, now: Instant, url: &NodeUrl, region: u32) -> u64 {
+        let candidates = (self.streams.iter())
+            .filter(|(_, stream)| stream.overflow_region.is_some() && stream.url == *url);
+        let is_at_limit = candidates.clone().count() >= MAX_OVERFLOW_STREAM_COUNT;
+        let is_owned = |stream: &Stream| stream.overflow_region == Some(region);
+        match candidates.min_by_key(|(_, stream)| (!is_owned(stream), stream.unanswered_get_count))
+        {
+            Some((&id, stream))
+                if is_owned(stream) || stream.command_ids.is_empty() || is_at_limit =>
+            {
+                id
+            }
+            _ => self.spawn_stream(now, url),
+        }
+    }
+
+    fn spawn_stream(&mut self, now: Instant, url: &NodeUrl) -> u64 {
         self.last_id += 1;
         let (sender, receiver) = mpsc::unbounded_channel();
         let connection = Connection {
@@ -92,35 +123,48 @@ impl Pool {
             unsent_lines: Vec::new(),
             next_index: 0,
             command_ids: FxHashMap::default(),
+            unanswered_get_count: 0,
+            overflow_region: None,
             activity_time: now,
             is_pinged: false,
         };
         self.streams.insert(self.last_id, stream);
-        self.stream_ids.insert(url.clone(), self.last_id);
         self.last_id
     }
 
-    /// Queues `command` until the next [`flush_streams`](Self::flush_streams).
+    /// Queues `command` for the node at `url` until the next [`flush_streams`](Self::flush_streams),
+    /// and returns the ID of its stream.
     pub fn send_command(
         &mut self,
         now: Instant,
-        stream_id: u64,
+        url: &NodeUrl,
         id: u64,
         command: Arc<EncodedCommand>,
-    ) {
+    ) -> u64 {
+        let (mut stream_id, get_count) = (self.open_stream(now, url), command.get_count);
+        let overflows = get_count > 0
+            && self.streams[&stream_id].unanswered_get_count + get_count >= MAX_BATCH_GET_COUNT;
+        if overflows {
+            stream_id = self.open_overflow_stream(now, url, command.region);
+        }
         let stream = self
             .streams
             .get_mut(&stream_id)
             .expect("the stream was just opened");
         if stream.command_ids.is_empty() {
             stream.activity_time = now;
+            stream.overflow_region = overflows.then_some(command.region);
         }
         if stream.unsent_lines.is_empty() {
             self.dirty_ids.push(stream_id);
         }
         stream.unsent_lines.push(Some(command));
-        stream.command_ids.insert(stream.next_index, id);
+        stream
+            .command_ids
+            .insert(stream.next_index, (id, get_count));
+        stream.unanswered_get_count += get_count;
         stream.next_index += 1;
+        stream_id
     }
 
     pub fn flush_streams(&mut self) {
@@ -143,7 +187,10 @@ impl Pool {
 
     /// Returns the dispatcher's ID of the command that has the number `index` on a stream.
     pub fn take_command_id(&mut self, stream_id: u64, index: u64) -> Option<u64> {
-        self.streams.get_mut(&stream_id)?.command_ids.remove(&index)
+        let stream = self.streams.get_mut(&stream_id)?;
+        let (id, get_count) = stream.command_ids.remove(&index)?;
+        stream.unanswered_get_count -= get_count;
+        Some(id)
     }
 
     /// Removes a failed stream, and returns the IDs of its unanswered commands.
@@ -151,9 +198,11 @@ impl Pool {
         let Some(stream) = self.streams.remove(&stream_id) else {
             return Vec::new();
         };
-        self.stream_ids.remove(&stream.url);
-        self.failure_times.insert(stream.url.clone(), now);
-        stream.command_ids.values().copied().collect()
+        if stream.overflow_region.is_none() {
+            self.stream_ids.remove(&stream.url);
+            self.failure_times.insert(stream.url.clone(), now);
+        }
+        stream.command_ids.values().map(|&(id, _)| id).collect()
     }
 
     /// Returns whether the node at `url` has failed or is silent. It probes a failed one.
@@ -174,7 +223,9 @@ impl Pool {
             let silence = now - stream.activity_time;
             if stream.command_ids.is_empty() {
                 if silence >= POOL_IDLE_TIMEOUT {
-                    self.stream_ids.remove(&stream.url);
+                    if stream.overflow_region.is_none() {
+                        self.stream_ids.remove(&stream.url);
+                    }
                     return false;
                 }
             } else if silence >= MIN_SILENCE && !stream.is_pinged {

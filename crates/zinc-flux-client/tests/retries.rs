@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use zinc_flux_client::api::Command;
+use zinc_flux_client::api::limits::MAX_BATCH_GET_COUNT;
+use zinc_flux_client::api::{Command, Operation};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 const SWITCHING_PROTOCOLS: u16 = 101;
@@ -29,14 +30,20 @@ async fn serve_stream(
     mut socket: BufReader<TcpStream>,
     get_status: Responder,
 ) -> std::io::Result<()> {
-    let (mut line, mut indexes) = (String::new(), 0..);
+    let (mut line, mut indexes, mut unanswered_get_count) = (String::new(), 0.., 0);
     while socket.read_line(&mut line).await? > 0 {
+        if unanswered_get_count >= MAX_BATCH_GET_COUNT {
+            return std::future::pending().await;
+        }
         let mut reply = json!({});
-        if let Ok(command) = serde_json::from_str(&std::mem::take(&mut line))
-            && let (index, Some(status)) = (indexes.next(), get_status(&command))
-        {
-            reply = build_result(status);
-            reply["indexes"] = json!([index]);
+        if let Ok(command) = serde_json::from_str::<Command>(&std::mem::take(&mut line)) {
+            let index = indexes.next();
+            if let Some(status) = get_status(&command) {
+                reply = build_result(status);
+                reply["indexes"] = json!([index]);
+            } else {
+                unanswered_get_count += command.count_gets();
+            }
         }
         socket.write_all(format!("{reply}\n").as_bytes()).await?;
     }
@@ -150,4 +157,23 @@ async fn a_queued_command_is_not_sent_after_the_retry_timeout() {
     }
     while tasks.join_next().await.unwrap().unwrap().0 != last_key {}
     assert!(!has_last_command.load(Ordering::Relaxed));
+}
+
+#[tokio::test]
+async fn gets_of_a_silent_region_block_no_other_region() {
+    let get_status = |command: &Command| (command.region == 0).then_some(200);
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, get_status).await;
+    // Without a second attempt, a blocked command fails.
+    (config.retry_timeout, config.command_attempt_timeout) =
+        (Duration::ZERO, Duration::from_secs(20));
+    let client = Client::new(config).unwrap();
+    let get: Operation = serde_json::from_value(json!({"type": "get", "key": "map"})).unwrap();
+    let mut tasks = JoinSet::new();
+    for (region, get_count) in [(1, 16); 100].into_iter().chain([(0, 0), (0, 16)]) {
+        let (client, operations) = (client.clone(), vec![get.clone(); get_count]);
+        tasks.spawn(async move { client.execute_operations(region, operations).await });
+    }
+    for _ in 0..2 {
+        assert_eq!(tasks.join_next().await.unwrap().unwrap().unwrap().tick, 1);
+    }
 }

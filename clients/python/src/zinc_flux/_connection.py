@@ -26,7 +26,10 @@ MAX_SILENCE_S = 2
 _IDLE_TIMEOUT_S = 20
 _READ_BUFFER_BYTES = 256 << 10
 _MAX_BATCH_COMMAND_COUNT = 1024
+# A node also stops reading a stream that has this many unanswered gets.
 _MAX_BATCH_GET_COUNT = 256
+# Further regions share the overflow connections of a node.
+_MAX_OVERFLOW_CONNECTION_COUNT = 4
 _BATCH_INTERVAL_S = 0.005
 _CANCELLATION_INTERVAL_S = 0.5
 _UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
@@ -57,6 +60,7 @@ class _StreamReply(BaseModel):
 class _EncodedCommand(Protocol):
     region: int
     line: bytes
+    get_count: int
 
 
 Item = TypeVar("Item", bound=_EncodedCommand)
@@ -86,11 +90,13 @@ class _CommandTable(Generic[Item]):
         self._has_unsent = asyncio.Event()
         self._unanswered: dict[int, Item] = {}
         self._indexes = itertools.count()
+        self.get_count = 0
 
     def is_empty(self) -> bool:
         return not (self._unanswered or self._unsent)
 
     def push_unsent(self, command: Item | None) -> None:
+        self.get_count += command.get_count if command else 0
         self._unsent.append(command)
         self._has_unsent.set()
 
@@ -104,11 +110,14 @@ class _CommandTable(Generic[Item]):
         return commands, len(commands) < len(unsent)
 
     def take_answered(self, indexes: Iterable[int]) -> list[Item]:
-        return [self._unanswered.pop(index) for index in indexes if index in self._unanswered]
+        commands = [self._unanswered.pop(index) for index in indexes if index in self._unanswered]
+        if self.get_count:
+            self.get_count -= sum(command.get_count for command in commands)
+        return commands
 
     def take_all(self) -> list[Item]:
         commands = [*self._unanswered.values(), *filter(None, self._unsent)]
-        self._unanswered, self._unsent = {}, []
+        self._unanswered, self._unsent, self.get_count = {}, [], 0
         return commands
 
 
@@ -125,8 +134,31 @@ class Connection(Generic[Item]):
         self._table = _CommandTable[Item]()
         # The later of the last reply and the time since which a reply is expected.
         self._activity_time = 0.0
+        # Each overflow connection, with the region that owns it.
+        self._overflow_regions: dict[Connection[Item], int] = {}
 
     def send_command(self, now: float, command: Item) -> None:
+        """Gets never fill the node's window here, so an unavailable region blocks no other."""
+        if self._table.get_count + command.get_count < _MAX_BATCH_GET_COUNT:
+            self._push_command(now, command)
+        else:
+            self._select_overflow_connection(command.region)._push_command(now, command)
+
+    def _select_overflow_connection(self, region: int) -> "Connection[Item]":
+        owners = self._overflow_regions
+        for connection, owner in owners.items():
+            if owner == region:
+                return connection
+        has_idle_connection = any(each._table.is_empty() for each in owners)
+        if has_idle_connection or len(owners) == _MAX_OVERFLOW_CONNECTION_COUNT:
+            connection = min(owners, key=lambda each: each._table.get_count)
+        else:
+            connection = Connection(self.url, self._http_client, self._listener)
+        if connection._table.is_empty():
+            owners[connection] = region
+        return connection
+
+    def _push_command(self, now: float, command: Item) -> None:
         if self._table.is_empty():
             self._activity_time = now
             self.connect(now)
@@ -139,10 +171,12 @@ class Connection(Generic[Item]):
             self._activity_time = now
 
     def is_open(self) -> bool:
-        return self._task is not None
+        return self._task is not None or any(each.is_open() for each in self._overflow_regions)
 
     def check_silence(self, now: float) -> None:
         """Pings a silent node, and closes the connection if it is dead or idle."""
+        for connection in self._overflow_regions:
+            connection.check_silence(now)
         silence_s = now - self._activity_time
         if self._table.is_empty():
             if silence_s >= _IDLE_TIMEOUT_S:
@@ -252,7 +286,7 @@ def _split_batches(commands: dict[int, Item]) -> Iterator[dict[int, bytes]]:
         byte_count = get_count = 0
         for index in indexes:
             line = commands[index].line
-            line_get_count = line.count(b'"type":"get"')
+            line_get_count = commands[index].get_count
             if lines and (
                 len(lines) == _MAX_BATCH_COMMAND_COUNT
                 or byte_count + len(line) > MAX_COMMAND_BYTES

@@ -57,6 +57,7 @@ class Submission:
     region: int
     key: str
     line: bytes
+    get_count: int
     future: AnyFuture
     retry_deadline: float = 0
     send_time: float = 0

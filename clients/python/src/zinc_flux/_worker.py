@@ -70,7 +70,8 @@ class Worker:
             return future.set_exception(
                 ApiError(Problem(status=413, code="payload_too_large", detail=detail))
             )
-        command, may_block = Submission(region, key_text, line, future), isinstance(future, Future)
+        command = Submission(region, key_text, line, line.count(b'"type":"get"'), future)
+        may_block = isinstance(future, Future)
         with self._lock:
             while may_block and self._pending_count >= MAX_PENDING_COUNT and not self.is_current():
                 self._has_capacity.wait()

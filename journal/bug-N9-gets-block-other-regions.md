@@ -1,0 +1,19 @@
+# N9: Gets for an unavailable region delayed commands to healthy ones
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** With 3,200 gets/s for a region without a quorum, some puts to another region took 1.6 to 2.3 s
+(`gets_to_unavailable_region_block_stream.py`).
+
+**Cause.** A node stops reading a stream that has 256 unanswered gets, and each client sent all regions' commands on one stream
+per node.
+
+**Fix.** Both clients count a stream's gets. A command that would fill the window goes on an overflow stream that its region owns,
+of at most four per node. Commands without gets are never blocked by gets; gets of a healthy region can still wait if four others
+are unavailable. A window per region in the node would have removed the bound on a stream's results, and a cap per region in the
+client fails when several regions are unavailable.
+
+**Test.** `gets_of_a_silent_region_block_no_other_region`, in Rust and in Python.
+
+**Cost.** Up to four more connections per client and node, while many gets are unanswered. In one run each, 4,000 gets of 65 KB
+took 13.7 s before and 13.1 s after.
