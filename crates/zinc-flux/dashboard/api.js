@@ -21,7 +21,8 @@
  *   quantities: Record<string, Balance>}} Audit
  * @typedef {{world: World | null, directory: Group, nodes: NodeStatus[], regions: Region[],
  *   last_audit: Audit | null, observer: number, is_partial: boolean, problems: Problem[]}} Status
- * @typedef {{region: number, width: number, cells: Record<string, string[]>}} MapTile
+ * @typedef {{region: number, cells: Record<string, string[]>}} RegionCells
+ * @typedef {RegionCells & {width: number}} MapTile
  */
 
 const REQUEST_TIMEOUT_MS = 7000;
@@ -39,11 +40,15 @@ export class ApiClient {
   #token;
   #url = new URL(".", location.href).href.slice(0, -1);
   /** Every known node, least recently tried first. */
-  #nodeUrls = new Set([this.#url]);
+  #nodeUrls;
 
-  /** @param {string} token */
-  constructor(token) {
+  /**
+   * @param {string} token
+   * @param {Set<string>} nodeUrls The known nodes, which outlive a sign-in. The client updates it.
+   */
+  constructor(token, nodeUrls) {
     this.#token = token;
+    this.#nodeUrls = nodeUrls;
   }
 
   /** Returns the best status on offer, and sends further requests to its node. */
@@ -94,6 +99,14 @@ export class ApiClient {
   }
 
   /**
+   * @param {number} region
+   * @returns {Promise<RegionCells>}
+   */
+  async readCells(region) {
+    return { region, cells: (await this.#fetchJson("GET", `/v1/regions/${region}/cells`)).cells };
+  }
+
+  /**
    * @param {string} method
    * @param {string} path
    */
@@ -113,7 +126,7 @@ export class ApiClient {
 
 /**
  * Returns the first status that is not partial, or else the one with most live nodes. If every
- * attempt fails, it throws the error of the first.
+ * attempt fails, it throws a refusal of the token, or else the error of the first.
  * @param {Promise<{url: string, status: Status}>[]} attempts
  */
 async function selectBestAttempt(attempts) {
@@ -129,7 +142,10 @@ async function selectBestAttempt(attempts) {
       result.status === "fulfilled" ? [result.value] : [],
     );
     answers.sort((left, right) => countLiveNodes(right.status) - countLiveNodes(left.status));
-    return answers[0] ?? attempts[0];
+    const refusalIndex = results.findIndex(
+      (result) => result.status === "rejected" && result.reason instanceof AuthorizationError,
+    );
+    return answers[0] ?? attempts[Math.max(refusalIndex, 0)];
   }
 }
 

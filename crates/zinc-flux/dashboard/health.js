@@ -105,7 +105,7 @@ function summarizeConservation(status) {
 
 /** @param {Audit} audit */
 function formatTime(audit) {
-  return new Date(audit.unix_time_ms).toLocaleTimeString();
+  return new Date(audit.unix_time_ms).toLocaleString();
 }
 
 /** @param {Problem} problem */
@@ -169,6 +169,9 @@ export function renderAudits(audits, status, quantities) {
     const total = BigInt(balance.cells) + BigInt(balance.accounts) + escrow;
     return [quantity.name, ...[total, escrow].map((units) => createAmount(units, quantity))];
   });
+  getElement("totals-time").textContent = audit
+    ? `Totals of the audit at ${formatTime(audit)}`
+    : "";
   renderTable("totals", ["Quantity", "World total", "In escrow"], totals);
 }
 

@@ -1,6 +1,6 @@
 // Connects the controls, and polls the cluster while the page is visible.
 
-/** @import {Audit, MapTile, Status, World} from "./api.js" */
+/** @import {Audit, RegionCells, Status, World} from "./api.js" */
 import { ApiClient, AuthorizationError } from "./api.js";
 import { getOverlay, listLayers } from "./colors.js";
 import { getElement } from "./elements.js";
@@ -24,13 +24,15 @@ const map = new WorldMap(canvas);
 
 /** @type {ApiClient | undefined} */
 let activeClient;
+/** @type {Set<string>} */
+const nodeUrls = new Set();
 /** @type {Status | undefined} Undefined while no node answers. */
 let currentStatus;
 /** @type {World | undefined} */
 let currentWorld;
 /** @type {Audit[]} */
 let audits = [];
-/** @type {MapTile | undefined} */
+/** @type {RegionCells | undefined} */
 let regionSample;
 /** @type {Map<string, string>} The latest error of each action that is failing. */
 const errors = new Map();
@@ -38,7 +40,7 @@ const errors = new Map();
 /** @param {string | null} token */
 function setToken(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token ?? "");
-  activeClient = token ? new ApiClient(token) : undefined;
+  activeClient = token ? new ApiClient(token, nodeUrls) : undefined;
   errors.clear();
   getElement("sign-in").hidden = Boolean(token);
   for (const id of ["sign-out", "badges", "dashboard"]) getElement(id).hidden = !token;
@@ -85,7 +87,11 @@ function setWorld(world) {
     world.grid,
     map.regions.map(({ id }) => id),
   );
-  if (world.id !== previousWorld?.id) map.viewport.fitWorld();
+  if (world.id !== previousWorld?.id) {
+    map.viewport.fitWorld();
+    audits = [];
+    regionSample = undefined;
+  }
   if (world.id !== previousWorld?.id || world.quantities.length !== previousWorld.quantities.length)
     updateLayers();
 }
@@ -120,8 +126,16 @@ async function refreshStatus(client) {
 /** @param {ApiClient} client */
 async function refreshAudits(client) {
   const lastAudit = currentStatus?.last_audit;
-  if (!lastAudit || lastAudit.epoch === audits.at(-1)?.epoch) return;
-  audits = await client.listAudits();
+  // A restore or a recovery can repeat an epoch.
+  const listedAudit = audits.at(-1);
+  const isListed =
+    lastAudit?.epoch === listedAudit?.epoch &&
+    lastAudit?.unix_time_ms === listedAudit?.unix_time_ms;
+  if (!lastAudit || isListed) return;
+  const worldId = currentWorld?.id;
+  const newAudits = await client.listAudits();
+  if (worldId !== currentWorld?.id) return;
+  audits = newAudits;
   errors.delete(AUDIT_ACTION);
   renderAudits(audits, currentStatus, currentWorld?.quantities ?? []);
 }
@@ -136,9 +150,14 @@ async function refreshMap(client) {
 async function refreshRegion(client) {
   const region = map.regionsById.get(regionInput.valueAsNumber);
   if (!currentWorld || !region || region.leader === null) return;
-  const sample = await sampleRegion(client, currentWorld, region);
-  if (region.id === regionInput.valueAsNumber) regionSample = sample;
-  renderMapPanel();
+  /** @type {RegionCells | undefined} */
+  let sample;
+  try {
+    sample = await sampleRegion(client, currentWorld, region);
+  } finally {
+    if (region.id === regionInput.valueAsNumber) regionSample = sample;
+    renderMapPanel();
+  }
 }
 
 /**

@@ -1,6 +1,6 @@
 // The details of the selected region.
 
-/** @import {ApiClient, MapTile, Quantity, Region, World} from "./api.js" */
+/** @import {ApiClient, Quantity, Region, RegionCells, World} from "./api.js" */
 import { createElement, createRegionButton, updateChildren } from "./elements.js";
 import { formatAmount, formatPercent, formatTickRate, UNKNOWN } from "./format.js";
 
@@ -12,13 +12,16 @@ const HELP_TEXT =
   "Dashes: a closed border.";
 
 /**
- * Returns evenly spaced cells of every quantity, or undefined if `region` does not answer.
+ * Returns all cells of a small region. For a large one it returns evenly spaced cells, or undefined
+ * if `region` does not answer.
  * @param {ApiClient} client
  * @param {World} world
  * @param {Region} region
- * @returns {Promise<MapTile | undefined>}
+ * @returns {Promise<RegionCells | undefined>}
  */
 export async function sampleRegion(client, world, region) {
+  if (region.cell_count * world.quantities.length <= MAX_SAMPLE_COUNT)
+    return client.readCells(region.id);
   const resolution = Math.floor(Math.sqrt(MAX_SAMPLE_COUNT / world.quantities.length));
   return (await client.sampleMap([region.id], undefined, resolution))[0];
 }
@@ -26,7 +29,7 @@ export async function sampleRegion(client, world, region) {
 /**
  * @param {World} world
  * @param {Region | undefined} region
- * @param {MapTile | undefined} sample
+ * @param {RegionCells | undefined} sample
  */
 export function renderRegionDetails(world, region, sample) {
   if (!region) return updateChildren("region-details", [createElement("p", [HELP_TEXT], "muted")]);
@@ -80,7 +83,10 @@ function describeActivity(region) {
  */
 function describeAmounts({ cell_count: cellCount }, quantity, samples) {
   if (!samples) return UNKNOWN;
-  const mean = samples.reduce((sum, sample) => sum + Number(sample), 0) / samples.length;
-  const perCell = `${cellCount === samples.length ? "" : "about "}${formatAmount(mean, quantity)} per cell`;
-  return `${perCell}, ${formatAmount(mean * cellCount, quantity)} in all`;
+  const total = samples.reduce((sum, sample) => sum + BigInt(sample), 0n);
+  const perCell = `${formatAmount(Number(total) / samples.length, quantity)} per cell`;
+  // A sample implies no total, because any other cell may hold more than all sampled ones.
+  return samples.length === cellCount
+    ? `${perCell}, ${formatAmount(total, quantity)} in all cells`
+    : `${perCell} in a sample of ${samples.length} of ${cellCount} cells`;
 }

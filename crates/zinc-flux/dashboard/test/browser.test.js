@@ -12,6 +12,12 @@ import { BROWSER_NAMES, visitDashboard } from "./page.js";
  */
 
 const BALANCED_ROW = ["balanced", "0"];
+const SMALL_WORLD = `
+name = "small"
+grid = { topology = "grid", column_count = 2, row_count = 2, region_width = 4, region_height = 4 }
+ticks = { default_hz = 1 }
+quantities = [{ name = "gold", unit = "kg" }]
+`;
 const LARGE_WORLD = `
 name = "<img src=x> & co"
 grid = { topology = "hexagonal_torus", column_count = 100, row_count = 60, region_width = 4, region_height = 4 }
@@ -163,6 +169,69 @@ testInEachBrowser("follows changes of the topology", async (browserName, cluster
     },
   );
 });
+
+testInEachBrowser("shows a region's total only if it is exact", async (browserName, cluster) => {
+  const { token, nodes } = await cluster.startNodes(["--nodes=1"], SMALL_WORLD);
+  const records = [10, 60000].map((count) => {
+    const gold = [...Array(count - 1).fill(0), 500];
+    return JSON.stringify({
+      region: { id: count, cell_count: count, tick_hz: 1, cells: { gold } },
+    });
+  });
+  await writeFile(join(cluster.directory, "caves.jsonl"), records.join("\n"));
+  await cluster.runCommand("region add --import caves.jsonl --reason expansion");
+  const url = `${nodes[0].http_url}/#token=${token}`;
+  await visitDashboard(browserName, cluster, url, async (dashboard) => {
+    await dashboard.page.locator("#region-id").fill("10");
+    await dashboard.waitForText(
+      "#region-details span",
+      /^gold: 50 kg per cell, 500 kg in all cells$/,
+    );
+    await dashboard.page.locator("#region-id").fill("60000");
+    await dashboard.waitForText(
+      "#region-details span",
+      /^gold: 0 kg per cell in a sample of \d+ of 60000 cells$/,
+    );
+  });
+});
+
+testInEachBrowser("signs in again while its own node is down", async (browserName, cluster) => {
+  const { token, nodes } = await cluster.startNodes(["--nodes=3"], SMALL_WORLD);
+  const url = `${nodes[0].http_url}/#token=${token}`;
+  await visitDashboard(browserName, cluster, url, async (dashboard) => {
+    await dashboard.waitForText("#summary", /3 of 3 nodes/);
+    process.kill(nodes[0].pid, "SIGKILL");
+    await dashboard.page.evaluate(() => location.assign("#token=wrong"));
+    await dashboard.waitForText("#error", /the token is unknown/);
+    await dashboard.page.keyboard.type(`${token}\n`);
+    await dashboard.waitForText("#health", /^1 node unreachable/);
+  });
+});
+
+testInEachBrowser(
+  "dates audits, and replaces those of another history",
+  async (browserName, cluster) => {
+    const { token, nodes } = await cluster.startNodes(["--nodes=1"], SMALL_WORLD);
+    const url = `${nodes[0].http_url}/#token=${token}`;
+    await visitDashboard(browserName, cluster, url, async (dashboard) => {
+      await dashboard.waitForText("#audits", /balanced/);
+      for (const year of [2001, 2002]) {
+        await dashboard.page.evaluate(
+          (unixTimeMs) => {
+            Response.prototype.json = async function () {
+              return JSON.parse(await this.text(), (_, value) =>
+                value?.verdict ? { ...value, epoch: 1000, unix_time_ms: unixTimeMs } : value,
+              );
+            };
+          },
+          Date.UTC(year, 5),
+        );
+        for (const selector of ["#audits", "#conservation", "#totals-time"])
+          await dashboard.waitForText(selector, new RegExp(`${year}`));
+      }
+    });
+  },
+);
 
 testInEachBrowser(
   "maps 6,000 regions, pans, zooms and shows names as text",
