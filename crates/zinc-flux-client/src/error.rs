@@ -22,12 +22,20 @@ pub enum ClientError {
     #[error("max_pending_command_count commands are unanswered")]
     QueueFull,
     /// The command with `key` may have taken effect. Executing it again with that key is safe;
-    /// with a new key it may take effect twice.
-    #[error("the outcome of the command with key {key} is unknown: {cause}")]
+    /// with a new key it may take effect twice. An administrative call gets this error too, with
+    /// the nil UUID if it sends no key.
+    #[error("the outcome of the request{} is unknown: {cause}", describe_key(*key))]
     OutcomeUnknown {
         key: CommandKey,
         cause: Box<ClientError>,
     },
+}
+
+fn describe_key(key: CommandKey) -> String {
+    match key.0 {
+        0 => String::new(),
+        _ => format!(" with key {key}"),
+    }
 }
 
 impl ClientError {

@@ -10,6 +10,7 @@ mod config;
 mod connection;
 mod dispatcher;
 mod error;
+mod idle_timeout;
 mod pool;
 mod reads;
 mod routes;

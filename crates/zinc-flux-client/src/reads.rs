@@ -99,7 +99,7 @@ impl Client {
         let request =
             ApiRequest::new(Method::POST, "/v1/audits").with_json(&AuditRequest { retains_state });
         self.transport
-            .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
+            .fetch_json(request.without_effect().with_timeout(LONG_ATTEMPT_TIMEOUT))
             .await
     }
 
@@ -168,9 +168,7 @@ impl ChangeStream {
                 self.buffer.clear();
                 let request = ApiRequest::for_region(Method::GET, self.region, "changes")
                     .with_query(&self.query);
-                transport
-                    .open_response(&request.with_streamed_response())
-                    .await?
+                transport.open_response(&request).await?
             }
         };
         let mut scanned_length = 0;

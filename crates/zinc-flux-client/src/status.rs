@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use zinc_flux_api::{ClusterStatus, NodeStatus, RegionList, RegionStatus};
 
+use crate::idle_timeout::read_with_idle_timeout;
 use crate::routes::{NodeUrl, parse_node_url};
 use crate::transport::{ApiRequest, decode_json};
 use crate::{Client, ClientError};
@@ -160,7 +161,8 @@ impl Client {
     ) -> Option<T> {
         let request = request.with_timeout(ALTERNATIVE_TIMEOUT);
         let response = self.transport.send_unmonitored(url, &request).await.ok()?;
-        decode_json(&response.error_for_status().ok()?.bytes().await.ok()?).ok()
+        let body = read_with_idle_timeout(response.error_for_status().ok()?, ALTERNATIVE_TIMEOUT);
+        decode_json(&body.await.ok()?).ok()
     }
 }
 

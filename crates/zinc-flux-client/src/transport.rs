@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use zinc_flux_api::{CommandKey, LEADER_HEADER};
 
+use crate::idle_timeout::{read_with_idle_timeout, send_with_idle_timeout};
 use crate::routes::{NodeUrl, Routes};
 use crate::{ClientConfig, ClientError};
 
@@ -40,24 +41,23 @@ pub(crate) struct ApiRequest {
     body: Option<(&'static str, Bytes)>,
     /// The region whose leader is the best node to ask.
     region: Option<u32>,
+    /// The longest time in which no part of the request or the response is transferred.
     attempt_timeout: Duration,
-    /// Whether `attempt_timeout` ends at the response headers.
-    is_streamed: bool,
     upgrade_protocol: Option<&'static str>,
+    /// `None` if the request has no effect, and the nil UUID if it has an effect but no key.
     key: Option<CommandKey>,
 }
 
 impl ApiRequest {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
         Self {
+            key: (method != Method::GET).then(CommandKey::default),
             method,
             path: path.into(),
             body: None,
             region: None,
             attempt_timeout: ATTEMPT_TIMEOUT,
-            is_streamed: false,
             upgrade_protocol: None,
-            key: None,
         }
     }
 
@@ -79,17 +79,15 @@ impl ApiRequest {
         }
     }
 
-    pub fn with_streamed_response(self) -> Self {
-        Self {
-            is_streamed: true,
-            ..self
-        }
+    /// Declares that the request changes nothing, although its method is not GET.
+    pub fn without_effect(self) -> Self {
+        Self { key: None, ..self }
     }
 
     pub fn with_upgrade(self, protocol: &'static str) -> Self {
         Self {
             upgrade_protocol: Some(protocol),
-            ..self.with_streamed_response()
+            ..self
         }
     }
 
@@ -121,6 +119,17 @@ impl ApiRequest {
 
     pub fn with_json(self, body: &impl Serialize) -> Self {
         self.with_body("application/json", encode_json(body))
+    }
+
+    /// Returns the error for the case that an attempt may have executed.
+    fn create_unknown_outcome(&self, cause: ClientError) -> ClientError {
+        match self.key {
+            Some(key) => ClientError::OutcomeUnknown {
+                key,
+                cause: cause.into(),
+            },
+            None => cause,
+        }
     }
 }
 
@@ -190,7 +199,7 @@ impl Transport {
     pub async fn read_error(&self, url: &NodeUrl, response: Response) -> ClientError {
         let status = response.status();
         match self
-            .read_body(url, response)
+            .read_body(url, response, ATTEMPT_TIMEOUT)
             .await
             .map(|body| decode_json(&body))
         {
@@ -217,7 +226,7 @@ impl Transport {
         if !response.status().is_success() {
             return Err(self.read_error(url, response).await);
         }
-        self.read_body(url, response).await
+        self.read_body(url, response, request.attempt_timeout).await
     }
 
     pub async fn refresh_routes(&self) -> Result<(), ClientError> {
@@ -269,65 +278,67 @@ impl Transport {
         let mut builder = self
             .http_client
             .request(request.method.clone(), format!("{url}{}", request.path));
-        if !request.is_streamed {
-            builder = builder.timeout(request.attempt_timeout);
-        }
         if let Some(protocol) = request.upgrade_protocol {
             builder = builder
                 .header(CONNECTION, "upgrade")
                 .header(UPGRADE, protocol);
         }
-        if let Some((content_type, body)) = &request.body {
-            builder = builder
-                .header(CONTENT_TYPE, *content_type)
-                .body(body.clone());
+        let mut body = Bytes::new();
+        if let Some((content_type, bytes)) = &request.body {
+            builder = builder.header(CONTENT_TYPE, *content_type);
+            body = bytes.clone();
         }
-        Ok(tokio::time::timeout(request.attempt_timeout, builder.send()).await??)
+        send_with_idle_timeout(builder, body, request.attempt_timeout).await
     }
 
-    pub async fn read_body(&self, url: &NodeUrl, response: Response) -> Result<Bytes, ClientError> {
-        response
-            .bytes()
-            .await
-            .map_err(|error| self.record_failure(url, None, &error))
+    async fn read_body(
+        &self,
+        url: &NodeUrl,
+        response: Response,
+        idle_timeout: Duration,
+    ) -> Result<Bytes, ClientError> {
+        (read_with_idle_timeout(response, idle_timeout).await)
+            .map_err(|error| self.record_failure(url, None, &*error))
     }
 
     /// Sends `request`, with retries, and returns the response body.
     pub async fn fetch_bytes(&self, request: ApiRequest) -> Result<Bytes, ClientError> {
+        self.fetch_with_retries(&request).await
+    }
+
+    async fn fetch_with_retries(&self, request: &ApiRequest) -> Result<Bytes, ClientError> {
         let mut backoff = Backoff::new(self.config.retry_timeout);
         let mut may_have_executed = false;
         loop {
-            let error = match self.fetch_bytes_once(&request).await {
+            let error = match self.fetch_bytes_once(request).await {
                 Err(error) => error,
                 body => return body,
             };
             let status = error.get_status();
             may_have_executed |= status.is_none_or(|status| status == 410 || status >= 500);
-            if let Err(error) = backoff.wait_for_retry(error).await {
-                // These refusals are not stored under the key, so they cover no earlier attempt.
-                let is_unknown =
-                    may_have_executed && matches!(status, Some(401 | 403 | 408 | 410 | 429));
-                return Err(match request.key.filter(|_| is_unknown) {
-                    Some(key) => ClientError::OutcomeUnknown {
-                        key,
-                        cause: error.into(),
-                    },
-                    None => error,
-                });
+            // Only these refusals are stored under the key, and so cover the earlier attempts.
+            let is_final = matches!(status, Some(400 | 404 | 409 | 422));
+            match backoff.wait_for_retry(error).await {
+                Err(error) if may_have_executed && !is_final => {
+                    return Err(request.create_unknown_outcome(error));
+                }
+                result => result?,
             }
         }
     }
 
     pub async fn fetch_bytes_once(&self, request: &ApiRequest) -> Result<Bytes, ClientError> {
         let (url, response) = self.open_response(request).await?;
-        self.read_body(&url, response).await
+        self.read_body(&url, response, request.attempt_timeout)
+            .await
     }
 
     pub async fn fetch_json<T: DeserializeOwned>(
         &self,
         request: ApiRequest,
     ) -> Result<T, ClientError> {
-        decode_json(&self.fetch_bytes(request).await?)
+        decode_json(&self.fetch_with_retries(&request).await?)
+            .map_err(|error| request.create_unknown_outcome(error))
     }
 
     pub fn record_failure(
