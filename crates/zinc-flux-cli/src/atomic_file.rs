@@ -10,6 +10,8 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
+use crate::temporary_file::create_temporary_file;
+
 /// A file that replaces its destination on [`AtomicFile::commit_file`]. Dropping it discards it.
 pub struct AtomicFile {
     writer: BufWriter<NamedTempFile>,
@@ -27,7 +29,7 @@ impl AtomicFile {
         // A symbolic link keeps pointing at the new contents.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let directory = path.with_file_name("");
-        let file = NamedTempFile::new_in(&directory).with_context(|| format_write_error(&path))?;
+        let file = create_temporary_file(&directory).with_context(|| format_write_error(&path))?;
         Ok(Self {
             writer: BufWriter::new(file),
             directory,

@@ -62,6 +62,11 @@ impl ProgressTimer {
         }
     }
 
+    /// Extends the timeout by `duration`, in which a transfer has progressed.
+    pub fn exclude_duration(&mut self, duration: Duration) {
+        self.progress_time += duration;
+    }
+
     pub async fn wait_for_next_poll(
         &mut self,
         remaining_count: usize,

@@ -18,15 +18,13 @@ pub enum Failure {
 pub fn get_exit_code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(match error.downcast_ref() {
         Some(Failure::CheckFailed(_)) => 1,
-        None if error.downcast_ref().is_some_and(ClientError::is_retryable) => 3,
-        None if matches!(
-            error.downcast_ref(),
-            Some(ClientError::OutcomeUnknown { .. })
-        ) =>
-        {
-            3
-        }
+        None if error.downcast_ref().is_some_and(is_transient) => 3,
         None => 2,
         Some(Failure::Incomplete(_)) => 3,
     })
+}
+
+/// Returns whether a request that failed with `error` may succeed, or may have succeeded.
+pub fn is_transient(error: &ClientError) -> bool {
+    error.is_retryable() || matches!(error, ClientError::OutcomeUnknown { .. })
 }

@@ -10,6 +10,8 @@ mod failure;
 mod import;
 mod output;
 mod supervisor;
+mod temporary_file;
+mod transfers;
 mod world_source;
 
 use std::process::ExitCode;

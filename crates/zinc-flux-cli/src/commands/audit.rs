@@ -1,9 +1,9 @@
 //! `audit` and `backup`: commands that take a cut.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
@@ -17,13 +17,18 @@ use crate::backup_file::{BackupHeader, BackupWriter, is_backup_file};
 use crate::connection::choose_transfer_count;
 use crate::failure::Failure;
 use crate::output::{format_list, print_json, print_line, print_table, start_progress_bar};
+use crate::transfers::TransferGroup;
 
 /// The HTTP status of a cut that a region no longer retains.
 const CUT_EVICTED_STATUS: u16 = 410;
+/// A cut is retaken this often even after the timeout, which a download that progresses can outlast.
+const MIN_RETAKE_COUNT: usize = 4;
 
 pub async fn run_audit(arguments: &AuditArguments) -> Result<()> {
-    retry_evicted_cut(&arguments.report.connection, async |client| {
-        try_audit(client, arguments).await
+    let connection = &arguments.report.connection;
+    let client = connection.create_client()?;
+    retry_evicted_cut(connection.timeout, async || {
+        try_audit(&client, arguments).await
     })
     .await
 }
@@ -41,26 +46,27 @@ pub async fn save_backup(path: &Path, connection: &Connection) -> Result<()> {
 }
 
 pub async fn take_backup(path: &Path, connection: &Connection) -> Result<Audit> {
-    retry_evicted_cut(connection, async |client| try_backup(client, path).await).await
+    let client = connection.create_client()?;
+    retry_evicted_cut(connection.timeout, async || try_backup(&client, path).await).await
 }
 
 /// Repeats `run_attempt` while a region move or a concurrent export evicts its cut.
 async fn retry_evicted_cut<T>(
-    connection: &Connection,
-    run_attempt: impl AsyncFn(&Client) -> Result<T>,
+    timeout: Duration,
+    run_attempt: impl AsyncFn() -> Result<T>,
 ) -> Result<T> {
-    let client = connection.create_client()?;
-    let start_time = Instant::now();
+    let (start_time, mut retake_count) = (Instant::now(), 0);
     loop {
-        let result = run_attempt(&client).await;
+        let result = run_attempt().await;
         let client_error = result.as_ref().err().and_then(|error| error.downcast_ref());
         if client_error.and_then(ClientError::get_status) != Some(CUT_EVICTED_STATUS)
-            || start_time.elapsed() >= connection.timeout
+            || (retake_count >= MIN_RETAKE_COUNT && start_time.elapsed() >= timeout)
         {
             return result;
         }
+        retake_count += 1;
         // The jitter keeps two callers from evicting each other's cuts in turn.
-        tokio::time::sleep(start_time.elapsed().mul_f64(fastrand::f64())).await;
+        tokio::time::sleep(start_time.elapsed().min(timeout).mul_f64(fastrand::f64())).await;
     }
 }
 
@@ -179,13 +185,13 @@ async fn download_cut<T: Send + 'static>(
     mut store_region: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
     let bar = start_progress_bar("Downloading regions", Some(audit.region_count as usize));
-    let download_region = async |region| match client.read_cut_snapshot(region, audit.epoch).await {
-        Ok(snapshot) => spawn_blocking(move || convert_snapshot(snapshot)).await?,
-        Err(error) => Err(
-            anyhow::Error::new(error).context(Failure::Incomplete(format!(
-                "the cut is incomplete at region {region}"
-            ))),
-        ),
+    let transfers = TransferGroup::new();
+    let download_region = async |region| {
+        let download = async || client.read_cut_snapshot(region, audit.epoch).await;
+        let snapshot = (transfers.run_transfer(0, download).await).with_context(|| {
+            Failure::Incomplete(format!("the cut is incomplete at region {region}"))
+        })?;
+        spawn_blocking(move || convert_snapshot(snapshot)).await?
     };
     let mut regions = stream::iter(audit.list_regions())
         .map(download_region)
@@ -238,4 +244,28 @@ fn print_audit(audit: &Audit) -> Result<()> {
     }
     audit.violations.iter().try_for_each(print_line)?;
     print_line(format!("Audit: {}", describe_audit(audit)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn cut_that_is_lost_after_the_timeout_is_retaken_a_bounded_number_of_times() {
+        let problem = serde_json::json!(
+            {"status": CUT_EVICTED_STATUS, "type": "", "title": "", "code": "", "detail": ""}
+        );
+        let error = ClientError::Problem(serde_json::from_value(problem).unwrap());
+        for loss_count in 0..=MIN_RETAKE_COUNT + 1 {
+            let attempt_count = Cell::new(0);
+            let result = retry_evicted_cut(Duration::ZERO, async || {
+                attempt_count.update(|count| count + 1);
+                ensure!(attempt_count.get() > loss_count, error.clone());
+                Ok(())
+            });
+            assert_eq!(result.await.is_ok(), loss_count <= MIN_RETAKE_COUNT);
+        }
+    }
 }

@@ -12,6 +12,7 @@ use crate::atomic_file::AtomicFile;
 use crate::backup_file::Backup;
 use crate::import::write_export;
 use crate::output::print_line;
+use crate::temporary_file::create_temporary_file;
 use crate::world_source::load_file;
 
 /// Longer than a world record, whose host parameters JSON may escape sixfold.
@@ -30,7 +31,7 @@ pub async fn export_world(arguments: &ExportArguments) -> Result<()> {
         Some(backup_path) => load_backup(backup_path)?,
         None => {
             let backup_file =
-                tempfile::NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
+                create_temporary_file(&std::path::absolute(path)?.with_file_name(""))?;
             take_backup(backup_file.path(), &arguments.connection).await?;
             load_backup(backup_file.path())?
         }

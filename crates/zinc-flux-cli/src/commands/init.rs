@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
@@ -18,6 +19,7 @@ use zinc_flux_client::Client;
 use crate::arguments::CreationArguments;
 use crate::connection::{ProgressTimer, choose_transfer_count, create_client};
 use crate::output::{escape_control_characters, print_line, print_table, start_progress_bar};
+use crate::transfers::TransferGroup;
 use crate::world_source::WorldSource;
 
 /// How long an uploaded region may stay missing before it is uploaded again.
@@ -100,7 +102,9 @@ pub async fn create_world(
             .await?;
         if upload_time.is_none_or(|time| time.elapsed() >= UPLOAD_RETRY_INTERVAL) {
             bar.set_position(region_count.saturating_sub(missing_regions.len()) as u64);
+            let start_time = Instant::now();
             upload_regions(client, &source, missing_regions, &bar).await?;
+            timer.exclude_duration(start_time.elapsed());
             upload_time = Some(Instant::now());
         }
         progress = client.get_creation_progress().await?;
@@ -114,6 +118,7 @@ async fn upload_regions(
     regions: Vec<u32>,
     bar: &ProgressBar,
 ) -> Result<()> {
+    let transfers = TransferGroup::new();
     let upload_region = async |region| {
         let source = source.clone();
         let build_snapshot = move || {
@@ -121,9 +126,9 @@ async fn upload_regions(
                 .build_region(RegionId(region))
                 .map(|state| state.encode_snapshot())
         };
-        client
-            .create_region(region, spawn_blocking(build_snapshot).await??.into())
-            .await?;
+        let snapshot = Bytes::from(spawn_blocking(build_snapshot).await??);
+        let upload = async || client.create_region(region, snapshot.clone()).await;
+        transfers.run_transfer(snapshot.len(), upload).await?;
         bar.inc(1);
         Ok(())
     };

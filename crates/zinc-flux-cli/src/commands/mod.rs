@@ -23,9 +23,16 @@ use zinc_flux_planet::BUILT_IN_WORLDS;
 
 use crate::arguments::{Arguments, Command, NodeCommand};
 use crate::output::print_line;
+use crate::temporary_file::delete_files_on_signal;
 use crate::world_source::WorldSource;
 
 pub async fn run_command(command: Command) -> Result<()> {
+    if matches!(
+        command,
+        Command::Audit(_) | Command::Backup { .. } | Command::Export(_)
+    ) {
+        delete_files_on_signal()?;
+    }
     match command {
         Command::Up(arguments) => up::run_cluster(&arguments).await,
         Command::Configure(arguments) => configure::configure_cluster(&arguments),

@@ -7,6 +7,7 @@ mod export;
 mod format_fixtures;
 mod harness;
 mod input_errors;
+mod interruptions;
 mod lifecycle;
 mod operations;
 mod partitions;
