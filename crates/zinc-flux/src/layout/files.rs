@@ -7,6 +7,9 @@ use std::path::{Path, PathBuf};
 use super::LayoutError;
 use crate::ConfigError;
 
+#[cfg(unix)]
+const DIRECTORY_MODE: u32 = 0o700;
+
 /// Creates `parent/name` with the contents of `write_files`, which returns the paths to sync.
 pub(super) fn create_directory_atomically(
     parent: &Path,
@@ -18,7 +21,10 @@ pub(super) fn create_directory_atomically(
         return Err(LayoutError::AlreadyExists(path));
     }
     annotate_error(parent, fs::create_dir_all(parent))?;
-    let staging_directory = annotate_error(parent, tempfile::tempdir_in(parent))?;
+    let mut builder = tempfile::Builder::new();
+    #[cfg(unix)]
+    builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(DIRECTORY_MODE));
+    let staging_directory = annotate_error(parent, builder.tempdir_in(parent))?;
     write_files(staging_directory.path())?
         .iter()
         .try_for_each(|path| sync_path(path))?;
@@ -31,7 +37,10 @@ pub(super) fn write_private_files(
     directory: &Path,
     files: &[(&str, &str)],
 ) -> Result<Vec<PathBuf>, LayoutError> {
-    annotate_error(directory, fs::create_dir_all(directory))?;
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, DIRECTORY_MODE);
+    annotate_error(directory, builder.recursive(true).create(directory))?;
     let mut options = File::options();
     options.write(true).create_new(true);
     #[cfg(unix)]

@@ -126,6 +126,19 @@ fn layout_is_private_and_never_overwritten() {
     }
 }
 
+#[cfg(unix)]
+#[test]
+fn configuration_directories_are_private() {
+    let (directory, _) = crate::support::write_configs(3);
+    let layouts = NodeLayout::find_loopback_layouts(1).unwrap();
+    add_node_config(directory.path(), &layouts[0]).unwrap();
+    for name in ["config", "config/node-0", "config/node-3"] {
+        let metadata = directory.path().join(name).metadata().unwrap();
+        let mode = std::os::unix::fs::MetadataExt::mode(&metadata);
+        assert_eq!(mode & 0o777, 0o700, "{name}");
+    }
+}
+
 #[test]
 fn occupied_port_leaves_data_directory_untouched() {
     let (_directory, configs) = write_configs(1);
