@@ -10,9 +10,13 @@ MiB on every endpoint.
 
 **Fix:** Endpoints of the `read` scope accept 1 KiB, and one token's incomplete bodies may take three quarters of the quota.
 Reserving bytes only as they arrive was rejected: a client that stalls before its last byte holds as much, and concurrent
-large uploads could all fail halfway. Two stalled `command` tokens together, or one `admin` upload of 32 MiB, can still fill
-the quota.
+large uploads could all fail halfway. That left a gap: two stalled `command` tokens together, or one `admin` upload of 32 MiB,
+still filled the quota. Now the three quarters bound the incomplete bodies and stream lines of all tokens together, so complete
+stream commands always find memory. A token that finds none there uses a reserve of its own, of one eighth, outside the quota.
+A reserve inside the quota would only raise the number of tokens that it takes.
 
-**Test:** `http::limits::stalled_bodies_do_not_block_the_commands_of_another_token`.
+**Test:** `http::limits::stalled_bodies_do_not_block_the_commands_of_another_token`,
+`stalled_bodies_of_several_tokens_do_not_block_the_commands_of_another` and `stalled_bodies_of_many_tokens_leave_memory_for_another`.
 
-**Cost:** A mutex and a semaphore per HTTP request; unmeasured. One token uploads at most 24 MiB at once instead of 32 MiB.
+**Cost:** A semaphore per HTTP request; unmeasured. All tokens upload 24 MiB at once instead of 32 MiB. A full node can use
+4 MiB more per token.

@@ -5,7 +5,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::rejection::JsonRejection;
@@ -20,8 +20,9 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::timeout_at;
 use zinc_flux_api::Scope;
+use zinc_flux_api::limits::MAX_BODY_BYTES;
 
 use super::connections::Connection;
 use super::problem::{ApiError, ApiResult, PROBLEM_CONTENT_TYPE};
@@ -30,6 +31,9 @@ use super::session::{ServerState, Session};
 /// Smaller responses are bounded by the connection count and never refused, so that slow readers
 /// of large responses cannot block commands.
 const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
+
+/// An upload, whose size is that of a region, has `io_timeout_ms` for each part of this size.
+const UPLOAD_STEP_BYTES: usize = 64 << 10;
 
 /// An isolated node still serves these, because they are how an operator finds the cause.
 const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/status"];
@@ -69,15 +73,7 @@ pub(super) async fn admit_request(
 
     check_content_encoding(&parts.headers)?;
     let has_body = !body.is_end_stream();
-    let io_timeout = server.limits.get_io_timeout();
-    let (body, _reservation) = (timeout(io_timeout, policy.read_body(&session, body)).await)
-        .map_err(|_| {
-            let detail = format!(
-                "the body did not arrive within io_timeout_ms {}",
-                io_timeout.as_millis()
-            );
-            ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
-        })??;
+    let (body, _reservation) = policy.read_body(&session, body).await?;
     if has_body {
         session.renew_authentication()?;
         policy.check_access(&session, parts.uri.path())?;
@@ -129,24 +125,37 @@ impl AdmissionPolicy {
             Ok(length) if length <= self.max_body_bytes => Ok(length),
             _ => Err(ApiError::from_size_limit("body", self.max_body_bytes)),
         };
-        let (quota, declared_length) = (
-            &self.server.request_bytes,
-            check_length(body.size_hint().lower())?,
-        );
-        let token_quota = session.get_incomplete_body_quota();
-        let mut token_reservation = token_quota.reserve_amount(declared_length)?;
-        let mut reservation = quota.reserve_amount(declared_length)?;
+        let declared_length = check_length(body.size_hint().lower())?;
+        let mut reservation = session.reserve_body(declared_length)?;
         let mut bytes = Vec::with_capacity(declared_length);
-        while let Some(frame) = body.frame().await {
+        let io_timeout = self.server.limits.get_io_timeout();
+        let mut deadline = Instant::now() + io_timeout;
+        while let Some(frame) = (timeout_at(deadline.into(), body.frame()).await)
+            .map_err(|_| create_timeout_error(io_timeout))?
+        {
             if let Ok(chunk) = frame.map_err(ApiError::from_invalid)?.into_data() {
                 let length = check_length((bytes.len() + chunk.len()) as u64)?;
-                token_quota.grow_reservation(&mut token_reservation, length)?;
-                quota.grow_reservation(&mut reservation, length)?;
+                if length > declared_length {
+                    drop(reservation);
+                    reservation = session.reserve_body(length)?;
+                }
+                let is_upload = self.max_body_bytes > MAX_BODY_BYTES;
+                if is_upload && length / UPLOAD_STEP_BYTES > bytes.len() / UPLOAD_STEP_BYTES {
+                    deadline = Instant::now() + io_timeout;
+                }
                 bytes.extend_from_slice(&chunk);
             }
         }
-        Ok((bytes.into(), reservation))
+        Ok((bytes.into(), reservation.complete_body()))
     }
+}
+
+fn create_timeout_error(io_timeout: Duration) -> ApiError {
+    let detail = format!(
+        "the body did not arrive within io_timeout_ms {}",
+        io_timeout.as_millis()
+    );
+    ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", detail)
 }
 
 /// Returns the contents of a body that is already in memory, without copying.

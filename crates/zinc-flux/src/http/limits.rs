@@ -88,19 +88,6 @@ impl Quota {
             })
     }
 
-    /// Raises `reservation` to at least `amount`, or to the capacity.
-    pub fn grow_reservation(
-        &self,
-        reservation: &mut OwnedSemaphorePermit,
-        amount: usize,
-    ) -> ApiResult<()> {
-        let missing_amount = amount
-            .min(self.capacity as usize)
-            .saturating_sub(reservation.num_permits());
-        reservation.merge(self.reserve_amount(missing_amount)?);
-        Ok(())
-    }
-
     /// Counts `bytes` against the quota until the returned buffer is dropped.
     pub fn track_buffer(&self, bytes: Bytes) -> ApiResult<Bytes> {
         let permit = self.reserve_amount(bytes.len())?;
@@ -111,34 +98,82 @@ impl Quota {
     }
 }
 
-/// Bounds each token's incomplete bodies, so that stalled ones leave memory for other tokens.
-pub(super) struct TokenQuotas {
-    capacity: u32,
-    semaphores: Mutex<HashMap<[u8; 32], Arc<Semaphore>>>,
+/// The memory of request bodies and stream lines.
+///
+/// Stalled ones block no command of another token: incomplete ones take at most three quarters of
+/// the node's quota, and a token that finds no memory there uses a reserve of its own.
+pub(super) struct RequestQuota {
+    pub all_bytes: Quota,
+    incomplete_bytes: Quota,
+    reserve_capacity: usize,
+    token_reserves: Mutex<HashMap<[u8; 32], Arc<Semaphore>>>,
 }
 
-impl TokenQuotas {
+/// The memory of one body or line.
+pub(super) struct BodyReservation {
+    memory: OwnedSemaphorePermit,
+    _incomplete_share: Option<OwnedSemaphorePermit>,
+}
+
+impl BodyReservation {
+    /// Returns the part that a complete body still needs.
+    pub fn complete_body(self) -> OwnedSemaphorePermit {
+        self.memory
+    }
+}
+
+impl RequestQuota {
     pub fn new(max_buffered_bytes: NonZeroU32) -> Self {
+        let capacity = max_buffered_bytes.get();
+        let share = NonZeroU32::new(capacity - capacity / 4).unwrap_or(max_buffered_bytes);
         Self {
-            capacity: max_buffered_bytes.get() - max_buffered_bytes.get() / 4,
-            semaphores: Mutex::default(),
+            all_bytes: Quota::new("max_buffered_bytes", max_buffered_bytes),
+            incomplete_bytes: Quota::new(
+                "the incomplete bodies' share of max_buffered_bytes,",
+                share,
+            ),
+            reserve_capacity: capacity as usize / 8,
+            token_reserves: Mutex::default(),
         }
     }
 
-    pub fn get_quota(&self, token_hash: [u8; 32]) -> Quota {
-        let mut semaphores = self
-            .semaphores
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        let create_semaphore = || Arc::new(Semaphore::new(self.capacity as usize));
-        Quota {
-            parameter: "this token's share of max_buffered_bytes,",
-            capacity: self.capacity,
-            semaphore: semaphores
-                .entry(token_hash)
-                .or_insert_with(create_semaphore)
-                .clone(),
-        }
+    /// Reserves `byte_count` for a body or a line whose end the client controls.
+    pub fn reserve_body(
+        &self,
+        token_hash: [u8; 32],
+        byte_count: usize,
+    ) -> ApiResult<BodyReservation> {
+        let shared_reservation =
+            (self.incomplete_bytes.reserve_amount(byte_count)).and_then(|share| {
+                Ok(BodyReservation {
+                    memory: self.all_bytes.reserve_amount(share.num_permits())?,
+                    _incomplete_share: Some(share),
+                })
+            });
+        shared_reservation.or_else(|error| {
+            Ok(BodyReservation {
+                memory: self
+                    .take_from_reserve(token_hash, byte_count)
+                    .ok_or(error)?,
+                _incomplete_share: None,
+            })
+        })
+    }
+
+    fn take_from_reserve(
+        &self,
+        token_hash: [u8; 32],
+        byte_count: usize,
+    ) -> Option<OwnedSemaphorePermit> {
+        let mut reserves = (self.token_reserves.lock()).unwrap_or_else(PoisonError::into_inner);
+        let create_reserve = || Arc::new(Semaphore::new(self.reserve_capacity));
+        let reserve = reserves
+            .entry(token_hash)
+            .or_insert_with(create_reserve)
+            .clone();
+        reserve
+            .try_acquire_many_owned(byte_count.try_into().ok()?)
+            .ok()
     }
 }
 
@@ -221,6 +256,21 @@ mod tests {
         assert!(!is_admitted(1, 1999, 1));
         assert!(is_admitted(2, 1999, 1));
         assert!(is_admitted(1, 2000, 1));
+    }
+
+    #[test]
+    fn stalled_bodies_of_many_tokens_leave_memory_for_another() {
+        let quota = RequestQuota::new(NonZeroU32::new(800).unwrap());
+        let mut reservations = Vec::new();
+        for token in 0..20 {
+            for byte_count in [1000, 50, 1] {
+                let reserve_body = || quota.reserve_body([token; 32], byte_count).ok();
+                reservations.extend(std::iter::from_fn(reserve_body));
+            }
+        }
+        assert!(quota.reserve_body([20; 32], 101).is_err());
+        assert!(quota.reserve_body([20; 32], 100).is_ok());
+        assert!(quota.all_bytes.reserve_amount(200).is_ok());
     }
 
     #[test]

@@ -11,7 +11,7 @@ use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, Cont
 use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Response};
 use zinc_flux_ledger::RegionId;
 
-use super::limits::{HttpLimits, Quota, RateLimiter, TokenQuotas};
+use super::limits::{BodyReservation, HttpLimits, Quota, RateLimiter, RequestQuota};
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
@@ -27,13 +27,12 @@ const BULK_READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct ServerState {
     pub node: NodeHandle,
     pub limits: HttpLimits,
-    pub request_bytes: Quota,
+    pub request_bytes: RequestQuota,
     pub response_bytes: Quota,
     pub streams: Quota,
     pub metrics: HttpMetrics,
     bootstrap_token_hash: Option<[u8; 32]>,
     rate_limiter: RateLimiter,
-    incomplete_body_bytes: TokenQuotas,
     bulk_reads: Semaphore,
     /// Maps have their own permits, because each one waits for its unavailable regions.
     map_reads: Semaphore,
@@ -45,7 +44,7 @@ impl ServerState {
         Self {
             node,
             limits,
-            request_bytes: Quota::new("max_buffered_bytes", limits.max_buffered_bytes),
+            request_bytes: RequestQuota::new(limits.max_buffered_bytes),
             response_bytes: Quota::new("max_buffered_bytes", limits.max_buffered_bytes),
             streams: Quota::new("max_stream_count", limits.max_stream_count),
             metrics: HttpMetrics::default(),
@@ -54,7 +53,6 @@ impl ServerState {
                 .as_deref()
                 .and_then(parse_token_setting),
             rate_limiter: RateLimiter::new(limits.max_requests_per_s),
-            incomplete_body_bytes: TokenQuotas::new(limits.max_buffered_bytes),
             bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
             map_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
         }
@@ -153,8 +151,10 @@ impl Session {
         Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", detail))
     }
 
-    pub fn get_incomplete_body_quota(&self) -> Quota {
-        self.server.incomplete_body_bytes.get_quota(self.token_hash)
+    pub fn reserve_body(&self, byte_count: usize) -> ApiResult<BodyReservation> {
+        self.server
+            .request_bytes
+            .reserve_body(self.token_hash, byte_count)
     }
 
     pub fn check_rate(&self) -> ApiResult<()> {

@@ -7,7 +7,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::OwnedSemaphorePermit;
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 use zinc_flux_api::{self as api, Scope, StreamReply};
 use zinc_flux_ledger::Command;
@@ -17,6 +16,7 @@ use super::output::{MAX_UNTRACKED_BYTES, SharedOutput, Window};
 use super::parser::{parse_command, parse_moves};
 use super::replies::{ReplyAddress, ReplyQueue};
 use crate::http::endpoints::commands::{decode_command, execute_in_region};
+use crate::http::limits::BodyReservation;
 use crate::http::problem::{ApiError, ApiResult};
 use crate::http::session::Session;
 
@@ -38,8 +38,8 @@ pub(super) struct Input {
     /// Lines that the window did not admit, and the start of an incomplete one.
     bytes: Vec<u8>,
     has_lines: bool,
-    /// The memory of `bytes` in the token's quota and in the node's.
-    reservation: Option<[OwnedSemaphorePermit; 2]>,
+    /// The memory of `bytes`.
+    reservation: Option<BodyReservation>,
 }
 
 impl Input {
@@ -113,12 +113,7 @@ impl Input {
         if self.bytes.len() <= MAX_UNTRACKED_BYTES {
             self.bytes.shrink_to(2 * MAX_UNTRACKED_BYTES);
         } else if self.has_lines || self.bytes.len() <= MAX_BODY_BYTES {
-            let quota = &self.session.server.request_bytes;
-            let token_quota = self.session.get_incomplete_body_quota();
-            self.reservation = Some([
-                token_quota.reserve_amount(self.bytes.len())?,
-                quota.reserve_amount(self.bytes.len())?,
-            ]);
+            self.reservation = Some(self.session.reserve_body(self.bytes.len())?);
         } else {
             let error = ApiError::from_size_limit("line", MAX_BODY_BYTES);
             let mut output = self.output.lock();

@@ -186,7 +186,7 @@ impl Reader {
     ) -> Option<(Request, ResponseCallback)> {
         let (replies, addresses) = (self.replies.clone(), batch.addresses);
         let sizes = addresses.iter().map(|address| address.size.byte_count);
-        let reservation = (replies.server.request_bytes).reserve_amount(sizes.sum());
+        let reservation = (replies.server.request_bytes.all_bytes).reserve_amount(sizes.sum());
         if let Err(error) = reservation {
             replies.send_results(&addresses, None, Err::<std::iter::Empty<_>, _>(error));
             return None;

@@ -445,3 +445,63 @@ async fn readers_of_an_unavailable_region_do_not_block_reads_of_another() {
         }
     }
 }
+
+#[tokio::test]
+async fn stalled_bodies_of_several_tokens_do_not_block_the_commands_of_another() {
+    let mut cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.io_timeout_ms = NonZeroU32::new(600_000).unwrap();
+    });
+    let bootstrap_token = cluster.client_config.token.clone();
+    let mut tokens = Vec::new();
+    for name in ["first", "second", "third"] {
+        tokens.push(create_token(&cluster, name, &[Scope::Command]).await);
+    }
+    let headers = format!("Content-Length: {MAX_BODY_BYTES}\r\nExpect: 100-continue");
+    let mut streams = Vec::new();
+    for token in tokens {
+        cluster.client_config.token = token;
+        for _ in 0..16 {
+            let mut stream = send_head(&cluster, "POST /v1/commands", &headers).await;
+            read_status(&mut stream).await.unwrap();
+            streams.push(stream);
+        }
+    }
+    cluster.client_config.token = bootstrap_token;
+    let operations = [json!({"type": "get", "key": "map"})];
+    let (status, body) = cluster.post_new_command(json!(operations)).await;
+    assert_eq!(status, 200, "{body}");
+    let stream_result = (cluster.client).execute_operations(0, parse_operations(operations));
+    stream_result.await.unwrap();
+}
+
+#[tokio::test]
+async fn only_an_upload_that_progresses_outlasts_the_io_timeout() {
+    const STEP_COUNT: usize = 120;
+    let cluster = HttpCluster::start_with_config(1, |http| {
+        http.limits.io_timeout_ms = NonZeroU32::new(5000).unwrap();
+    });
+    let send_slowly = async |request_line, step_bytes| {
+        let header = format!("Content-Length: {}", STEP_COUNT * step_bytes);
+        let mut stream = send_head(&cluster, request_line, &header).await;
+        let (mut reader, mut writer) = stream.split();
+        let write_body = async {
+            for _ in 0..STEP_COUNT {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                writer.write_all(&vec![b'x'; step_bytes]).await.ok()?;
+            }
+            std::future::pending::<Option<()>>().await
+        };
+        let mut first_byte = [0];
+        tokio::select! {
+            _ = reader.peek(&mut first_byte) => {}
+            _ = write_body => {}
+        }
+        read_status(&mut stream).await
+    };
+    let statuses = tokio::join!(
+        send_slowly("PUT /v1/world/creation", 64 << 10),
+        send_slowly("PUT /v1/world/creation", 1),
+        send_slowly("POST /v1/commands", 16 << 10),
+    );
+    assert_eq!(statuses, (Some(400), Some(408), Some(408)));
+}
