@@ -133,8 +133,8 @@ pub(crate) struct Credentials {
     pub peer_client: Arc<ClientConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub https_server: Arc<ServerConfig>,
-    /// The validity period of the chain's first certificate to expire.
-    pub validity_unix_s: Range<i64>,
+    /// The validity period of each certificate of the chain, and of its authority.
+    pub validity_unix_s: Vec<Range<i64>>,
     certificate: CertificateDer<'static>,
 }
 
@@ -206,7 +206,7 @@ impl Credentials {
             server_verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now)
         };
         chain_file.annotate_error(verify_chain())?;
-        let validity_unix_s = find_validity_period(&chain, &authorities);
+        let validity_unix_s = list_validity_periods(&chain, &authorities);
         let validity_unix_s =
             chain_file.annotate_error(validity_unix_s.ok_or("it has a malformed certificate"))?;
 
@@ -241,12 +241,12 @@ impl Credentials {
     }
 }
 
-/// Returns the validity period that ends first, among `chain` and the authority that issued it.
+/// Returns the validity periods of `chain` and of the authority that issued it.
 /// Peers ignore the expiry of an authority, but most HTTPS clients do not.
-fn find_validity_period(
+fn list_validity_periods(
     chain: &[CertificateDer<'_>],
     authorities: &[CertificateDer<'_>],
-) -> Option<Range<i64>> {
+) -> Option<Vec<Range<i64>>> {
     fn parse_certificate<'a>(der: &'a CertificateDer<'_>) -> Option<X509Certificate<'a>> {
         Some(X509Certificate::from_der(der).ok()?.1)
     }
@@ -259,8 +259,8 @@ fn find_validity_period(
         .iter()
         .chain(&authority)
         .map(|certificate| &certificate.validity))
-    .map(|validity| validity.not_before.timestamp()..validity.not_after.timestamp())
-    .min_by_key(|period| period.end)
+    .map(|validity| Some(validity.not_before.timestamp()..validity.not_after.timestamp()))
+    .collect()
 }
 
 /// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.

@@ -156,7 +156,7 @@ fn publish_status(node: &NodeHandle, start_error: Option<String>) {
         start_error,
         certificate_validity_unix_s: node
             .get_credentials()
-            .map(|credentials| credentials.validity_unix_s),
+            .map_or_else(Vec::new, |credentials| credentials.validity_unix_s),
     };
     if node.inspect_core(|core| *core.get_config_status() == status) {
         return;

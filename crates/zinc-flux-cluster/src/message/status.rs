@@ -69,17 +69,17 @@ pub struct NodeOverview {
 pub struct ConfigStatus {
     /// Why the node could not start again with the files.
     pub start_error: Option<String>,
-    /// The validity period of the certificate chain in use.
-    pub certificate_validity_unix_s: Option<Range<i64>>,
+    /// The validity period of each certificate of the chain in use, and of its authority.
+    pub certificate_validity_unix_s: Vec<Range<i64>>,
 }
 
 /// When a certificate chain expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertificateExpiry {
-    /// The time until the expiry; negative after it.
+    /// The time until the first expiry; negative after it.
     pub remaining_s: i64,
-    /// Whether less than 14 days and less than a fifth of the validity period remain. Automatic
-    /// renewals usually run when a third remains.
+    /// Whether less than 14 days and less than a fifth of any certificate's validity period remain.
+    /// Automatic renewals usually run when a third remains.
     pub is_imminent: bool,
 }
 
@@ -87,11 +87,17 @@ impl ConfigStatus {
     /// Returns `None` if the node has no certificate.
     pub fn compute_certificate_expiry(&self, unix_time: Duration) -> Option<CertificateExpiry> {
         const MAX_WARNING_PERIOD_S: i64 = 14 * 86_400;
-        let Range { start, end } = self.certificate_validity_unix_s.clone()?;
-        let remaining_s = end.saturating_sub_unsigned(unix_time.as_secs());
-        Some(CertificateExpiry {
-            remaining_s,
-            is_imminent: remaining_s < MAX_WARNING_PERIOD_S.min(end.saturating_sub(start) / 5),
+        let periods = self.certificate_validity_unix_s.iter();
+        let expiries = periods.map(|&Range { start, end }| {
+            let remaining_s = end.saturating_sub_unsigned(unix_time.as_secs());
+            CertificateExpiry {
+                remaining_s,
+                is_imminent: remaining_s < MAX_WARNING_PERIOD_S.min(end.saturating_sub(start) / 5),
+            }
+        });
+        expiries.reduce(|left, right| CertificateExpiry {
+            remaining_s: left.remaining_s.min(right.remaining_s),
+            is_imminent: left.is_imminent || right.is_imminent,
         })
     }
 }

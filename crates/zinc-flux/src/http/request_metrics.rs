@@ -8,6 +8,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use super::problem::ApiError;
+
 pub struct HttpMetrics {
     pub refused_connections: Counter,
     responses: Family<[(&'static str, u16); 1], Counter>,
@@ -32,8 +34,19 @@ impl HttpMetrics {
         self.durations.observe(duration.as_secs_f64());
     }
 
+    /// Counts the 429 or 503 of a command in a batch or a stream, which has no response of its own.
+    pub(super) fn record_command_error(&self, error: &ApiError) {
+        if error.0.is_retryable() {
+            (self.responses.get_or_create(&[("status", error.0.status)])).inc();
+        }
+    }
+
     pub fn register_metrics(&self, registry: &mut Registry) {
-        registry.register("http_responses", "HTTP responses", self.responses.clone());
+        registry.register(
+            "http_responses",
+            "HTTP responses, and commands of batches and streams that got 429 or 503",
+            self.responses.clone(),
+        );
         registry.register(
             "http_request_duration_seconds",
             "Time until the response headers",

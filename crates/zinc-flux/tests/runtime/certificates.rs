@@ -160,6 +160,16 @@ async fn warns_of_an_expiring_authority_but_not_of_a_new_short_lived_certificate
 }
 
 #[tokio::test]
+async fn warns_of_an_expiring_authority_that_outlasts_a_short_lived_certificate() {
+    let (directory, configs) = write_configs(1);
+    Authority::generate(-360 * DAY_S..5 * DAY_S)
+        .renew_certificate(&configs[0], -60..3 * DAY_S - 60);
+    let (_nodes, client) = start_world(directory.path(), &configs);
+    assert_eq!(fetch_gauge(&configs[0], "certificate_expiring").await, 1);
+    wait_for_problem(&client, Severity::Warning, 0, "the first within 72 h").await;
+}
+
+#[tokio::test]
 async fn expired_certificate_blocks_restarts_until_its_files_are_replaced() {
     let (directory, configs) = write_configs(3);
     let authority = Authority::generate(ONE_YEAR);

@@ -120,6 +120,9 @@ pub async fn execute_batch(
     });
     let results = results
         .map(|result| {
+            result.inspect_err(|error| session.server.metrics.record_command_error(error))
+        })
+        .map(|result| {
             result.map_or_else(|error| BatchResult::Problem(error.0), BatchResult::Applied)
         })
         .collect();

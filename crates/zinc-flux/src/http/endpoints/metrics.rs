@@ -125,9 +125,10 @@ fn register_config_metrics(registry: &mut Registry, node: &NodeHandle) {
     register_gauges(registry, &[
         ("config_valid", "Whether the node could start again with its files", status.start_error.is_none().into()),
     ]);
-    if let Some((period, expiry)) = status.certificate_validity_unix_s.zip(expiry) {
+    let end_unix_s = status.certificate_validity_unix_s.iter().map(|period| period.end).min();
+    if let Some((end_unix_s, expiry)) = end_unix_s.zip(expiry) {
         register_gauges(registry, &[
-            ("certificate_expiry_timestamp_seconds", "When the certificate chain in use expires", period.end as u64),
+            ("certificate_expiry_timestamp_seconds", "When the certificate chain in use expires", end_unix_s as u64),
             ("certificate_expiring", "Whether under 14 days and a fifth of its validity remain", expiry.is_imminent.into()),
         ]);
     }

@@ -56,6 +56,7 @@ impl ReplyQueue {
 
     /// Answers a command that was not submitted.
     pub fn send_error(&self, stream: &SharedOutput, index: u64, error: ApiError) {
+        self.server.metrics.record_command_error(&error);
         let results = std::iter::once((index, Err(error)));
         self.send_replies(stream, |output| {
             output.push_results(Window::default(), results)
@@ -72,7 +73,8 @@ impl ReplyQueue {
         let mut results = std::iter::from_fn(|| match &mut results {
             Ok(results) => results.next(),
             Err(error) => Some(Err(error.clone())),
-        });
+        })
+        .map(|result| result.inspect_err(|error| self.server.metrics.record_command_error(error)));
         for addresses in addresses.chunk_by(|left, right| left.output.is_same(&right.output)) {
             let mut window = Window::default();
             (addresses.iter()).for_each(|address| window.add_window(address.size));

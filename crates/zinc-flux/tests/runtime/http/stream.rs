@@ -251,3 +251,29 @@ async fn incomplete_lines_of_one_token_leave_memory_for_another() {
     let (status, body) = cluster.post_new_command(operations).await;
     assert_eq!(status, 200, "{body}");
 }
+
+#[tokio::test]
+async fn metrics_count_the_unavailable_commands_of_streams_and_batches() {
+    let mut cluster = HttpCluster::start(3);
+    cluster.nodes.truncate(1);
+    let count_responses = async || {
+        let response = cluster.build_request(Method::GET, "/metrics").send().await;
+        let text = response.unwrap().text().await.unwrap();
+        let prefix = "zinc_flux_http_responses_total{status=\"503\"} ";
+        let count = text.lines().find_map(|line| line.strip_prefix(prefix));
+        count.map_or(0, |count| count.parse().unwrap())
+    };
+    let operation = json!({"type": "put", "key": "map", "value": ""});
+    let lines = [(); 3].map(|()| format_new_line(operation.clone()));
+    let token = &cluster.client_config.token;
+    let (_writer, mut replies) = open_stream(&cluster, token, &lines.concat()).await;
+    for (status, body) in replies.read_results(3).await {
+        assert_eq!(status, 503, "{body}");
+    }
+    assert_eq!(count_responses().await, 3);
+    let request = cluster.build_request(Method::POST, "/v1/commands");
+    let (status, body) =
+        fetch_json(request.body(format!("{{\"commands\": [{}]}}", lines.join(",")))).await;
+    assert_eq!(status, 200, "{body}");
+    assert_eq!(count_responses().await, 6);
+}
