@@ -7,7 +7,7 @@
 **Cause.** A tick owns its region's state, and its reads and writes never consulted the node.
 
 **Fix.** They check a weak reference to the node's handle, and fail with `NOT_LEADER`. `is_stopped` would take the node's lock on
-every call. A reply that has arrived stays readable.
+every call. [N113](bug-N113-c-reply-outlives-node.md) does the same for replies.
 
 **Test.** The end of `main` in `api.c`.
 

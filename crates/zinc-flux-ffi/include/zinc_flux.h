@@ -259,7 +259,8 @@ typedef struct ZfNode ZfNode;
 typedef struct ZfQuantizer ZfQuantizer;
 
 // A reply that may not have arrived yet. One thread at a time may use it. Its getters return
-// `ZF_STATUS_PENDING` until `zf_reply_wait` has returned another status.
+// `ZF_STATUS_PENDING` until `zf_reply_wait` has returned another status, and
+// `ZF_STATUS_UNAVAILABLE` once its node has shut down.
 typedef struct ZfReply ZfReply;
 
 // One open tick of one region. One thread at a time may use it, and it may move between threads.

@@ -13,8 +13,8 @@ use zinc_flux::{
 use crate::arguments::{borrow_array, borrow_text, require_pointer};
 use crate::node::{ZfNode, call_node};
 use crate::reply::ZfReply;
-use crate::status::{CallResult, Failure, ZfStatus};
-use crate::tick::{ZfTick, write_tick};
+use crate::status::{CallResult, Failure, ZfStatus, run_call};
+use crate::tick::{ZfTick, get_node_marker, write_tick};
 use crate::trade::{ZfTrade, convert_assets, convert_terms};
 
 /// The region itself, as the owner of application state.
@@ -282,7 +282,8 @@ pub unsafe extern "C" fn zf_node_submit_commands(
     command_count: usize,
     reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
 ) -> ZfStatus {
-    call_node(node, |node| {
+    run_call(|| {
+        let node = require_pointer("node", node)?;
         // SAFETY: the crate's pointer contract.
         let commands = unsafe { convert_commands(commands, command_count) }?;
         let request = RegionRequest::ExecuteCommands(commands);
@@ -300,6 +301,7 @@ pub unsafe extern "C" fn zf_tick_execute_commands(
     command_count: usize,
     reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
 ) -> ZfStatus {
+    let node_marker = get_node_marker(tick.as_deref());
     write_tick(tick, |tick, node| {
         let reply = require_pointer("reply", reply)?;
         // SAFETY: the crate's pointer contract.
@@ -307,7 +309,7 @@ pub unsafe extern "C" fn zf_tick_execute_commands(
         let unix_time_ms = node.get_time().unix.as_millis() as u64;
         let results = (commands.iter()).map(|command| tick.execute_command(command, unix_time_ms));
         let response = RegionResponse::Commands(results.collect());
-        reply.write(ZfReply::from_response(response));
+        reply.write(ZfReply::from_response(node_marker, response));
         Ok(())
     })
 }

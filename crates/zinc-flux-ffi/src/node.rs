@@ -16,7 +16,7 @@ pub struct ZfNode {
     pub(crate) node: Node,
     /// Events that did not fit the host's buffer.
     pub(crate) pending_events: Mutex<VecDeque<HostEvent>>,
-    /// Its weak references tell ticks, without a lock, whether the node still exists.
+    /// Its weak references tell ticks and replies, without a lock, whether the node still exists.
     pub(crate) lifetime_marker: Arc<()>,
 }
 

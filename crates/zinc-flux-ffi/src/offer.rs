@@ -8,7 +8,7 @@ use crate::account::{ZfStateView, copy_balances, find_account};
 use crate::arguments::require_pointer;
 use crate::reply::ZfReply;
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
-use crate::tick::{ZfTick, read_tick};
+use crate::tick::{ZfTick, get_node_marker, read_tick};
 
 /// An offer that an account can accept.
 #[repr(C)]
@@ -62,9 +62,13 @@ pub extern "C" fn zf_tick_read_account(
     account: u64,
     reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
 ) -> ZfStatus {
+    let node_marker = get_node_marker(tick);
     read_tick(tick, "reply", reply, |tick| {
         let lookup = AccountLookup::Present(find_account(tick, AccountId(account))?.clone());
-        Ok(ZfReply::from_response(RegionResponse::Account(lookup)))
+        Ok(ZfReply::from_response(
+            node_marker,
+            RegionResponse::Account(lookup),
+        ))
     })
 }
 

@@ -3,23 +3,26 @@
 //! Invariant: a reply is written once, so views of it stay valid until it is freed.
 
 use std::mem::MaybeUninit;
-use std::sync::mpsc;
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use zinc_flux::{
-    Account, AccountId, AccountLookup, ClaimStatus, CommandOutcome, CommandReply, NodeHandle,
-    OperationOutput, Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestResult,
-    Response,
+    Account, AccountId, AccountLookup, ClaimStatus, CommandOutcome, CommandReply, OperationOutput,
+    Refusal, RegionId, RegionRequest, RegionResponse, Request, RequestResult, Response,
 };
 
 use crate::account::{ZfStateView, copy_balances};
 use crate::arguments::{borrow_array, require_pointer};
-use crate::node::{ZfNode, call_node};
+use crate::node::ZfNode;
 use crate::status::{CallResult, Failure, ZfStatus, run_call};
 
 /// A reply that may not have arrived yet. One thread at a time may use it. Its getters return
-/// `ZF_STATUS_PENDING` until `zf_reply_wait` has returned another status.
-pub struct ZfReply(ReplyState);
+/// `ZF_STATUS_PENDING` until `zf_reply_wait` has returned another status, and
+/// `ZF_STATUS_UNAVAILABLE` once its node has shut down.
+pub struct ZfReply {
+    state: ReplyState,
+    node_marker: Weak<()>,
+}
 
 enum ReplyState {
     Pending(mpsc::Receiver<RequestResult>),
@@ -147,24 +150,30 @@ impl From<&CommandReply> for ZfCommandResult {
 }
 
 impl ZfReply {
-    pub(crate) fn submit_request(
-        node: &NodeHandle,
-        region: u32,
-        request: RegionRequest,
-    ) -> Box<Self> {
+    pub(crate) fn submit_request(node: &ZfNode, region: u32, request: RegionRequest) -> Box<Self> {
         let (sender, receiver) = mpsc::sync_channel(1);
         let request = Request::Region(RegionId(region), request);
-        node.submit_request(request, move |result| drop(sender.send(result)));
-        Box::new(Self(ReplyState::Pending(receiver)))
+        (node.node).submit_request(request, move |result| drop(sender.send(result)));
+        Box::new(Self {
+            state: ReplyState::Pending(receiver),
+            node_marker: Arc::downgrade(&node.lifetime_marker),
+        })
     }
 
-    pub(crate) fn from_response(response: RegionResponse) -> Box<Self> {
+    pub(crate) fn from_response(node_marker: Weak<()>, response: RegionResponse) -> Box<Self> {
         let result = Box::new(Ok(Response::Region(response)));
-        Box::new(Self(ReplyState::Complete(result)))
+        Box::new(Self {
+            state: ReplyState::Complete(result),
+            node_marker,
+        })
     }
 
     fn get_response(&self) -> CallResult<&Response> {
-        match &self.0 {
+        if self.node_marker.strong_count() == 0 {
+            let message = "the node of this reply has shut down";
+            return Err(Failure::new(ZfStatus::Unavailable, message));
+        }
+        match &self.state {
             ReplyState::Pending(_) => Err(Failure::new(ZfStatus::Pending, "reply is pending")),
             ReplyState::Complete(result) => Ok((**result).as_ref().map_err(Clone::clone)?),
         }
@@ -202,7 +211,8 @@ pub extern "C" fn zf_node_read_account(
     account: u64,
     reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
 ) -> ZfStatus {
-    call_node(node, |node| {
+    run_call(|| {
+        let node = require_pointer("node", node)?;
         let request = RegionRequest::ReadAccount(AccountId(account));
         require_pointer("reply", reply)?.write(ZfReply::submit_request(node, region, request));
         Ok(())
@@ -219,7 +229,8 @@ pub unsafe extern "C" fn zf_node_claim_accounts(
     account_count: usize,
     reply: Option<&mut MaybeUninit<Box<ZfReply>>>,
 ) -> ZfStatus {
-    call_node(node, |node| {
+    run_call(|| {
+        let node = require_pointer("node", node)?;
         // SAFETY: the crate's pointer contract.
         let accounts = unsafe { borrow_array("accounts", accounts, account_count) }?;
         let request =
@@ -269,10 +280,10 @@ pub extern "C" fn zf_reply_get_claim(
 pub extern "C" fn zf_reply_wait(reply: Option<&mut ZfReply>, timeout_ms: u32) -> ZfStatus {
     run_call(|| {
         let reply = require_pointer("reply", reply)?;
-        if let ReplyState::Pending(receiver) = &reply.0
+        if let ReplyState::Pending(receiver) = &reply.state
             && let Ok(result) = receiver.recv_timeout(Duration::from_millis(timeout_ms.into()))
         {
-            reply.0 = ReplyState::Complete(Box::new(result));
+            reply.state = ReplyState::Complete(Box::new(result));
         }
         reply.get_response().map(drop)
     })

@@ -47,6 +47,11 @@ impl ZfTick {
     }
 }
 
+/// Returns the marker for a reply that `tick` creates.
+pub(crate) fn get_node_marker(tick: Option<&ZfTick>) -> Weak<()> {
+    tick.map_or_else(Weak::new, |tick| tick.node_marker.clone())
+}
+
 pub(crate) fn call_tick(
     tick: Option<&ZfTick>,
     call: impl FnOnce(&OpenTick) -> CallResult,

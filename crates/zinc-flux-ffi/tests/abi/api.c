@@ -406,11 +406,24 @@ int main(int argument_count, char** arguments) {
   test_trade(node);
   test_quantizer();
 
+  ZfReply* replies[2] = {NULL, NULL};
+  CHECK_OK(zf_node_read_account(node, 1, kAccount, &replies[0]));
+  CHECK_OK(zf_reply_wait(replies[0], kTimeoutMs));
+  ZfTick* tick = begin_tick(node, 1);
+  CHECK_OK(zf_tick_read_account(tick, kAccount, &replies[1]));
+  CHECK_OK(zf_reply_wait(replies[1], 0));
+  CHECK_OK(zf_tick_roll_back(tick, false));
+
   ZfBatch* batch = NULL;
-  ZfTick* tick = NULL;
   CHECK_OK(zf_node_begin_batch(node, &batch));
   CHECK_OK(zf_batch_begin_tick(batch, 0, &tick));
   CHECK_OK(zf_node_shut_down(node));
+  for (size_t index = 0; index < 2; index++) {
+    ZfAccountLookup lookup;
+    CHECK_FAILURE(zf_reply_wait(replies[index], 0), UNAVAILABLE, "has shut down");
+    CHECK_FAILURE(zf_reply_get_account(replies[index], NULL, 0, &lookup), UNAVAILABLE, "has shut down");
+    zf_reply_free(replies[index]);
+  }
   ZfColumnView cells;
   CHECK_FAILURE(zf_tick_get_cells(tick, 0, &cells), NOT_LEADER, "has shut down");
   CHECK_FAILURE(zf_tick_publish_halo(tick, 0), NOT_LEADER, "has shut down");
