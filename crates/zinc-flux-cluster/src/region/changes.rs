@@ -26,13 +26,24 @@ const MAX_ARRIVAL_COUNT: usize = 4096;
 /// A scan serves no further reader once its change sets hold this many commands, which bounds how
 /// long it occupies the node. The remaining readers come first in the next scan.
 const MAX_SCAN_COMMAND_COUNT: usize = 65_536;
+/// Change sets with more cell values are built in order of request, at [`LARGE_SET_VALUES_PER_S`].
+/// Smaller ones do not wait for them.
+const MAX_SMALL_SET_VALUE_COUNT: usize = 4096;
+/// This bounds the share of the node's time and connections that the readers of one region take.
+const LARGE_SET_VALUES_PER_S: u32 = 1 << 22;
+/// The first copy of a large region takes several scans, of this many values or one quantity each.
+const MAX_NEW_VALUE_COUNT: usize = 1 << 18;
+/// A reader whose large set has not been built by then gets `Overloaded`, before its request times out.
+const MAX_DEFERRAL: Duration = Duration::from_secs(4);
 
 struct Reader {
     reply_to: ReplyTo,
     cursor: Option<ChangeCursor>,
     /// `None` selects the quantities that exist at the scan, which may be more than at the request.
     quantities: Option<Vec<QuantityId>>,
-    deadline: Duration,
+    request_time: Duration,
+    /// Whether its set is large, and waits for `large_set_time`.
+    is_deferred: bool,
 }
 
 /// A cell's value at the latest scan, and the log index at which a scan first saw that value.
@@ -46,6 +57,8 @@ struct TrackedColumn {
     cells: Vec<TrackedCell>,
     /// The quantity's checkpoint count at the latest scan.
     checkpoint_count: Option<u64>,
+    /// The highest `log_index` of `cells`.
+    log_index: u64,
 }
 
 /// Serves the change readers of one leadership. It exists only while there are any.
@@ -57,6 +70,8 @@ pub(super) struct ChangeTracker {
     /// The log index of the newest arrival that is no longer retained.
     evicted_index: u64,
     next_scan_time: Duration,
+    /// When the large sets built so far would be complete at exactly the permitted rate.
+    large_set_time: Duration,
     next_timeout: Duration,
 }
 
@@ -69,6 +84,7 @@ impl ChangeTracker {
             arrivals: VecDeque::new(),
             evicted_index: 0,
             next_scan_time: context.now.monotonic,
+            large_set_time: context.now.monotonic,
             next_timeout: context.now.monotonic,
         }
     }
@@ -89,12 +105,12 @@ impl ChangeTracker {
         if self.readers.len() >= MAX_READER_COUNT {
             return Err(RequestError::Overloaded);
         }
-        let deadline = context.now.monotonic + READER_TIMEOUT;
         self.readers.push(Reader {
             reply_to,
             cursor,
             quantities,
-            deadline,
+            request_time: context.now.monotonic,
+            is_deferred: false,
         });
         Ok(())
     }
@@ -116,43 +132,76 @@ impl ChangeTracker {
             log_index: state.get_applied_index(),
             feed_sequence: state.get_command_count(),
         };
-        let get_due_time = |reader: &Reader| {
-            if reader.cursor == Some(latest) {
-                reader.deadline
-            } else {
-                now
-            }
-        };
         if now >= self.next_scan_time {
-            let (mut command_count, mut scanned_quantities) = (0, BTreeSet::new());
-            while command_count < MAX_SCAN_COMMAND_COUNT
-                && let Some(index) = self
-                    .readers
-                    .iter()
-                    .position(|reader| get_due_time(reader) <= now)
-            {
-                self.next_scan_time = now + SCAN_INTERVAL;
-                let reader = self.readers.remove(index);
-                let quantities =
-                    select_quantities(state, reader.quantities, state.get_cell_count());
-                let result = quantities.map(|quantities| {
-                    let unscanned = quantities
-                        .iter()
-                        .copied()
-                        .filter(|&quantity| scanned_quantities.insert(quantity));
-                    self.scan_columns(state, unscanned.collect());
-                    let changes = self.build_change_set(state, reader.cursor, &quantities, latest);
-                    command_count += changes.commands.entries.len();
-                    Response::Region(RegionResponse::Changes(Box::new(changes)))
-                });
-                context.respond(reader.reply_to, result);
-            }
+            self.run_scan(context, state, latest);
         }
-        let due_time = self.readers.iter().map(get_due_time).min();
+        let due_time = (self.readers.iter())
+            .map(|reader| self.get_due_time(reader, latest))
+            .min();
         self.next_timeout = due_time.map_or(self.next_scan_time + IDLE_TIMEOUT, |time| {
             time.max(self.next_scan_time)
         });
         now < self.next_timeout
+    }
+
+    fn get_due_time(&self, reader: &Reader, latest: ChangeCursor) -> Duration {
+        if reader.is_deferred {
+            (self.get_next_large_set_time()).min(reader.request_time + MAX_DEFERRAL)
+        } else if reader.cursor == Some(latest) {
+            reader.request_time + READER_TIMEOUT
+        } else {
+            reader.request_time
+        }
+    }
+
+    /// One scan may use the rate of a whole scan interval.
+    fn get_next_large_set_time(&self) -> Duration {
+        self.large_set_time.saturating_sub(SCAN_INTERVAL)
+    }
+
+    fn run_scan(&mut self, context: &mut Context, state: &RegionState, latest: ChangeCursor) {
+        let now = context.now.monotonic;
+        let (mut command_count, mut scanned_quantities) = (0, BTreeSet::new());
+        while command_count < MAX_SCAN_COMMAND_COUNT
+            && let Some(index) =
+                (self.readers.iter()).position(|reader| self.get_due_time(reader, latest) <= now)
+        {
+            self.next_scan_time = now + SCAN_INTERVAL;
+            let mut reader = self.readers.remove(index);
+            let permits_large_set = self.get_next_large_set_time() <= now;
+            let selection = if reader.is_deferred && !permits_large_set {
+                Err(RequestError::Overloaded)
+            } else {
+                select_quantities(state, reader.quantities.clone(), state.get_cell_count())
+            };
+            let quantities = match selection {
+                Ok(quantities) => quantities,
+                Err(error) => {
+                    context.respond(reader.reply_to, Err(error));
+                    continue;
+                }
+            };
+            if !self.prepare_columns(state, &quantities) {
+                return self.readers.insert(index, reader);
+            }
+            let unscanned = (quantities.iter().copied())
+                .filter(|&quantity| scanned_quantities.insert(quantity));
+            self.scan_columns(state, unscanned.collect());
+            if !permits_large_set && self.is_set_large(reader.cursor, &quantities) {
+                reader.is_deferred = true;
+                self.readers.insert(index, reader);
+                continue;
+            }
+            let changes = self.build_change_set(state, reader.cursor, &quantities, latest);
+            command_count += changes.commands.entries.len();
+            let value_count: usize = changes.cells.iter().map(|(_, cells)| cells.len()).sum();
+            if value_count > MAX_SMALL_SET_VALUE_COUNT {
+                let duration = Duration::from_secs(value_count as u64) / LARGE_SET_VALUES_PER_S;
+                self.large_set_time = self.large_set_time.max(now) + duration;
+            }
+            let response = Response::Region(RegionResponse::Changes(Box::new(changes)));
+            context.respond(reader.reply_to, Ok(response));
+        }
     }
 
     pub fn get_next_timeout(&self) -> Duration {
@@ -161,6 +210,17 @@ impl ChangeTracker {
 
     pub fn into_origins(self) -> impl Iterator<Item = ReplyTo> {
         self.readers.into_iter().map(|reader| reader.reply_to)
+    }
+
+    /// Returns whether one scan may copy the `quantities` that have no copy yet. If not, it copies some.
+    fn prepare_columns(&mut self, state: &RegionState, quantities: &[QuantityId]) -> bool {
+        let max_count = MAX_NEW_VALUE_COUNT / state.get_cell_count().max(1) as usize;
+        let missing = (quantities.iter().copied()).filter(|id| !self.columns.contains_key(id));
+        let is_ready = missing.clone().count() <= max_count;
+        if !is_ready {
+            self.scan_columns(state, missing.take(max_count.max(1)).collect());
+        }
+        is_ready
     }
 
     fn scan_columns(&mut self, state: &RegionState, quantities: BTreeSet<QuantityId>) {
@@ -181,6 +241,7 @@ impl ChangeTracker {
                         state.get_cell_count() as usize
                     ],
                     checkpoint_count: None,
+                    log_index,
                 });
             let count = Some(column.get_checkpoint_count());
             // An overdrawn column shows its checkpoint, which may be older than the previous scan.
@@ -192,9 +253,37 @@ impl ChangeTracker {
             for (cell, value) in tracked.cells.iter_mut().zip(column.to_vec()) {
                 if cell.value != value {
                     *cell = TrackedCell { value, log_index };
+                    tracked.log_index = log_index;
                 }
             }
         }
+    }
+
+    /// Returns the log index whose cells the reader has, or `None` if it needs a snapshot.
+    fn get_base_index(&self, cursor: Option<ChangeCursor>) -> Option<u64> {
+        cursor
+            .filter(|cursor| cursor.tracker_id == self.id && cursor.log_index >= self.evicted_index)
+            .map(|cursor| cursor.log_index)
+    }
+
+    fn iter_changed_cells(
+        &self,
+        quantity: QuantityId,
+        base_index: Option<u64>,
+    ) -> impl Iterator<Item = (u32, u64)> {
+        let column = &self.columns[&quantity];
+        let has_changed = Some(column.log_index) > base_index;
+        (0..)
+            .zip(if has_changed { &column.cells[..] } else { &[] })
+            .filter(move |(_, cell)| Some(cell.log_index) > base_index)
+            .map(|(index, cell)| (index, cell.value))
+    }
+
+    fn is_set_large(&self, cursor: Option<ChangeCursor>, quantities: &[QuantityId]) -> bool {
+        let base_index = self.get_base_index(cursor);
+        let mut cells =
+            (quantities.iter()).flat_map(|&quantity| self.iter_changed_cells(quantity, base_index));
+        cells.nth(MAX_SMALL_SET_VALUE_COUNT).is_some()
     }
 
     fn build_change_set(
@@ -204,15 +293,12 @@ impl ChangeTracker {
         quantities: &[QuantityId],
         latest: ChangeCursor,
     ) -> ChangeSet {
-        let base_index = cursor
-            .filter(|cursor| cursor.tracker_id == self.id && cursor.log_index >= self.evicted_index)
-            .map(|cursor| cursor.log_index);
-        let list_changed_cells = |quantity| -> Vec<(u32, u64)> {
-            let cells = (0..).zip(&self.columns[&quantity].cells);
+        let base_index = self.get_base_index(cursor);
+        let list_changed_cells = |quantity| {
+            let capacity = base_index.map_or(state.get_cell_count() as usize, |_| 0);
+            let mut cells = Vec::with_capacity(capacity);
+            cells.extend(self.iter_changed_cells(quantity, base_index));
             cells
-                .filter(|(_, cell)| Some(cell.log_index) > base_index)
-                .map(|(index, cell)| (index, cell.value))
-                .collect()
         };
         let cells = (quantities.iter())
             .map(|&quantity| (quantity, list_changed_cells(quantity)))

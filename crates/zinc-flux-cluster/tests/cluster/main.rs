@@ -5,6 +5,7 @@ mod accounts;
 mod administration;
 mod audit;
 mod cells;
+mod change_readers;
 mod commands;
 mod creation;
 mod failover;

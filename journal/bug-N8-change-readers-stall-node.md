@@ -1,0 +1,23 @@
+# N8: Change readers of a large region stalled and deposed other regions
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** With 60 streams of a region of 1,048,576 values, commands of an unrelated region took over 1 s, and it changed
+its leader (`change_readers_stall_other_regions.py`).
+
+**Cause.** One scan built every due reader's 16 MiB snapshot under the node's lock, and queued them all on the connections to its
+peers.
+
+**Fix.** Sets of over 4,096 values are built in order of request, at 4,194,304 values per second and region. Smaller sets do not
+wait for them. A reader that has waited for 4 s is refused, so no set is built for a request that has timed out. Columns without a
+change are no longer compared for each reader. A budget per scan alone, tried first, left stalls of 0.85 s: scans are only 30 ms
+apart, and readers of commands queued behind snapshots. The rate is per region, so many large regions on one node add up.
+
+With the rate alone, the first snapshot still took up to 0.36 s on a host at twice its cores' load, because the same step allocated
+the tracker's copy. That copy now takes several scans. One snapshot is still built and encoded in one step, and a mostly empty region
+gets no stall allowance for it.
+
+**Test.** `change_readers::` in the cluster crate.
+
+**Cost.** A region serves four snapshots of the largest size per second. While its readers ask for more, their large lines can be
+over 1 s apart.
