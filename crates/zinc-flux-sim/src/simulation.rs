@@ -161,9 +161,12 @@ impl Simulation {
     pub async fn submit_request(&self, node: NodeId, request: Request) -> RequestResult {
         let (sender, receiver) = oneshot::channel();
         let time = self.get_cluster().time;
+        tracing::trace!(?time, %node, ?request);
         self.get_cluster()
             .deliver_input(time, node, Input::Request(Box::new(request), sender));
-        receiver.await.unwrap_or(Err(RequestError::Timeout))
+        let result = receiver.await.unwrap_or(Err(RequestError::Timeout));
+        tracing::trace!(time = ?self.get_cluster().time, request_time = ?time, %node, ?result);
+        result
     }
 
     pub async fn submit_region_request(
