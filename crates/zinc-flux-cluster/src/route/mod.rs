@@ -59,6 +59,8 @@ struct Route {
     reported_nodes: NodeList,
     /// Queries since a replica last named a leader.
     query_count: u32,
+    /// When the first of those queries was sent.
+    first_query_time: Duration,
     next_query_time: Duration,
     /// The redirects in the interval that ends at `redirect_reset_time`.
     redirect_count: u32,
@@ -146,6 +148,12 @@ impl RouteTable {
             Some(route) => route.get_target(),
             None => self.view.find_group_nodes(group)?.first().copied(),
         }
+    }
+
+    /// Returns since when queries for `group` have found no leader that answers, if they have not.
+    pub(crate) fn get_outage_start(&self, group: GroupId) -> Option<Duration> {
+        let route = self.routes.get(&group)?;
+        (route.query_count > 0).then_some(route.first_query_time)
     }
 
     pub(crate) fn prefetch_route(&self, group: GroupId) {

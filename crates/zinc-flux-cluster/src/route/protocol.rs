@@ -34,6 +34,9 @@ impl Context {
         if now < route.next_query_time {
             return;
         }
+        if route.query_count == 0 {
+            route.first_query_time = now;
+        }
         route.query_count += 1;
         route.next_query_time =
             now + compute_backoff(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL, route.query_count);

@@ -1,5 +1,7 @@
 //! What the cluster repairs and balances without an operator.
 
+mod removed_regions;
+
 use std::time::Duration;
 
 use zinc_flux_cluster::control::ControlRequest;

@@ -215,10 +215,18 @@ impl Context {
         let Some(pending) = requests.pending.get_mut(&id) else {
             return;
         };
-        match redirect_to_heir(&self.routes.get_view().removals, &mut pending.request) {
+        let (group, start_time) = (pending.get_group(), pending.start_time);
+        let get_outage_duration = || {
+            let outage_start = group.and_then(|group| self.routes.get_outage_start(group));
+            outage_start.map_or(Duration::ZERO, |time| {
+                self.now.monotonic.saturating_sub(time.max(start_time))
+            })
+        };
+        let removals = &self.routes.get_view().removals;
+        match redirect_to_heir(removals, &mut pending.request, get_outage_duration) {
             Ok(None) => {}
             Ok(Some(heir)) => {
-                if let Some(group) = pending.get_group() {
+                if let Some(group) = group {
                     requests.by_group.remove(&(group, id));
                 }
                 pending.destination = Destination::Leader(get_group_id(heir));
