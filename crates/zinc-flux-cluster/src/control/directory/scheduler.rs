@@ -137,9 +137,9 @@ impl Scheduler {
             observations,
             GroupId::DIRECTORY,
         ));
-        if now >= self.observation_start_time + LIVENESS_TIMEOUT
-            && now >= self.balancing_resume_time.max(self.catch_up_end_time)
-        {
+        let is_balancing = now >= self.observation_start_time + LIVENESS_TIMEOUT
+            && now >= self.balancing_resume_time.max(self.catch_up_end_time);
+        if is_balancing {
             let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
                 self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
             };
@@ -147,7 +147,10 @@ impl Scheduler {
                 .saturating_sub(view.iter_groups().filter(is_moving).count());
             let move_count =
                 (self.slow_nodes).plan_moves(view, observations, &mut planner, max_move_count);
-            let max_move_count = max_move_count - move_count;
+            let mut max_move_count = max_move_count - move_count;
+            let is_directory_movable =
+                self.is_movable(observations, GroupId::DIRECTORY, &view.directory_nodes);
+            max_move_count -= planner.plan_rack_repairs(is_directory_movable, max_move_count);
             let unsettled_count = (view.iter_groups())
                 .filter(|&(group, nodes)| !observations.is_settled_on(group, nodes))
                 .count();
@@ -157,13 +160,24 @@ impl Scheduler {
             planner.plan_moves(max_move_count);
         }
         let mut changes = planner.into_changes();
-        changes.extend(plan_shard_moves(view, observations, |group, nodes| {
+        let needs_move = |group, nodes: &ReplicaNodes| {
             find_repairing_leader(view, observations, group).is_some()
                 && (nodes.iter()).any(|&node| {
                     self.get_availability(view, observations, node) == Availability::Evacuating
                 })
-        }));
+        };
+        let is_movable = |group, nodes: &ReplicaNodes| {
+            is_balancing && self.is_movable(observations, group, nodes)
+        };
+        changes.extend(plan_shard_moves(view, observations, needs_move, is_movable));
         changes
+    }
+
+    /// Returns whether `group` is healthy on `nodes`, and has not moved recently.
+    fn is_movable(&self, observations: &Observations, group: GroupId, nodes: &[NodeId]) -> bool {
+        !self.change_times.contains_key(&group)
+            && observations.is_placed_on(group, nodes)
+            && (nodes.iter()).all(|&node| observations.is_healthy(group, node))
     }
 
     /// Spreads `moves` over time, because a node that receives many snapshots at once misses ticks.
@@ -188,17 +202,14 @@ impl Scheduler {
     ) -> Vec<RegionLoad> {
         self.meters.retain(|id, _| view.regions.contains_key(id));
         let loads = view.regions.iter().map(|(&id, region)| {
-            let (group, meter) = (GroupId(id.0), self.meters.entry(id).or_default());
+            let group = GroupId(id.0);
+            let is_movable = !region.is_pinned
+                && self.is_movable(observations, group, &region.nodes)
+                && observations.is_settled_on(group, &region.nodes);
+            let meter = self.meters.entry(id).or_default();
             if let Some(status) = observations.get_region_status(group) {
                 meter.record_status(observations.now, status);
             }
-            let is_movable = !region.is_pinned
-                && !self.change_times.contains_key(&group)
-                && observations.is_settled_on(group, &region.nodes)
-                && region
-                    .nodes
-                    .iter()
-                    .all(|&node| observations.is_healthy(group, node));
             RegionLoad {
                 leader: find_repairing_leader(view, observations, group),
                 tick_load: meter.tick_load,

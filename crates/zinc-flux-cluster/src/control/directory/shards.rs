@@ -4,12 +4,14 @@
 //! adds no connection between replicas. Its nodes do not change before its group exists, so they
 //! are the only ones that its creator must ask for an earlier replica.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::control::observations::Observations;
+use crate::control::placement::Topology;
 use crate::message::peer::{Directive, ShardPlan};
 use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
 
@@ -72,21 +74,26 @@ pub(super) fn place_shards(
         .collect()
 }
 
-/// Moves each shard that `needs_move` selects, or that lacks a node, to the usable set that shares the
-/// most nodes with it.
+/// Moves each shard that `needs_move` selects, or that lacks a node, to the usable set that spans the
+/// most racks and then shares the most nodes with it. A shard that `is_movable` moves to gain a rack.
 pub(super) fn plan_shard_moves(
     view: &ClusterView,
     observations: &Observations,
     needs_move: impl Fn(GroupId, &ReplicaNodes) -> bool,
+    is_movable: impl Fn(GroupId, &ReplicaNodes) -> bool,
 ) -> Vec<(GroupId, ReplicaNodes)> {
+    let topology = Topology::new(&view.members);
+    let usable_sets = LazyCell::new(|| list_usable_sets(view, observations, 0));
     let shards = view
         .iter_shards()
         .filter(|(_, placement)| placement.is_created);
     let moves = shards.filter_map(|(shard, placement)| {
         let (group, nodes) = (shard.get_group(), &placement.nodes);
         let lacks_node = nodes.len() < view.directory_nodes.len();
-        let mut sets = (lacks_node || needs_move(group, nodes))
-            .then(|| list_usable_sets(view, observations, 0))?;
+        let is_required = lacks_node || needs_move(group, nodes);
+        let rack_count = topology.count_racks(nodes);
+        let mut sets = (is_required || (rack_count < nodes.len() && is_movable(group, nodes)))
+            .then(|| usable_sets.clone())?;
         if sets.is_empty() && observations.get_voter_nodes(group, nodes).len() == 1 {
             // After a recovery, the shard serves only once it has a second voter.
             sets = list_usable_sets(view, observations, 1);
@@ -94,8 +101,11 @@ pub(super) fn plan_shard_moves(
         // Shards that leave one node do not all choose the same set.
         let offset = shard.0 as usize * sets.len() / view.shards.len();
         sets.rotate_left(offset);
-        let set = (sets.into_iter()).min_by_key(|set| Reverse(count_common_nodes(set, nodes)))?;
-        (set != nodes).then(|| (group, set.clone()))
+        let set = (sets.into_iter()).min_by_key(|set| {
+            Reverse((topology.count_racks(set), count_common_nodes(set, nodes)))
+        })?;
+        (set != nodes && (is_required || topology.count_racks(set) > rack_count))
+            .then(|| (group, set.clone()))
     });
     moves.collect()
 }

@@ -10,6 +10,7 @@ mod evacuation;
 mod initial;
 mod packing;
 mod planner;
+mod racks;
 #[cfg(test)]
 mod tests;
 mod tiling;

@@ -252,7 +252,10 @@ impl Planner<'_> {
                 load.replica_count == 0 && self.can_lead(node) && !tiling.has_node(node)
             });
             let set = self.form_idle_set(idle_nodes.map(|(&node, _)| node).collect());
-            if set.len() < REPLICA_COUNT {
+            // `plan_rack_repairs` would dissolve a set in too few racks again.
+            if set.len() < REPLICA_COUNT
+                || self.topology.count_racks(&set) < self.count_available_racks()
+            {
                 break;
             }
             tiling.add_set(&set);
@@ -272,15 +275,7 @@ impl Planner<'_> {
             *replica_count += load.replica_count;
         }
         nodes.sort_by_key(|&node| machine_ranks[self.topology.get_domain(node).machine_index]);
-        let mut set = ReplicaNodes::new();
-        for &node in &nodes {
-            if set.len() < REPLICA_COUNT
-                && !self.topology.shares_rack(node, &set)
-                && !self.topology.shares_machine(node, &set)
-            {
-                set.push(node);
-            }
-        }
+        let set = (self.topology).extend_across_racks(ReplicaNodes::new(), &nodes);
         self.topology.extend_set(set, &nodes)
     }
 

@@ -81,6 +81,25 @@ impl Topology {
         nodes
     }
 
+    /// Like [`extend_set`](Self::extend_set), but only with the `candidates` in unused racks.
+    pub fn extend_across_racks<'n>(
+        &self,
+        mut nodes: ReplicaNodes,
+        candidates: impl IntoIterator<Item = &'n NodeId>,
+    ) -> ReplicaNodes {
+        for node in candidates {
+            if !self.shares_rack(*node, &nodes) {
+                nodes = self.extend_set(nodes, [node]);
+            }
+        }
+        nodes
+    }
+
+    /// Returns the number of racks that a replica set from `nodes` spans.
+    pub fn count_racks(&self, nodes: &[NodeId]) -> usize {
+        self.extend_across_racks(ReplicaNodes::new(), nodes).len()
+    }
+
     pub fn count_machines(&self, nodes: impl IntoIterator<Item = NodeId>) -> usize {
         let machine_indexes = nodes
             .into_iter()

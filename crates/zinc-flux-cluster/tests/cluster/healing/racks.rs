@@ -1,0 +1,72 @@
+//! The replicas of a group are in distinct racks whenever three are available.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zinc_flux_cluster::NodeId;
+use zinc_flux_cluster::control::{ControlRequest, MemberState};
+
+use crate::harness::TestCluster;
+use crate::operator::{build_plan, build_snapshots};
+
+const RACK_COUNT: u32 = 3;
+
+/// Node `i` is in rack `i % RACK_COUNT`.
+fn start_world(node_count: u32, region_count: u32) -> TestCluster {
+    let mut cluster = TestCluster::new(node_count, |config| {
+        config.rack = Some((config.node_id.0 % RACK_COUNT).to_string());
+    });
+    let plan = build_plan(node_count, region_count, 1.0);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(count_groups_sharing_racks(&mut cluster), 0);
+    cluster
+}
+
+fn count_groups_sharing_racks(cluster: &mut TestCluster) -> usize {
+    let status = cluster.get_status(0);
+    let groups = (status.regions.iter().map(|region| &region.group))
+        .chain(status.shards.iter().map(|shard| &shard.group))
+        .chain([&status.directory]);
+    groups
+        .map(|group| {
+            BTreeSet::from_iter(group.replica_nodes.iter().map(|node| node.0 % RACK_COUNT))
+        })
+        .filter(|racks| racks.len() < RACK_COUNT as usize)
+        .count()
+}
+
+fn assert_racks_are_restored(cluster: &mut TestCluster) {
+    assert!(count_groups_sharing_racks(cluster) > 0);
+    cluster.wait_until(60, |cluster| count_groups_sharing_racks(cluster) == 0);
+    cluster.run_for(Duration::from_secs(70));
+    let version = cluster.get_core(0).get_cluster_view().version;
+    cluster.run_for(Duration::from_secs(40));
+    assert_eq!(cluster.get_core(0).get_cluster_view().version, version);
+    assert_eq!(count_groups_sharing_racks(cluster), 0);
+    cluster.assert_balanced(0);
+}
+
+#[test]
+fn groups_return_to_distinct_racks_after_a_drain() {
+    let mut cluster = start_world(4, 12);
+    for (state, duration_s) in [(MemberState::Draining, 10), (MemberState::Active, 0)] {
+        let node = NodeId(1);
+        (cluster.execute_control(0, ControlRequest::SetMemberState { node, state })).unwrap();
+        cluster.run_for(Duration::from_secs(duration_s));
+    }
+    assert_racks_are_restored(&mut cluster);
+}
+
+#[test]
+fn groups_return_to_distinct_racks_after_the_outage_of_a_rack() {
+    // With 18 nodes, the regions are packed.
+    for (node_count, region_count) in [(4, 12), (18, 36)] {
+        let mut cluster = start_world(node_count, region_count);
+        let rack_nodes = (1..node_count).step_by(RACK_COUNT as usize);
+        (rack_nodes.clone()).for_each(|node| cluster.kill_process(node));
+        cluster.run_for(Duration::from_secs(20));
+        rack_nodes.for_each(|node| cluster.start_node(node));
+        assert_racks_are_restored(&mut cluster);
+    }
+}
