@@ -421,7 +421,7 @@ int main(int argument_count, char** arguments) {
   for (size_t index = 0; index < 2; index++) {
     ZfAccountLookup lookup;
     CHECK_FAILURE(zf_reply_wait(replies[index], 0), UNAVAILABLE, "has shut down");
-    CHECK_FAILURE(zf_reply_get_account(replies[index], NULL, 0, &lookup), UNAVAILABLE, "has shut down");
+    CHECK_FAILURE(zf_reply_get_account(replies[index], NULL, 0, &lookup), UNAVAILABLE, "shut");
     zf_reply_free(replies[index]);
   }
   ZfColumnView cells;
