@@ -3,7 +3,8 @@
 //! Such a node compares its view with each peer that it hears from, and fetches a newer one.
 //! Invariant: stored tokens count as current only while the directory, or a peer without newer
 //! ones, has answered recently. Commands thus continue without the directory, but a node that
-//! starts on an old disk, or that no peer reaches, forwards nothing for a revoked token.
+//! starts on an old disk, or that no peer reaches, forwards nothing for a revoked token. An answer
+//! counts from the time of its question, because it may have waited for a paused node.
 
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const DIRECTORY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// One more than this node and the directory's replicas, so that a sample includes another member.
 const RANDOM_PROBE_COUNT: usize = 5;
+/// How long a node that has heard of newer tokens or members still acts on its own.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long one confirmation of the stored tokens lasts.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -40,7 +43,14 @@ pub enum AccessStatus {
 struct AccessProbe {
     /// The sender's [`ClusterView::get_access_version`].
     version: LogId,
-    needs_reply: bool,
+    kind: ProbeKind,
+}
+
+/// Each variant has the monotonic time at which the request was sent, by the requester's clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum ProbeKind {
+    Request(Duration),
+    Reply(Duration),
 }
 
 #[derive(Default)]
@@ -50,6 +60,10 @@ pub(super) struct AccessMonitor {
     next_fetch_time: Duration,
     confirmation_deadline: Duration,
     confirming_peer: Option<NodeId>,
+    /// The greatest access version that a peer has had since the directory's last answer.
+    peer_version: LogId,
+    /// When the view first lacked `peer_version`, plus the time that fetching it may take.
+    fetch_deadline: Duration,
     /// The access version of the latest peer that refused this node as removed.
     removal_version: LogId,
 }
@@ -58,6 +72,8 @@ impl AccessMonitor {
     pub fn get_status(&self, view: &ClusterView, now: Duration) -> AccessStatus {
         if self.removal_version > view.version {
             AccessStatus::Removed
+        } else if self.peer_version > view.version && now >= self.fetch_deadline {
+            AccessStatus::Unconfirmed
         } else if now < self.confirmation_deadline || view.members.len() == 1 {
             AccessStatus::Confirmed
         } else {
@@ -69,9 +85,12 @@ impl AccessMonitor {
         self.removal_version = version.max(self.removal_version);
     }
 
-    pub fn handle_directory_response(&mut self, now: Duration) {
+    pub fn handle_directory_response(&mut self, now: Duration, request_time: Duration) {
         self.probe_start_time = now + DIRECTORY_SILENCE_TIMEOUT;
-        self.confirmation_deadline = now + CONFIRMATION_TIMEOUT;
+        self.confirmation_deadline = self
+            .confirmation_deadline
+            .max(request_time + CONFIRMATION_TIMEOUT);
+        self.peer_version = LogId::default();
         self.next_probe_times.clear();
     }
 
@@ -85,7 +104,7 @@ impl AccessMonitor {
         let probe_time = self.next_probe_times.entry(peer).or_default();
         if now >= *probe_time {
             *probe_time = now + PROBE_INTERVAL;
-            send_probe(context, view, peer, true);
+            send_probe(context, view, peer, ProbeKind::Request(now));
         }
     }
 
@@ -117,28 +136,32 @@ impl AccessMonitor {
             return Ok(());
         }
         let now = context.now.monotonic;
-        if probe.version <= view.version {
-            self.confirmation_deadline = now + CONFIRMATION_TIMEOUT;
+        if probe.version > view.version {
+            if self.peer_version <= view.version {
+                self.fetch_deadline = now + FETCH_TIMEOUT;
+            }
+            self.peer_version = self.peer_version.max(probe.version);
+            if now >= self.next_fetch_time {
+                self.next_fetch_time = now + PROBE_INTERVAL;
+                context.send_notification(peer, PeerRequest::FetchView(view.version));
+            }
+        } else if let ProbeKind::Reply(request_time) = probe.kind
+            // A later time is that of an earlier process.
+            && request_time <= now
+        {
+            self.confirmation_deadline = self
+                .confirmation_deadline
+                .max(request_time + CONFIRMATION_TIMEOUT);
             self.confirming_peer = Some(peer);
-        } else if now >= self.next_fetch_time {
-            self.next_fetch_time = now + PROBE_INTERVAL;
-            context.send_notification(peer, PeerRequest::FetchView(view.version));
         }
-        if probe.needs_reply {
-            send_probe(context, view, peer, false);
+        if let ProbeKind::Request(request_time) = probe.kind {
+            send_probe(context, view, peer, ProbeKind::Reply(request_time));
         }
         Ok(())
     }
 }
 
-fn send_probe(context: &mut Context, view: &ClusterView, peer: NodeId, needs_reply: bool) {
+fn send_probe(context: &mut Context, view: &ClusterView, peer: NodeId, kind: ProbeKind) {
     let version = view.get_access_version();
-    context.send_message(
-        peer,
-        Channel::Access,
-        &AccessProbe {
-            version,
-            needs_reply,
-        },
-    );
+    context.send_message(peer, Channel::Access, &AccessProbe { version, kind });
 }

@@ -51,6 +51,8 @@ pub(super) struct Agent {
     tick_meter: TickMeter,
     next_report_time: Duration,
     pending_report: Option<RequestId>,
+    /// When the latest report was sent.
+    report_time: Duration,
     /// The whole views that peers have fetched, and when that count is reset.
     shared_view_count: u32,
     shared_view_reset_time: Duration,
@@ -71,6 +73,7 @@ impl Agent {
             tick_meter: TickMeter::default(),
             next_report_time: context.now.monotonic,
             pending_report: None,
+            report_time: Duration::ZERO,
             shared_view_count: 0,
             shared_view_reset_time: Duration::ZERO,
             required_groups: RequiredGroups::default(),
@@ -160,6 +163,7 @@ impl Agent {
             rack: config.rack.clone(),
         });
         let request = PeerRequest::SubmitReport(descriptor, report);
+        self.report_time = context.now.monotonic;
         self.pending_report =
             Some(context.send_control_request(DIRECTORY_LEADER, request, REQUEST_TIMEOUT));
         // The jitter spreads out nodes that a pushed view has synchronized.
@@ -194,7 +198,8 @@ impl Agent {
         match result {
             Ok(ControlResponse::Peer(PeerResponse::Directives(update, directives))) => {
                 self.has_reached_directory = true;
-                self.access.handle_directory_response(context.now.monotonic);
+                self.access
+                    .handle_directory_response(context.now.monotonic, self.report_time);
                 self.apply_update(context, &update);
                 self.executor.replace_directives(context, directives);
             }

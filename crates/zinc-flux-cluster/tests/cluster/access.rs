@@ -112,3 +112,89 @@ fn partner_that_missed_a_removal_rejoins_without_the_removed_node() {
     assert_eq!(cluster.get_core(4).get_removed_nodes(), [NodeId(5)]);
     cluster.assert_balanced(4);
 }
+
+/// Starts a world with a token, which nodes 4 and 5 keep because they are cut off during its revocation.
+fn start_world_with_missed_revocation(
+    prepare_partition: impl FnOnce(&mut TestCluster),
+) -> TestCluster {
+    let mut cluster = start_world(6, 6);
+    let token = TokenRecord {
+        name: "shop".into(),
+        secret_hash: [7; 32],
+        scopes: vec!["read".into()],
+    };
+    cluster
+        .execute_control(0, ControlRequest::CreateToken(token))
+        .unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    for node in [4, 5] {
+        cluster.nodes[node].partition_index = 1;
+    }
+    prepare_partition(&mut cluster);
+    cluster
+        .execute_control(0, ControlRequest::RevokeToken("shop".into()))
+        .unwrap();
+    cluster
+}
+
+#[track_caller]
+fn assert_token_is_refused(cluster: &mut TestCluster, node: u32) {
+    assert!(
+        cluster.get_core(node).get_cluster_view().tokens.is_empty()
+            || get_access_status(cluster, node) != AccessStatus::Confirmed,
+        "node {node} accepts a revoked token"
+    );
+}
+
+#[test]
+fn delayed_answer_of_a_peer_confirms_no_token() {
+    let mut cluster = start_world_with_missed_revocation(|cluster| {
+        cluster.run_for(Duration::from_secs(3));
+        cluster.nodes[4]
+            .peer_delays
+            .insert(5, Duration::from_secs(10));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.nodes[4]
+            .peer_delays
+            .insert(5, Duration::from_secs(1000));
+    });
+    cluster.run_for(Duration::from_secs(10));
+    assert_token_is_refused(&mut cluster, 5);
+}
+
+#[test]
+fn node_that_hears_of_a_revocation_and_cannot_fetch_it_refuses_the_token() {
+    let mut cluster =
+        start_world_with_missed_revocation(|cluster| cluster.run_for(Duration::from_secs(3)));
+    cluster.run_for(Duration::from_secs(2));
+    // Only the packets from node 3 to node 5 arrive.
+    cluster.nodes[3].partition_index = 1;
+    cluster.nodes[3].blocked_peers = vec![4];
+    cluster.nodes[5]
+        .peer_delays
+        .insert(3, Duration::from_secs(1000));
+    cluster.run_for(Duration::from_secs(10));
+    assert_token_is_refused(&mut cluster, 5);
+}
+
+/// Commands must continue without the directory, and these nodes cannot tell its loss from a partition.
+#[test]
+#[should_panic(expected = "node 5 accepts a revoked token")]
+fn nodes_that_all_missed_a_revocation_refuse_the_token() {
+    let mut cluster = start_world_with_missed_revocation(|_| {});
+    cluster.run_for(Duration::from_secs(10));
+    assert_token_is_refused(&mut cluster, 5);
+}
+
+#[test]
+#[should_panic(expected = "node 4 admits the removed node")]
+fn node_that_missed_a_removal_refuses_the_removed_node() {
+    let mut cluster = start_world(6, 6);
+    cluster.nodes[4].partition_index = 1;
+    remove_node(&mut cluster, 5);
+    cluster.nodes[5].partition_index = 1;
+    cluster.nodes[5].blocked_peers = vec![0, 1, 2, 3];
+    cluster.run_for(Duration::from_secs(2));
+    let removed_nodes = cluster.get_core(4).get_removed_nodes();
+    assert_eq!(removed_nodes, [NodeId(5)], "node 4 admits the removed node");
+}
