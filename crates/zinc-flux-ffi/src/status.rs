@@ -100,7 +100,8 @@ impl From<RequestError> for Failure {
                 ControlError::Invalid(_)
                 | ControlError::NotFound(_)
                 | ControlError::Conflict(_)
-                | ControlError::UnknownQuantity(_),
+                | ControlError::UnknownQuantity(_)
+                | ControlError::KeyInFuture(_),
             ) => ZfStatus::Refused,
         };
         Self::new(status, error)

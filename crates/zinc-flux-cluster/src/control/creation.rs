@@ -248,16 +248,18 @@ impl Control {
         plan: &ShardPlan,
         broadcast: &BroadcastResult,
     ) {
-        let placement = self.agent.get_view().shards.get(plan.shard.0 as usize);
+        let view = self.agent.get_view();
+        let placement = view.shards.get(plan.shard.0 as usize);
         if broadcast.silent_nodes.is_empty()
             && !proves_existence(context, plan.shard.get_group())
-            && placement.is_none_or(|placement| !placement.is_created)
+            && placement
+                .is_some_and(|placement| !placement.is_created && placement.nodes == plan.nodes)
             && let Some(term) = find_creation_term(broadcast)
         {
             let snapshot = encode_empty_shard(plan.shard_count);
             log_refusal((context.replication).supersede_group(
                 plan.shard.get_group(),
-                term,
+                term.max(view.removals.get_first_term(plan.shard.get_group())),
                 snapshot,
                 &plan.nodes,
             ));

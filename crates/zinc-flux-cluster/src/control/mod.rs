@@ -201,6 +201,14 @@ impl Control {
         request: AnyControlRequest,
     ) {
         use AnyControlRequest::{Peer, Public};
+        let (expected_revision, request) = match request {
+            Public(ControlRequest::Conditional(revision, request))
+                if matches!(*request, ControlRequest::RecoverGroup { .. }) =>
+            {
+                (Some(revision), Public(*request))
+            }
+            request => (None, request),
+        };
         let outcome = match request {
             Public(ControlRequest::BeginWorld(plan)) => self.begin_world(
                 context,
@@ -246,6 +254,7 @@ impl Control {
                     requires_quorum,
                     stopped_nodes,
                     known_nodes,
+                    expected_revision,
                 };
                 self.begin_recovery(context, reply_to, options)
             }

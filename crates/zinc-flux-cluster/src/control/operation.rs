@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::protocol::ControlResult;
 use crate::context::Context;
@@ -27,6 +27,8 @@ pub(super) struct RecoveryOptions {
     pub requires_quorum: bool,
     pub stopped_nodes: Vec<NodeId>,
     pub known_nodes: Vec<NodeId>,
+    /// The last entry that the kept replica must have.
+    pub expected_revision: Option<LogId>,
 }
 
 /// What to do with the result of one request.

@@ -34,6 +34,8 @@ const MAX_NAMED_NODE_COUNT: usize = 16_384;
 
 struct RecoveryPlan {
     report: RecoveryReport,
+    /// That of the survivor.
+    last_log_id: LogId,
     request: PeerRequest,
     recipients: Vec<NodeId>,
 }
@@ -81,6 +83,12 @@ impl Control {
         broadcast: &BroadcastResult,
     ) -> Outcome {
         let plan = plan_recovery(self.agent.get_view(), &options, broadcast)?;
+        if options
+            .expected_revision
+            .is_some_and(|revision| revision != plan.last_log_id)
+        {
+            return Ok(Some(ControlResponse::Revision(plan.last_log_id)));
+        }
         if options.is_dry_run {
             return Ok(Some(ControlResponse::Recovery(plan.report)));
         }
@@ -222,6 +230,7 @@ fn plan_recovery(
     if has_quorum && is_lossless {
         return Ok(RecoveryPlan {
             report,
+            last_log_id,
             request: PeerRequest::ExcludeFromRejoin {
                 group,
                 boot_ids: survey.voters.iter().map(|voter| voter.boot_id).collect(),
@@ -232,6 +241,7 @@ fn plan_recovery(
     }
     Ok(RecoveryPlan {
         report,
+        last_log_id,
         request: PeerRequest::RestartGroup {
             group,
             boot_id: survivor.boot_id,

@@ -126,8 +126,12 @@ pub enum ControlRequest {
         error: ControlError,
     },
     /// Executes a request of the directory only at this revision, which changes with each request
-    /// that stores a key and with each leader. Otherwise it returns `Revision`.
+    /// that stores a key and with each leader. Otherwise it returns `Revision`. The revision of
+    /// `RecoverGroup` is the last entry of the replica that it keeps.
     Conditional(LogId, Box<ControlRequest>),
+    /// Executes `ChangeTopology` or `RefuseTopologyChange`, and detects the use of its key for
+    /// another change by this checksum of its source, which also exists if that cannot be decoded.
+    WithChecksum(u32, Box<ControlRequest>),
 }
 
 /// Anything that the control plane serves.
@@ -158,6 +162,9 @@ impl From<PeerResponse> for ControlResponse {
 impl ControlRequest {
     /// Returns whether the directory's leader serves the request, and not the receiving node.
     pub(crate) fn needs_directory(&self) -> bool {
+        if let Self::Conditional(_, request) = self {
+            return request.needs_directory();
+        }
         matches!(
             self,
             Self::GetCreationProgress
@@ -166,7 +173,7 @@ impl ControlRequest {
                 | Self::AwaitTopologyChange(_)
                 | Self::GetTopology
                 | Self::Keyed(..)
-                | Self::Conditional(..)
+                | Self::WithChecksum(..)
                 | Self::RefuseTopologyChange { .. }
                 | Self::GetCutRegions(_)
                 | Self::Audit { .. }
@@ -184,7 +191,7 @@ impl ControlRequest {
     /// Returns how long a caller should wait for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
-            Self::Conditional(_, request) => request.get_timeout(),
+            Self::Conditional(_, request) | Self::WithChecksum(_, request) => request.get_timeout(),
             Self::Audit { .. }
             | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
@@ -258,7 +265,7 @@ pub enum ControlResponse {
         /// The regions whose states form the cut.
         regions: RegionSet,
     },
-    /// The directory's revision, which differs from that of a `Conditional` request.
+    /// The current revision, which differs from that of a `Conditional` request.
     Revision(LogId),
 }
 

@@ -80,6 +80,9 @@ pub enum ControlError {
     /// The request names a quantity that is not registered.
     #[error("{0}")]
     UnknownQuantity(String),
+    /// The key is dated too far ahead. This is not stored, so it covers no other attempt.
+    #[error("{0}")]
+    KeyInFuture(String),
 }
 
 impl From<TopologyError> for ControlError {

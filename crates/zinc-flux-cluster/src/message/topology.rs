@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::limits::MAX_RECENT_REMOVAL_COUNT;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{AccountId, RegionContents, RegionId, TickRate};
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 /// The size of one encoded [`TopologyChange`]. The directory stores it until it is complete.
 pub const MAX_TOPOLOGY_CHANGE_BYTES: usize = 32 << 20;
@@ -100,7 +100,7 @@ pub(crate) struct Removals {
     pub regions: RegionSet,
     /// Those of `regions` whose replicas remain, because a recent cut includes them.
     pub retained_regions: BTreeSet<RegionId>,
-    /// The first term of each region whose creation took several attempts. Replicas from lower terms
+    /// By group ID, the first term of each region or shard whose creation took several attempts. Replicas from lower terms
     /// belong to the abandoned ones.
     pub first_terms: BTreeMap<RegionId, u64>,
     /// The latest of `regions`, oldest first, each with the region that now has its contents.
@@ -108,6 +108,14 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
+    /// Returns the lowest term of the latest attempt to create `group`.
+    pub fn get_first_term(&self, group: GroupId) -> u64 {
+        self.first_terms
+            .get(&RegionId(group.0))
+            .copied()
+            .unwrap_or(0)
+    }
+
     pub fn record_heir(&mut self, region: RegionId, heir: RegionId) {
         self.heirs.push_back((region, region));
         for entry in self.heirs.iter_mut().filter(|entry| entry.1 == region) {

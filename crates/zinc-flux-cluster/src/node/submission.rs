@@ -1,9 +1,9 @@
 //! Sends the driver's requests to the nodes that serve them.
 //!
 //! Invariant: a request fails with `UnknownRegion` only on a view that was read from the directory
-//! after the request was submitted.
+//! after the request was submitted. A change of a token succeeds only once the view includes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{CommandKey, RegionId};
@@ -12,8 +12,8 @@ use zinc_flux_replication::GroupId;
 use super::NodeCore;
 use crate::config::Now;
 use crate::message::{
-    ControlRequest, Destination, LOCATOR_TIMEOUT, RegionRequest, Request, RequestError, RequestId,
-    RequestResult, get_group_id,
+    ControlRequest, ControlResponse, Destination, LOCATOR_TIMEOUT, RegionRequest, Request,
+    RequestError, RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::Requester;
 
@@ -24,6 +24,22 @@ pub(super) struct DeferredRequests {
     awaiting_view: BTreeMap<RequestId, Request>,
     /// By the ID with which each was then sent, the ID that the driver has.
     driver_ids: BTreeMap<RequestId, RequestId>,
+    /// The changes of tokens that await the directory's response.
+    token_changes: BTreeSet<RequestId>,
+    /// By the ID of its `RefreshView`, the driver's ID of each committed change of a token.
+    committed_token_changes: BTreeMap<RequestId, RequestId>,
+}
+
+fn is_token_change(request: &ControlRequest) -> bool {
+    match request {
+        ControlRequest::Keyed(_, request) | ControlRequest::Conditional(_, request) => {
+            is_token_change(request)
+        }
+        _ => matches!(
+            request,
+            ControlRequest::CreateToken(_) | ControlRequest::RevokeToken(_)
+        ),
+    }
 }
 
 impl NodeCore {
@@ -34,6 +50,11 @@ impl NodeCore {
         // A retransmission to the next leader must not execute the request again.
         let request = request
             .with_key(|| CommandKey::new(now.get_unix_time_ms(), self.context.random.u128(..)));
+        if matches!(&request, Request::Control(request) if is_token_change(request)) {
+            let id = self.send_driver_request(request);
+            self.deferred_requests.token_changes.insert(id);
+            return id;
+        }
         if (self.find_unknown_region(&request)).is_none_or(|region| region.0 > MAX_REGION_ID) {
             return self.send_driver_request(request);
         }
@@ -48,7 +69,18 @@ impl NodeCore {
     }
 
     pub(super) fn handle_driver_response(&mut self, id: RequestId, result: RequestResult) {
-        if let Some(request) = self.deferred_requests.awaiting_view.remove(&id)
+        if self.deferred_requests.token_changes.remove(&id)
+            && matches!(result, Ok(Response::Control(ControlResponse::Done)))
+        {
+            // The directory pushes no view before a stored result, and a pushed one can be lost.
+            let read_id = self.send_driver_request(Request::Control(ControlRequest::RefreshView));
+            self.deferred_requests
+                .committed_token_changes
+                .insert(read_id, id);
+        } else if let Some(id) = self.deferred_requests.committed_token_changes.remove(&id) {
+            let result = result.map(|_| Response::Control(ControlResponse::Done));
+            self.responses.push_back((id, result));
+        } else if let Some(request) = self.deferred_requests.awaiting_view.remove(&id)
             && result.is_ok()
         {
             let sent_id = self.send_driver_request(request);

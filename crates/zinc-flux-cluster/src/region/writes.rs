@@ -305,7 +305,7 @@ fn execute_write(
             leader.set_reported_recovery_count(count)
         }
         Public(RegionRequest::Keyed(key, change)) => {
-            execute_keyed_change(leader, key, &change, unix_time_ms)?
+            execute_keyed_change(leader, key, &change, unix_time_ms, is_resent)?
         }
         Peer(RegionPeerRequest::AddQuantities(registry)) => leader
             .add_quantities(&registry)
@@ -320,6 +320,7 @@ fn execute_keyed_change(
     key: CommandKey,
     change: &RegionRequest,
     unix_time_ms: u64,
+    is_resent: bool,
 ) -> Result<(), ControlError> {
     let tick_rate = match *change {
         RegionRequest::SetTickRate(tick_rate) => Some(tick_rate),
@@ -333,6 +334,9 @@ fn execute_keyed_change(
         (leader.store_request_key(key, &tick_rate, unix_time_ms)).map_err(|error| match error {
             CommandError::KeyExpired { .. } => ControlError::KeyExpired(key),
             CommandError::KeyReused { .. } => ControlError::Conflict(error.to_string()),
+            CommandError::KeyInFuture { .. } if !is_resent => {
+                ControlError::KeyInFuture(error.to_string())
+            }
             // The error is not stored, so another copy of the request may still be executed.
             _ => ControlError::Unavailable(error.to_string()),
         })?;

@@ -103,7 +103,10 @@ impl ShardHost {
         shard: ShardId,
         request: ShardRequest,
     ) {
-        match self.replicas.get_mut(&shard) {
+        // Until the view confirms the shard, this replica may be from an abandoned attempt.
+        let placement = context.routes.get_view().shards.get(shard.0 as usize);
+        let is_created = placement.is_some_and(|placement| placement.is_created);
+        match self.replicas.get_mut(&shard).filter(|_| is_created) {
             Some(ShardReplica {
                 leader: Some(leader),
                 state,

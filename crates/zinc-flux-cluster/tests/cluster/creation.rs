@@ -10,6 +10,7 @@ use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots, start_world};
+use crate::player::{REGION_0, mine_ore};
 
 #[test]
 fn creates_a_balanced_world() {
@@ -207,4 +208,28 @@ fn status_advises_init_only_if_no_seed_can_hold_a_world() {
         assert!(!cause.contains("`zinc-flux init`"), "{cause}");
         cause.contains("`zinc-flux region recover")
     });
+}
+
+#[test]
+fn shard_whose_node_is_lost_before_its_creation_is_created_elsewhere() {
+    for delay_ms in (0..40).step_by(2) {
+        let mut cluster = TestCluster::new(9, |_| {});
+        let plan = build_plan(9, 9, 1.0);
+        cluster.begin_world(&plan);
+        let shards = cluster.wait_for(|cluster| {
+            Some(cluster.get_core(0).get_cluster_view().shards.clone())
+                .filter(|shards| !shards.is_empty())
+        });
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let lost_node = shards.last().unwrap().nodes[usize::from(delay_ms % 4 == 0)].0;
+        cluster.kill_process(lost_node);
+        cluster.wait_until(10, |cluster| {
+            let shards = &cluster.get_core(0).get_cluster_view().shards;
+            shards.iter().all(|shard| shard.is_created)
+        });
+        cluster.start_node(lost_node);
+        cluster.create_world(&plan, &build_snapshots(&plan));
+        cluster.wait_for_full_replication(0, 40);
+        cluster.execute_operation(REGION_0, mine_ore(1));
+    }
 }

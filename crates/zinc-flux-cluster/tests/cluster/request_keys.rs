@@ -6,8 +6,10 @@ use std::time::Duration;
 use zinc_flux_cluster::control::{
     ControlError, ControlRequest, ControlResponse, MemberState, TokenRecord, TopologyChange,
 };
-use zinc_flux_cluster::{NodeId, RegionRequest, Request, RequestError};
-use zinc_flux_ledger::{CommandKey, TickRate};
+use zinc_flux_cluster::{
+    GroupId, LogId, NodeId, RegionRequest, RegionResponse, Request, RequestError, Response, ShardId,
+};
+use zinc_flux_ledger::{CommandKey, RegionId, TickRate};
 
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, REGION_1, expect_variant};
@@ -195,4 +197,111 @@ fn key_of_another_request_is_refused() {
     }
     assert_eq!(count_tokens(&mut cluster), 1);
     assert_ne!(cluster.read_status(REGION_0).tick_rate, tick_rate);
+}
+
+/// Returns `request` for the current revision, which it first reads with `request` itself.
+fn bind_to_revision(cluster: &mut TestCluster, request: Request) -> Request {
+    let request = request.with_key(|| create_key(cluster));
+    let build_request = |revision| match request.clone() {
+        Request::Control(request) => {
+            Request::Control(ControlRequest::Conditional(revision, request.into()))
+        }
+        Request::Region(region, request) => {
+            Request::Region(region, RegionRequest::Conditional(revision, request.into()))
+        }
+        request => unreachable!("{request:?}"),
+    };
+    let response = cluster.execute_request(0, build_request(LogId::default()));
+    build_request(find_revision(response.unwrap()).unwrap())
+}
+
+fn find_revision(response: Response) -> Option<LogId> {
+    match response {
+        Response::Control(ControlResponse::Revision(revision))
+        | Response::Region(RegionResponse::Revision(revision)) => Some(revision),
+        _ => None,
+    }
+}
+
+#[test]
+fn conditional_change_follows_no_later_change() {
+    let mut cluster = TestCluster::with_world(3, 2, 20.0);
+    let build_rate_change = |hz| {
+        Request::Region(
+            REGION_0,
+            RegionRequest::SetTickRate(TickRate::from_hz(hz).unwrap()),
+        )
+    };
+    for (abandoned_request, later_request) in [
+        (build_revocation(), build_token_creation(1)),
+        (build_rate_change(5.0), build_rate_change(10.0)),
+    ] {
+        let [abandoned_request, later_request] = [abandoned_request, later_request]
+            .map(|request| bind_to_revision(&mut cluster, request));
+        assert_eq!(
+            find_revision(cluster.execute_request(0, later_request).unwrap()),
+            None
+        );
+        assert!(find_revision(cluster.execute_request(0, abandoned_request).unwrap()).is_some());
+    }
+    assert_eq!(count_tokens(&mut cluster), 1);
+    let state = cluster.get_core(0).get_region_state(REGION_0).unwrap();
+    assert_eq!(state.get_tick_rate().get_hz(), 10.0);
+}
+
+#[test]
+fn conditional_recovery_does_not_apply_to_a_later_outage() {
+    let mut cluster = TestCluster::with_world(3, 1, 20.0);
+    let recovery = Request::Control(ControlRequest::RecoverGroup {
+        group: GroupId(0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: vec![NodeId(1), NodeId(2)],
+        known_nodes: Vec::new(),
+    });
+    [1, 2]
+        .into_iter()
+        .for_each(|node| cluster.kill_process(node));
+    cluster.run_for(Duration::from_secs(2));
+    let abandoned_request = bind_to_revision(&mut cluster, recovery);
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_for_full_replication(0, 30);
+    cluster.nodes[0].partition_index = 1;
+    cluster.run_for(Duration::from_secs(2));
+    assert!(find_revision(cluster.execute_request(0, abandoned_request).unwrap()).is_some());
+}
+
+#[test]
+fn stored_result_of_a_revocation_follows_the_view() {
+    let mut cluster = TestCluster::with_world(5, 2, 20.0);
+    execute_with_key(&mut cluster, build_token_creation(1));
+    cluster.run_for(Duration::from_secs(1));
+    cluster.nodes[4].partition_index = 1;
+    let revocation = execute_with_key(&mut cluster, build_revocation());
+    cluster.run_for(Duration::from_millis(30));
+    cluster.nodes[4].partition_index = 0;
+    cluster.execute_request(4, revocation).unwrap();
+    assert_eq!(cluster.get_core(4).get_cluster_view().tokens, []);
+}
+
+#[test]
+fn tick_rate_with_a_future_key_is_refused() {
+    let mut cluster = TestCluster::with_world(3, 1, 20.0);
+    let key = CommandKey::new(create_key(&cluster).get_unix_time_ms() + 120_000, 1);
+    let request = Request::Region(REGION_0, RegionRequest::ResumeTicks).with_key(|| key);
+    let error = cluster.execute_request(0, request).unwrap_err();
+    assert!(
+        matches!(error, RequestError::Control(ControlError::KeyInFuture(_))),
+        "{error}"
+    );
+}
+
+#[test]
+fn directory_and_shards_cannot_be_moved_as_regions() {
+    let mut cluster = TestCluster::with_world(5, 1, 20.0);
+    for group in [GroupId::DIRECTORY, ShardId(0).find_group().unwrap()] {
+        let (region, nodes) = (RegionId(group.0), vec![NodeId(4)]);
+        let error = cluster.expect_refusal(0, ControlRequest::MoveRegion { region, nodes });
+        assert!(matches!(error, ControlError::NotFound(_)), "{error}");
+    }
 }

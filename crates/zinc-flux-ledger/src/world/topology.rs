@@ -161,7 +161,8 @@ impl WorldTopology {
         }
     }
 
-    /// Returns the lowest ID above that of every present and removed region.
+    /// Returns the lowest ID above that of every present and removed region. If that exceeds
+    /// [`MAX_REGION_ID`], returns the lowest unused ID, if there is one.
     pub fn get_next_region_id(&self) -> RegionId {
         let last_removed_id = self.removed_regions.0.last().map(|range| *range.end());
         let last_id = self
@@ -170,7 +171,14 @@ impl WorldTopology {
             .last()
             .map(|id| id.0)
             .max(last_removed_id);
-        RegionId(last_id.map_or(0, |id| id.saturating_add(1)))
+        let next_id = RegionId(last_id.map_or(0, |id| id.saturating_add(1)));
+        if next_id.0 <= MAX_REGION_ID {
+            return next_id;
+        }
+        let unremoved_ids = self.removed_regions.0.gaps(&(0..=MAX_REGION_ID));
+        (unremoved_ids.flatten().map(RegionId))
+            .find(|id| !self.regions.contains_key(id))
+            .unwrap_or(next_id)
     }
 
     /// Adds a region without borders to a world of `quantity_count` quantities.
@@ -325,6 +333,16 @@ impl BorderShape {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn next_region_id_stays_usable_after_the_greatest_id() {
+        let mut topology = WorldTopology::default();
+        for id in [0, 1, MAX_REGION_ID] {
+            topology.add_region(RegionId(id), 1, 1).unwrap();
+        }
+        topology.remove_region(RegionId(1), RegionId(0)).unwrap();
+        assert_eq!(topology.get_next_region_id(), RegionId(2));
+    }
 
     #[test]
     fn scattered_removed_ids_stay_bounded_and_unusable() {

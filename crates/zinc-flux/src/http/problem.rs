@@ -112,6 +112,9 @@ impl From<RequestError> for ApiError {
             RequestError::Control(ControlError::UnknownQuantity(_)) => {
                 (StatusCode::BAD_REQUEST, "unknown_quantity")
             }
+            RequestError::Control(ControlError::KeyInFuture(_)) => {
+                (StatusCode::BAD_REQUEST, "key_in_future")
+            }
             RequestError::Control(ControlError::KeyExpired(_)) => (StatusCode::GONE, "key_expired"),
             RequestError::Control(ControlError::Unavailable(_)) => {
                 return Self::from_unavailable(error);

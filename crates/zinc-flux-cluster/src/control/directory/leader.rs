@@ -12,7 +12,8 @@ use super::audit::AuditCoordinator;
 use super::quantities::{QuantityCoordinator, needs_recovery};
 use super::scheduler::Scheduler;
 use super::service::ChangeRequest;
-use super::shards::{find_new_shard, place_shards, plan_shard_creation};
+use super::shard_attempts::{plan_attempt, plan_confirmation};
+use super::shards::{place_shards, plan_shard_creation};
 use super::state::{DirectoryCommand, DirectoryState};
 use super::topology::{RemovalChecks, RoundInput, TopologyCommand, TopologyCoordinator};
 use crate::context::Context;
@@ -374,7 +375,9 @@ impl DirectoryLeader {
         }
         let observations = &self.observations;
         let command = if !view.shards.is_empty() {
-            find_new_shard(view, observations).map(DirectoryCommand::ConfirmShard)
+            let may_move = observations.now >= self.start_time + LIVENESS_TIMEOUT;
+            plan_confirmation(view, observations)
+                .or_else(|| may_move.then(|| plan_attempt(view, observations))?)
         } else if observations.now >= self.start_time + LIVENESS_TIMEOUT
             || observations.count_live_members(view) == view.iter_members().count()
         {
@@ -420,7 +423,9 @@ impl DirectoryLeader {
                     self.push_queue.extend(self.observations.get_leader(group));
                 }
             }
-            DirectoryCommand::PlaceShards(_) | DirectoryCommand::ConfirmShard(_) => {
+            DirectoryCommand::PlaceShards(_)
+            | DirectoryCommand::ConfirmShard(_)
+            | DirectoryCommand::MoveUncreatedShard { .. } => {
                 (self.is_changing_registry, notifies_all) = (false, true);
             }
             DirectoryCommand::Topology(command) => {

@@ -13,6 +13,7 @@ mod region_meter;
 mod request_keys;
 mod scheduler;
 mod service;
+mod shard_attempts;
 mod shards;
 mod slow_nodes;
 mod state;

@@ -31,6 +31,12 @@ impl RequestKey {
         let checksum = request.map(|request| crc32fast::hash(&encode_request(request)));
         Self { value, checksum }
     }
+
+    /// Uses `checksum`, if there is one, instead of that of the decoded request.
+    pub fn with_checksum(self, checksum: Option<u32>) -> Self {
+        let checksum = checksum.or(self.checksum);
+        Self { checksum, ..self }
+    }
 }
 
 type ChangeResult = Result<(), ControlError>;
@@ -55,9 +61,6 @@ impl RequestKeys {
                     "key {value} was already used for a different change"
                 )))
             }
-            (_, None) if result.is_ok() => Err(ControlError::Unavailable(format!(
-                "a change with key {value} was accepted, but this node cannot decode the request"
-            ))),
             _ => result.clone(),
         })
     }
@@ -81,7 +84,7 @@ impl RequestKeys {
     pub fn store_result(&mut self, key: RequestKey, mut result: ChangeResult) -> ChangeResult {
         use ControlError::*;
         match &mut result {
-            Err(Unavailable(_) | KeyExpired(_)) => return result,
+            Err(Unavailable(_) | KeyExpired(_) | KeyInFuture(_)) => return result,
             Err(
                 Invalid(message) | NotFound(message) | Conflict(message) | UnknownQuantity(message),
             ) => *message = message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].to_owned(),

@@ -10,7 +10,7 @@ use zinc_flux_replication::{GroupId, LogId, NodeId};
 use super::leader::{DirectoryLeader, propose_command};
 use super::request_keys::RequestKey;
 use super::state::{DirectoryCommand, DirectoryState};
-use super::topology::{CheckResult, TopologyCommand, validate_contents};
+use super::topology::{CheckResult, TopologyCommand, skip_discarded_versions, validate_contents};
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
@@ -71,9 +71,15 @@ impl DirectoryLeader {
             }
             request => (None, request),
         };
-        let build_change = |key, request| ChangeRequest {
+        let (checksum, request) = match request {
+            Public(ControlRequest::WithChecksum(checksum, request)) => {
+                (Some(checksum), Public(*request))
+            }
+            request => (None, request),
+        };
+        let build_change = |key: RequestKey, request| ChangeRequest {
             reply_to,
-            key,
+            key: key.with_checksum(checksum),
             request,
             expected_revision,
         };
@@ -278,6 +284,9 @@ impl DirectoryLeader {
             ControlRequest::SetMemberState { node, state } => {
                 self.plan_member_state(view, node, state)
             }
+            ControlRequest::MoveRegion { region, .. } if !is_region_group(GroupId(region.0)) => {
+                Err(TopologyError::UnknownRegion(region).into())
+            }
             ControlRequest::MoveRegion { region, nodes } => {
                 self.plan_move(view, GroupId(region.0), &nodes)
             }
@@ -313,6 +322,12 @@ impl DirectoryLeader {
         else {
             return self.build_response(state, request).map(Some);
         };
+        if let ControlRequest::RefuseTopologyChange { change: None, .. } = request {
+            return Err(ControlError::Unavailable(format!(
+                "a change with key {} was accepted, but this node cannot decode the request",
+                CommandKey(*key)
+            )));
+        }
         let version = find_change_version(state, request)?
             .ok_or(ControlError::KeyExpired(CommandKey(*key)))?;
         self.topology.add_waiter(context, reply_to, version);
@@ -583,7 +598,8 @@ impl DirectoryLeader {
         }
         Ok(match restored_topology {
             Some(topology) => {
-                DirectoryCommand::RestoreWorld(plan.clone(), placements, topology.clone())
+                let topology = skip_discarded_versions(topology, context.now.unix);
+                DirectoryCommand::RestoreWorld(plan.clone(), placements, topology.into())
             }
             None => DirectoryCommand::CreateWorld(plan.clone(), placements),
         })

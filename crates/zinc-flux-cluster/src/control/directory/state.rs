@@ -97,6 +97,12 @@ pub(super) enum DirectoryCommand {
     ConfirmQuantities,
     /// Sets the world's initial totals, unless it has some.
     SetInitialTotals(Vec<u128>),
+    /// Abandons the attempt to create a shard, unless it is confirmed, and begins one on `nodes`.
+    MoveUncreatedShard {
+        shard: ShardId,
+        nodes: ReplicaNodes,
+        first_term: u64,
+    },
 }
 
 impl DirectoryCommand {
@@ -233,6 +239,19 @@ impl DirectoryState {
             }
             DirectoryCommand::RecordAudit(record) => self.record_audit(record),
             DirectoryCommand::PlaceShards(placements) => self.place_shards(version, placements),
+            DirectoryCommand::MoveUncreatedShard {
+                shard,
+                nodes,
+                first_term,
+            } => {
+                let placement = self.view.shards.get(shard.0 as usize);
+                if placement.is_some_and(|placement| !placement.is_created) {
+                    self.update_shard(version, shard, |shard| shard.nodes = nodes);
+                    let first_terms = &mut self.view.removals.first_terms;
+                    first_terms.insert(RegionId(shard.get_group().0), first_term);
+                    self.view.mark_changed(PageKey::Removals, version);
+                }
+            }
             DirectoryCommand::ConfirmShard(shard) => {
                 self.update_shard(version, shard, |shard| shard.is_created = true)
             }

@@ -146,3 +146,17 @@ fn result_lists_every_skipped_account() {
     });
     assert!(skipped_accounts == [Vec::new(), ids]);
 }
+
+#[test]
+fn restored_world_reuses_no_version_and_calls_no_omitted_change_complete() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let states = cluster.take_backup();
+    let topology = build_cut_topology(&states, &cluster.get_topology());
+    let omitted_version = cluster
+        .apply_change(TopologyChange::CloseBorder(BORDER))
+        .version;
+    let mut cluster = restore_world(states, topology, 3, 2);
+    assert!(cluster.apply_change(add_dungeon(DUNGEON)).version > omitted_version);
+    let error = cluster.expect_refusal(0, ControlRequest::AwaitTopologyChange(omitted_version));
+    assert!(error.to_string().contains("neither"), "{error}");
+}

@@ -9,10 +9,13 @@ use zinc_flux_api::{
     ReplicaLog, ScanRequest, TickRateRequest,
 };
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, MemberState};
-use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestError, ShardId};
+use zinc_flux_cluster::{
+    GroupId, LogId, RegionRequest, RegionResponse, Request, RequestError, ShardId,
+};
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, TickRate};
 
+use super::keyed::{call_conditionally, read_directory_revision};
 use super::status::encode_node_state;
 use super::{
     ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, NodeId, Session, encode_nodes,
@@ -181,6 +184,10 @@ pub async fn scan_registry(
     Extension(session): Extension<Session>,
     JsonBody(body): JsonBody<ScanRequest>,
 ) -> ApiResult<NoContent> {
+    if body.rebuild {
+        // This ends a request whose caller has left. A late scan without a rebuild changes nothing.
+        read_directory_revision(&session).await?;
+    }
     let request = Request::ScanRegistry {
         is_rebuild: body.rebuild,
     };
@@ -200,7 +207,11 @@ async fn recover_group(
         stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
         known_nodes: body.known_nodes.into_iter().map(NodeId).collect(),
     };
-    expect_response!(ControlResponse::Recovery(report) = session.call_control(request).await?);
+    let response = match body.dry_run {
+        true => session.call_control(request).await?,
+        false => call_conditionally(session, LogId::default(), request).await?,
+    };
+    expect_response!(ControlResponse::Recovery(report) = response);
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {
         node: node.0,
         term: log_id.term,
@@ -223,11 +234,15 @@ pub async fn reconcile_link(
     Path((region, peer)): Path<(u32, u32)>,
     JsonBody(body): JsonBody<RepairRequest>,
 ) -> JsonResult<ReconciliationReport> {
-    let request = RegionRequest::ReconcileLink {
+    let build_request = |is_dry_run| RegionRequest::ReconcileLink {
         peer: RegionId(peer),
-        is_dry_run: body.dry_run,
+        is_dry_run,
     };
-    let response = session.call_region(region, request).await?;
+    // The dry run ends a request whose caller has left.
+    let mut response = session.call_region(region, build_request(true)).await?;
+    if !body.dry_run {
+        response = session.call_region(region, build_request(false)).await?;
+    }
     expect_response!(RegionResponse::Reconciliation(report) = response);
     let discrepancies = report
         .discrepancies

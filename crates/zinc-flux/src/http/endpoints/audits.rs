@@ -19,6 +19,7 @@ use zinc_flux_cluster::control::{AuditRecord, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{MAX_SNAPSHOT_PART_BYTES, RegionRequest, RegionResponse};
 use zinc_flux_ledger::{QuantityDefinition, QuantityId, audit};
 
+use super::keyed::{call_conditionally, read_directory_revision};
 use super::{ApiError, ApiResult, JsonBody, JsonResult, Registry, Session, expect_response};
 
 /// Takes and checks a cut. `retains_state` also needs the `admin` scope.
@@ -56,7 +57,8 @@ pub async fn run_audit(
 pub async fn reconcile_deliveries(
     Extension(session): Extension<Session>,
 ) -> JsonResult<DeliveryReconciliation> {
-    let response = session.call_control(ControlRequest::ReconcileDeliveries);
+    let revision = read_directory_revision(&session).await?;
+    let response = call_conditionally(&session, revision, ControlRequest::ReconcileDeliveries);
     expect_response!(ControlResponse::Audit(record) = response.await?);
     if let Some(region) = record.result.missing_regions.first() {
         let detail = format!("region {region} did not answer the audit");

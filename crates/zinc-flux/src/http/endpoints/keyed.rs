@@ -1,16 +1,18 @@
 //! Submits administrative changes under an idempotency key.
 //!
-//! Invariant: a change without a key is submitted only if its caller is still connected when the
-//! group that executes it has answered a read. Nothing else links it to the caller's retry.
+//! Invariant: a change without a key takes effect only at a revision that its group had while the
+//! caller was connected, so it follows no change that the caller made after it gave up. The server
+//! drops the future of a request whose connection has closed.
+
+use std::time::Instant;
 
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::CommandKey;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
-use zinc_flux_cluster::{RegionRequest, Request};
-use zinc_flux_ledger::RegionId;
+use zinc_flux_cluster::{LogId, RegionRequest, RegionResponse};
 
-use super::{ApiResult, Session};
+use super::{ApiError, ApiResult, Session, expect_response};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -26,8 +28,23 @@ impl KeyQuery {
         session: &Session,
         request: ControlRequest,
     ) -> ApiResult<ControlResponse> {
-        let key = self.resolve_directory_key(session).await?;
-        (session.call_control(ControlRequest::Keyed(key, request.into()))).await
+        self.send_to_directory(session, |key| ControlRequest::Keyed(key, request.into()))
+            .await
+    }
+
+    /// Sends the result of `build_request` for the caller's key, or else for a new one.
+    pub(super) async fn send_to_directory(
+        &self,
+        session: &Session,
+        build_request: impl FnOnce(CommandKey) -> ControlRequest,
+    ) -> ApiResult<ControlResponse> {
+        match self.key {
+            Some(key) => session.call_control(build_request(key)).await,
+            None => {
+                let revision = read_directory_revision(session).await?;
+                call_conditionally(session, revision, build_request(generate_key())).await
+            }
+        }
     }
 
     pub(super) async fn change_region(
@@ -36,23 +53,57 @@ impl KeyQuery {
         region: u32,
         request: RegionRequest,
     ) -> ApiResult<()> {
-        let read = Request::Region(RegionId(region), RegionRequest::ReadState(String::new()));
-        let request = RegionRequest::Keyed(self.resolve_key(session, read).await?, request.into());
-        session.call_region(region, request).await.map(drop)
-    }
-
-    pub(super) async fn resolve_directory_key(&self, session: &Session) -> ApiResult<CommandKey> {
-        let read = Request::Control(ControlRequest::ListAudits { max_count: 0 });
-        self.resolve_key(session, read).await
-    }
-
-    /// Returns the caller's key, or else a new one after `read`. The server drops the future of a
-    /// request whose connection has closed.
-    async fn resolve_key(&self, session: &Session, read: Request) -> ApiResult<CommandKey> {
-        if let Some(key) = self.key {
-            return Ok(key);
+        let request = RegionRequest::Keyed(self.key.unwrap_or_else(generate_key), request.into());
+        if self.key.is_some() {
+            return session.call_region(region, request).await.map(drop);
         }
-        session.server.node.send_request(read).await?;
-        Ok(CommandKey(uuid::Uuid::now_v7().as_u128()))
+        let (mut revision, deadline) = (LogId::default(), Instant::now() + request.get_timeout());
+        loop {
+            let request = RegionRequest::Conditional(revision, request.clone().into());
+            match session.call_region(region, request).await? {
+                RegionResponse::Revision(current) => {
+                    update_revision(&mut revision, current, deadline)?
+                }
+                _ => return Ok(()),
+            }
+        }
     }
+}
+
+fn generate_key() -> CommandKey {
+    CommandKey(uuid::Uuid::now_v7().as_u128())
+}
+
+pub(super) async fn read_directory_revision(session: &Session) -> ApiResult<LogId> {
+    // No leader has the default revision.
+    let request = ControlRequest::Conditional(LogId::default(), ControlRequest::GetTopology.into());
+    expect_response!(ControlResponse::Revision(revision) = session.call_control(request).await?);
+    Ok(revision)
+}
+
+/// Sends `request` for `revision`, and again for each revision that is returned instead of a result.
+pub(super) async fn call_conditionally(
+    session: &Session,
+    mut revision: LogId,
+    request: ControlRequest,
+) -> ApiResult<ControlResponse> {
+    let deadline = Instant::now() + request.get_timeout();
+    loop {
+        let request = ControlRequest::Conditional(revision, request.clone().into());
+        match session.call_control(request).await? {
+            ControlResponse::Revision(current) => {
+                update_revision(&mut revision, current, deadline)?
+            }
+            response => return Ok(response),
+        }
+    }
+}
+
+fn update_revision(revision: &mut LogId, current: LogId, deadline: Instant) -> ApiResult<()> {
+    if std::mem::replace(revision, current) != LogId::default() && Instant::now() >= deadline {
+        return Err(ApiError::from_unavailable(
+            "concurrent changes have preceded each attempt of this request, which has no key",
+        ));
+    }
+    Ok(())
 }

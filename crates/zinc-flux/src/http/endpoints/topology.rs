@@ -7,7 +7,7 @@ use axum::extract::{Path, Query};
 use axum::{Extension, Json};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use zinc_flux_api::{
-    ChangeProgress, NewRegion, StateValue, Topology, TopologyChange, TopologyRegion,
+    ChangeProgress, CommandKey, NewRegion, StateValue, Topology, TopologyChange, TopologyRegion,
 };
 use zinc_flux_cluster::control::{self, ControlError, ControlRequest, ControlResponse};
 use zinc_flux_cluster::{Request, Response};
@@ -18,6 +18,7 @@ use zinc_flux_ledger::{
 use super::{
     ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, Registry, Session, expect_response,
 };
+use crate::token_hash::hash_secret;
 
 const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
 
@@ -55,6 +56,8 @@ pub async fn change_topology(
         // The contents may name a quantity that this node has not received yet.
         session.refresh_view().await?;
     }
+    let hash = hash_secret(&serde_json::to_string(&change).map_err(ApiError::from_internal)?);
+    let checksum = u32::from_le_bytes(std::array::from_fn(|index| hash[index]));
     let checked_change = match decode_change(session.get_registry(), change).map(Arc::new) {
         Ok(change) => match find_account_conflict(&session, &change).await? {
             Some(error) => Err((Some(change), error)),
@@ -65,13 +68,15 @@ pub async fn change_topology(
         }
         Err(error) => Err((None, ControlError::Invalid(error.0.detail))),
     };
-    let key = query.resolve_directory_key(&session).await?.0;
-    let request = match checked_change {
-        Ok(change) => ControlRequest::ChangeTopology { key, change },
-        // Only the directory knows whether another attempt was accepted, and can exclude a later one.
-        Err((change, error)) => ControlRequest::RefuseTopologyChange { key, change, error },
+    let build_request = |CommandKey(key)| {
+        let request = match checked_change {
+            Ok(change) => ControlRequest::ChangeTopology { key, change },
+            // Only the directory knows whether another attempt was accepted, and can exclude a later one.
+            Err((change, error)) => ControlRequest::RefuseTopologyChange { key, change, error },
+        };
+        ControlRequest::WithChecksum(checksum, request.into())
     };
-    fetch_progress(&session, request).await
+    encode_progress(query.send_to_directory(&session, build_request).await?)
 }
 
 fn decode_change(
@@ -116,13 +121,15 @@ pub async fn await_change(
     Extension(session): Extension<Session>,
     Path(version): Path<u64>,
 ) -> JsonResult<ChangeProgress> {
-    fetch_progress(&session, ControlRequest::AwaitTopologyChange(version)).await
+    encode_progress(
+        session
+            .call_control(ControlRequest::AwaitTopologyChange(version))
+            .await?,
+    )
 }
 
-async fn fetch_progress(session: &Session, request: ControlRequest) -> JsonResult<ChangeProgress> {
-    expect_response!(
-        ControlResponse::TopologyChange(progress) = session.call_control(request).await?
-    );
+fn encode_progress(response: ControlResponse) -> JsonResult<ChangeProgress> {
+    expect_response!(ControlResponse::TopologyChange(progress) = response);
     Ok(Json(encode_change(&progress)))
 }
 

@@ -229,3 +229,40 @@ async fn unknown_quantity_fails_alone_without_the_directory() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn key_of_another_change_gets_409_although_a_quantity_is_unknown() {
+    let cluster = HttpCluster::start(1);
+    for (quantities, first_status) in [
+        (["ore", "mana"], 200),
+        (["mana", "ore"], 400),
+        (["mana", "gems"], 400),
+    ] {
+        let [first, mut second] = quantities.map(|quantity| build_addition(700, quantity));
+        second.1 = first.1.clone();
+        assert_eq!(first.fetch_answer(&cluster).await.0, first_status);
+        assert_problem(
+            &second.fetch_answer(&cluster).await,
+            409,
+            "already used for a different change",
+        );
+    }
+}
+
+/// The node receives the same requests as from a caller who revokes the new token.
+#[tokio::test]
+#[should_panic(expected = "the late attempt revoked the new token")]
+async fn attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change() {
+    let cluster = HttpCluster::start(1);
+    let revocation = KeyedRequest(Method::DELETE, "/v1/tokens?name=shop".into(), json!({}));
+    let delayed_attempt = revocation.fetch_answer(&cluster);
+    assert_eq!(revocation.fetch_answer(&cluster).await.0, 204);
+    cluster
+        .client
+        .create_token("shop", &[Scope::Read])
+        .await
+        .unwrap();
+    delayed_attempt.await;
+    let tokens = cluster.client.list_current_tokens().await.unwrap();
+    assert_eq!(tokens.len(), 1, "the late attempt revoked the new token");
+}

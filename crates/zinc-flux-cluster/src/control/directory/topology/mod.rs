@@ -14,5 +14,5 @@ mod state;
 pub(super) use coordinator::TopologyCoordinator;
 pub(super) use removal_check::{CheckResult, RemovalChecks};
 pub(super) use round::RoundInput;
-pub(super) use staging::validate_contents;
-pub(super) use state::{TopologyCommand, TopologyState};
+pub(super) use staging::{is_usable, validate_contents};
+pub(super) use state::{TopologyCommand, TopologyState, skip_discarded_versions};

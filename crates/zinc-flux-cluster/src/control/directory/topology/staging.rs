@@ -104,7 +104,11 @@ pub(in super::super) fn validate_contents(
     Ok(())
 }
 
-pub(super) fn is_usable(view: &ClusterView, observations: &Observations, node: NodeId) -> bool {
+pub(in super::super) fn is_usable(
+    view: &ClusterView,
+    observations: &Observations,
+    node: NodeId,
+) -> bool {
     view.members[&node].state == MemberState::Active && observations.get_live_report(node).is_some()
 }
 

@@ -6,6 +6,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
@@ -358,6 +359,19 @@ impl TopologyState {
             skipped_accounts: pending.skipped_accounts,
         };
         self.complete_changes.push_back((pending.key, progress));
+    }
+}
+
+/// Returns the restored `topology` at a version above those that followed its backup, also in earlier
+/// restores. The time in microseconds grows faster than any world's version, and stays below 2^53.
+pub(in super::super) fn skip_discarded_versions(
+    topology: &WorldTopology,
+    unix_time: Duration,
+) -> WorldTopology {
+    let min_version = topology.version.saturating_add(RECOVERY_VERSION_INCREMENT);
+    WorldTopology {
+        version: min_version.max(unix_time.as_micros() as u64),
+        ..topology.clone()
     }
 }
 
