@@ -2,7 +2,8 @@
 //!
 //! A leader that crashes cannot report it, so it announces each attempt to the other replicas
 //! before its first tick. An attempt that ends without a committed tick or a retraction counts as
-//! a crash. Invariant: the history only delays ticks; commands, frames and audits continue.
+//! a crash. So does, with a lower score, a leader that fails within `PROBATION_DURATION` after
+//! that tick. Invariant: the history only delays ticks; commands, frames and audits continue.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,10 @@ const NODE_VALUE_KEY_LIMIT: u32 = 1 << 28;
 const PAUSE_SCORE: u32 = 3;
 const PANIC_SCORE: u32 = 1;
 const HOST_LOSS_SCORE: u32 = 2;
+/// A crash after a committed tick is more likely to be unrelated, so it takes three.
+const PROBATION_CRASH_SCORE: u32 = 1;
+/// A host that runs for this long after its first tick has not crashed because of the region.
+const PROBATION_DURATION: Duration = Duration::from_secs(2);
 /// The first pause is short, because unrelated crashes look alike. Later ones are longer.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DURATION: Duration = Duration::from_mins(10);
@@ -44,6 +49,12 @@ pub(super) struct FailureHistory {
     score: u32,
     hang_count: u32,
     has_open_attempt: bool,
+    /// The score of consecutive crashes after a committed tick. No tick makes it obsolete.
+    probation_score: u32,
+    is_in_probation: bool,
+    /// When the probation of this node's host ends, once it has run a tick.
+    #[serde(skip)]
+    probation_end_time: Option<Duration>,
 }
 
 impl FailureHistory {
@@ -65,8 +76,11 @@ impl FailureHistory {
         term: u64,
     ) -> Option<Duration> {
         self.discard_obsolete(state.get_tick());
+        let was_in_probation = self.end_probation();
         if std::mem::take(&mut self.has_open_attempt) {
             self.score = self.score.saturating_add(HOST_LOSS_SCORE);
+        } else if was_in_probation {
+            self.probation_score = self.probation_score.saturating_add(PROBATION_CRASH_SCORE);
         }
         self.version = (term, 0);
         self.compute_pause_deadline(context, state.get_id())
@@ -76,13 +90,43 @@ impl FailureHistory {
     pub fn record_attempt(&mut self, context: &mut Context, state: &RegionState, tick: u64) {
         self.discard_obsolete(tick - 1);
         (self.tick, self.has_open_attempt) = (self.tick.max(tick), true);
+        (self.is_in_probation, self.probation_end_time) = (true, None);
         self.publish_history(context, state.get_id());
+    }
+
+    /// Times the probation of this node's host, whose latest tick is `tick`, and announces its success.
+    pub fn advance_probation(&mut self, context: &mut Context, region: RegionId, tick: u64) {
+        let now = context.now.monotonic;
+        if self.is_in_probation
+            && tick >= self.tick
+            && now
+                >= *self
+                    .probation_end_time
+                    .get_or_insert(now + PROBATION_DURATION)
+        {
+            self.end_probation();
+            self.probation_score = 0;
+            self.publish_history(context, region);
+        }
+    }
+
+    pub fn get_probation_end_time(&self) -> Option<Duration> {
+        self.probation_end_time
+    }
+
+    /// Returns whether a probation was open.
+    fn end_probation(&mut self) -> bool {
+        self.probation_end_time = None;
+        std::mem::take(&mut self.is_in_probation)
     }
 
     /// Announces that the host released the region without failing.
     pub fn retract_attempt(&mut self, context: &mut Context, state: &RegionState) {
         self.discard_obsolete(state.get_tick());
-        if std::mem::take(&mut self.has_open_attempt) {
+        if self.probation_end_time.is_some() {
+            self.probation_score = 0;
+        }
+        if std::mem::take(&mut self.has_open_attempt) | self.end_probation() {
             self.publish_history(context, state.get_id());
         }
     }
@@ -102,6 +146,7 @@ impl FailureHistory {
             TickFailure::Panic => (PANIC_SCORE, 0),
             TickFailure::Hang => (HOST_LOSS_SCORE, 1),
         };
+        self.end_probation();
         self.score = self.score.saturating_add(score);
         self.hang_count = self.hang_count.saturating_add(hang_count);
         (self.tick, self.has_open_attempt) = (self.tick.max(tick), false);
@@ -111,28 +156,41 @@ impl FailureHistory {
 
     pub fn clear_failures(&mut self, context: &mut Context, region: RegionId) {
         self.discard_obsolete(self.tick);
+        self.probation_score = 0;
         self.publish_history(context, region);
     }
 
-    /// Adopts the `history` that another replica has published, if it is newer.
+    /// Adopts the `history` that another replica has published, if it is newer. An older one can
+    /// still show that a host has survived, if its successor took over before it arrived.
     pub fn merge_history(&mut self, context: &mut Context, region: RegionId, history: Self) {
         if history.version > self.version {
             *self = history;
+            self.store_history(context, region);
+        } else if history.probation_score == 0
+            && !history.is_in_probation
+            && self.probation_score > 0
+        {
+            self.probation_score = 0;
             self.store_history(context, region);
         }
     }
 
     fn discard_obsolete(&mut self, completed_tick: u64) {
         if completed_tick >= self.tick {
-            *self = Self {
-                version: self.version,
-                ..Self::default()
-            };
+            (
+                self.tick,
+                self.score,
+                self.hang_count,
+                self.has_open_attempt,
+            ) = Default::default();
         }
     }
 
     fn compute_pause_deadline(&self, context: &Context, region: RegionId) -> Option<Duration> {
-        let excess_score = self.score.checked_sub(PAUSE_SCORE)?;
+        let excess_score = self
+            .score
+            .max(self.probation_score)
+            .checked_sub(PAUSE_SCORE)?;
         let duration = if self.hang_count >= MAX_HANG_COUNT {
             MAX_PAUSE_DURATION
         } else {
@@ -149,6 +207,11 @@ impl FailureHistory {
     fn publish_history(&mut self, context: &mut Context, region: RegionId) {
         self.version.1 = self.version.1.saturating_add(1);
         self.store_history(context, region);
+        self.send_history(context, region);
+    }
+
+    /// A former leader repeats its history, because a lost retraction would count as a crash.
+    pub fn send_history(&self, context: &mut Context, region: RegionId) {
         let route = context
             .replication
             .get_route(get_group_id(region))

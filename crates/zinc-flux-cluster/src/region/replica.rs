@@ -234,6 +234,7 @@ impl Replica {
         self.release_from_host(context);
         if let Some(leadership) = self.leadership.take() {
             leadership.redirect_requests(context);
+            self.failures.send_history(context, self.state.get_id());
         }
     }
 
@@ -267,7 +268,15 @@ impl Replica {
             self.apply_backlog(context, shared)?;
         }
         self.update_host(context, condition);
-        Ok((self.leadership.as_ref()).and_then(|leadership| leadership.get_next_timeout(now)))
+        Ok(self.leadership.as_ref().and_then(|leadership| {
+            let probation_end_time =
+                (self.failures.get_probation_end_time()).filter(|&time| time > now);
+            (leadership
+                .get_next_timeout(now)
+                .into_iter()
+                .chain(probation_end_time))
+            .min()
+        }))
     }
 
     /// Returns whether the commit of the next tick is expected to advance the replica before `time`.
@@ -316,6 +325,9 @@ impl Replica {
             return self.release_from_host(context);
         }
         let (term, tick, tick_rate) = (leadership.term, leader.get_tick(), leader.get_tick_rate());
+        if schedule.tick_rate.is_some() {
+            (self.failures).advance_probation(context, self.state.get_id(), tick);
+        }
         let event = match schedule.tick_rate.replace(tick_rate) {
             None => {
                 self.failures.record_attempt(context, &self.state, tick + 1);

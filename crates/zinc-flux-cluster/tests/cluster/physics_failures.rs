@@ -185,6 +185,40 @@ fn crashes_before_the_first_tick_pause_the_region_for_a_while() {
     cluster.wait_for_leader(REGION_0);
 }
 
+/// Kills and restarts the leader once it has ticked for `duration`.
+fn crash_after_ticks(cluster: &mut TestCluster, duration: Duration) {
+    let leader = cluster.wait_for_leader(REGION_0);
+    let start_time = cluster.time;
+    cluster.wait_for(|cluster| (cluster.commit_times[&REGION_0] > start_time).then_some(()));
+    cluster.run_for(duration);
+    cluster.kill_process(leader);
+    cluster.start_node(leader);
+}
+
+#[test]
+fn crashes_after_committed_ticks_pause_the_region_until_a_host_survives() {
+    for node_count in [1, 3] {
+        let mut cluster = TestCluster::with_world(node_count, 1, 60.0);
+        cluster.run_for(Duration::from_secs(3));
+        for _ in 0..4 {
+            crash_after_ticks(&mut cluster, Duration::from_millis(300));
+        }
+        for pause_s in [2, 2, 4] {
+            cluster.run_for(Duration::from_millis(1000 * pause_s - 500));
+            assert!(
+                cluster.read_status(REGION_0).is_paused,
+                "node_count {node_count}, pause_s {pause_s}"
+            );
+            cluster.execute_operation(REGION_0, mine_ore(5));
+            crash_after_ticks(&mut cluster, Duration::from_millis(300));
+        }
+        for _ in 0..5 {
+            crash_after_ticks(&mut cluster, Duration::from_secs(3));
+            assert!(!cluster.read_status(REGION_0).is_paused);
+        }
+    }
+}
+
 #[test]
 fn fast_region_that_does_not_tick_releases_its_parcels() {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);

@@ -1,0 +1,18 @@
+# K22: a host that crashed after each committed tick was never paused
+
+**Found by** the model-written list of promises; the manual stated it.
+
+**How it showed.** The region failed over to node after node, and crashed each, with its other regions.
+
+**Cause.** A leader's attempt counted as a success as soon as its first tick committed.
+
+**Fix.** A leader stays on probation for 2 s after its first tick, and then announces that it survived. A planned release also ends the probation.
+Three consecutive leaders that fail during it pause the region like other physics failures, for 2 s up to 10 minutes.
+
+The first version paused regions in the handover tests with 5% packet loss, because a lost retraction looked like a crash. A former leader now repeats
+its history when it loses the leadership, and a late copy still resets the count. Counting only closed connections was rejected: a core dump keeps them open.
+
+**Test.** `crashes_after_committed_ticks_pause_the_region_until_a_host_survives`.
+
+**Cost.** Three unrelated crashes, each within 2 s of a takeover, pause a region's ticks. A host that crashes later than that still looks like a machine failure; a
+longer probation would pause more healthy regions. Each leadership sends four more small messages and stores one more value. The upgrade discards stored failure histories.
