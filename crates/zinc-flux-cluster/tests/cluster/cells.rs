@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use zinc_flux_cluster::control::ControlRequest;
 use zinc_flux_cluster::{NodeId, RegionRequest, RegionResponse, Request, RequestId, Response};
 use zinc_flux_ledger::{
     Flux, LedgerConfig, LinkExchange, LinkId, OpenTick, RegionLeader, RegionState,
@@ -11,7 +12,7 @@ use zinc_flux_ledger::{
 
 use crate::harness::{ORE, TestCluster};
 use crate::operator::{INITIAL_CELL_VALUE, build_sized_plan, build_snapshots};
-use crate::player::{REGION_0, expect_variant, mine_ore};
+use crate::player::{REGION_0, REGION_1, expect_variant, mine_ore};
 
 const CELL_COUNT: u32 = 1024;
 const LINK: LinkId = LinkId(0);
@@ -202,13 +203,22 @@ fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
     for node in &mut cluster.nodes {
         node.sync_latency = Duration::from_millis(100);
     }
-    let id = cluster.submit_request(2, Request::Region(REGION_0, READ_ALL_CELLS));
-    cluster.create_region(1, &snapshots[1]);
+    let creation = ControlRequest::CreateRegion {
+        region: REGION_1,
+        snapshot: snapshots[1].clone(),
+    };
+    cluster.submit_request(0, Request::Control(creation));
+    let ids = Vec::from_iter((0..400).map(|_| {
+        cluster.run_for(Duration::from_millis(5));
+        cluster.submit_request(2, Request::Region(REGION_0, READ_ALL_CELLS))
+    }));
     let expected = vec![INITIAL_CELL_VALUE + 1; CELL_COUNT as usize];
-    assert!(
-        wait_for_cells(&mut cluster, id) == expected,
-        "the read lacks the deferred units"
-    );
+    for id in ids {
+        assert!(
+            wait_for_cells(&mut cluster, id) == expected,
+            "the read lacks the deferred units"
+        );
+    }
     let leader = cluster.wait_for_leader(REGION_0);
     cluster.kill_process(leader);
     let gateway = cluster.get_gateway();

@@ -2,37 +2,55 @@
 
 use std::time::Duration;
 
-use super::{ACCEPT, BUYER, SELLER, build_carry, build_offer, start_market};
+use super::{ACCEPT, BUYER, OFFER_NOT_FOUND, SELLER, build_offer, build_put, build_source};
 use crate::harness::TestCluster;
+use crate::player::REGION_0;
 
-/// Restarts nodes 0 and 1 while node 2 is down, so that each knows only the clocks of both.
-fn restart_without_third_clock(cluster: &mut TestCluster, clock_offset_s: i64) {
+/// Starts three nodes, of which node 2 fails. Both accounts are in region 0.
+fn start_two_nodes() -> TestCluster {
+    let mut cluster = TestCluster::with_world(3, 1, 1.0);
+    let sources = [SELLER, BUYER].map(|account| build_source(account, 100));
+    for operation in sources.into_iter().chain([build_put(SELLER, "sword", 5)]) {
+        assert_eq!(cluster.execute_batch(REGION_0, vec![operation]), [Ok(None)]);
+    }
     cluster.kill_process(2);
-    cluster.run_for(Duration::from_secs(1));
-    cluster.nodes[0].clock_offset_s = clock_offset_s;
+    cluster.run_for(Duration::from_secs(3));
+    cluster
+}
+
+/// Restarts nodes 0 and 1, so that neither knows a time at which their clocks agreed.
+fn restart_with_wrong_clock(cluster: &mut TestCluster, clock_offset_s: i64) {
+    cluster.nodes[1].clock_offset_s = clock_offset_s;
     for node in [1, 0] {
         cluster.kill_process(node);
+        cluster.run_for(Duration::from_millis(10));
         cluster.start_node(node);
-        cluster.run_for(Duration::from_secs(2));
+        cluster.run_for(Duration::from_secs(3));
     }
 }
 
 #[test]
 fn one_of_two_clocks_that_is_ahead_expires_no_offer() {
-    let mut cluster = start_market();
-    cluster.apply_command(8, [build_carry(BUYER, 0)]);
-    cluster.apply_command(0, [build_offer(3600)]);
-    restart_without_third_clock(&mut cluster, 7200);
-    cluster.apply_command(0, [ACCEPT]);
-    cluster.wait_for_holdings([129, 71], BUYER);
+    let mut cluster = start_two_nodes();
+    assert_eq!(
+        cluster.execute_batch(REGION_0, vec![build_offer(3600)]),
+        [Ok(None)]
+    );
+    restart_with_wrong_clock(&mut cluster, 7200);
+    assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [Ok(None)]);
 }
 
 #[test]
 fn one_of_two_clocks_that_is_behind_shortens_no_new_offer() {
-    let mut cluster = start_market();
-    restart_without_third_clock(&mut cluster, -7200);
-    cluster.apply_command(0, [build_offer(5)]);
-    cluster.run_for(Duration::from_secs(4));
-    assert_eq!(cluster.read_account(BUYER).offers.count_offers(), 1);
-    cluster.wait_for_holdings([100, 100], SELLER);
+    for (delay_s, expected) in [(8, Ok(None)), (11, OFFER_NOT_FOUND)] {
+        let mut cluster = start_two_nodes();
+        restart_with_wrong_clock(&mut cluster, -7200);
+        assert_eq!(
+            cluster.execute_batch(REGION_0, vec![build_offer(10)]),
+            [Ok(None)]
+        );
+        cluster.nodes[1].clock_offset_s = 0;
+        cluster.run_for(Duration::from_secs(delay_s));
+        assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [expected]);
+    }
 }
