@@ -341,7 +341,9 @@ pub enum Refusal {
         from_account: AccountId,
         offer: OfferId,
     },
-    #[error("account {from_account} already has an unsettled offer {offer}")]
+    #[error(
+        "account {from_account} has already used the ID {offer} for an offer; each offer needs a new ID"
+    )]
     OfferExists {
         from_account: AccountId,
         offer: OfferId,

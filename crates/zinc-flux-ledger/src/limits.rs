@@ -63,6 +63,12 @@ pub const MAX_HELD_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_ASSET_ENTRY_COUNT: usize = 64;
 /// Unsettled offers that an account has made, and also those that it has received.
 pub const MAX_OFFER_COUNT: usize = 1024;
+/// An account retains the ID of a settled offer for this long, and refuses its reuse.
+pub const SETTLED_OFFER_RETENTION_MS: u64 = 600_000;
+/// IDs of settled offers that an account retains regardless of their age.
+pub const MIN_SETTLED_OFFER_COUNT: usize = 64;
+/// Retained IDs of settled offers, from which an account's new offers are refused.
+pub const MAX_SETTLED_OFFER_COUNT: usize = 1 << 14;
 /// Bytes of the offers that an account has received.
 pub const MAX_ACCOUNT_OFFER_BYTES: usize = 512 << 10;
 /// The longest `timeout_s` of an offer, which is 30 days.

@@ -1,9 +1,12 @@
 //! What accounts exchange: assets, offers, and the notices that record their arrival.
 
+mod settled_ids;
+
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::settled_ids::SettledOfferIds;
 use crate::ids::{AccountId, OfferId, QuantityId, RegionId};
 use crate::state_entry::ApplicationState;
 
@@ -73,14 +76,48 @@ pub struct MadeOffer {
     pub(crate) nonce: u64,
 }
 
-/// The unsettled offers of an account. They travel with it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The unsettled offers of an account, and the IDs of those that it settled last. They travel with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Offers(Option<Box<OfferMaps>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OfferMaps {
     pub received: BTreeMap<(AccountId, OfferId), Offer>,
     pub made: BTreeMap<OfferId, MadeOffer>,
+    #[serde(skip)]
+    pub settled_ids: SettledOfferIds,
+}
+
+/// The encoding of [`Offers`]. Its first two variants equal the `Option` of format 2.
+#[derive(Serialize, Deserialize)]
+enum StoredOffers<Maps, Ids> {
+    Empty,
+    Unsettled(Maps),
+    WithSettledIds(Maps, Ids),
+}
+
+impl Serialize for Offers {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0.as_deref() {
+            None => StoredOffers::Empty,
+            Some(maps) if maps.settled_ids.count_ids() == 0 => StoredOffers::Unsettled(maps),
+            Some(maps) => StoredOffers::WithSettledIds(maps, &maps.settled_ids),
+        }
+        .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Offers {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(match StoredOffers::deserialize(deserializer)? {
+            StoredOffers::Empty => None,
+            StoredOffers::Unsettled(maps) => Some(Box::new(maps)),
+            StoredOffers::WithSettledIds(maps, settled_ids) => Some(Box::new(OfferMaps {
+                settled_ids,
+                ..maps
+            })),
+        }))
+    }
 }
 
 impl Offers {
@@ -88,6 +125,7 @@ impl Offers {
         static EMPTY_MAPS: OfferMaps = OfferMaps {
             received: BTreeMap::new(),
             made: BTreeMap::new(),
+            settled_ids: SettledOfferIds::new(),
         };
         self.0.as_deref().unwrap_or(&EMPTY_MAPS)
     }
@@ -102,6 +140,10 @@ impl Offers {
         &self.get_maps().made
     }
 
+    pub(crate) fn get_settled_ids(&self) -> &SettledOfferIds {
+        &self.get_maps().settled_ids
+    }
+
     /// Returns the number of received and made offers.
     pub fn count_offers(&self) -> usize {
         self.get_received().len() + self.get_made().len()
@@ -109,7 +151,7 @@ impl Offers {
 
     pub(crate) fn update_maps<T>(&mut self, update: impl FnOnce(&mut OfferMaps) -> T) -> T {
         let result = update(self.0.get_or_insert_default());
-        if self.count_offers() == 0 {
+        if self.count_offers() + self.get_settled_ids().count_ids() == 0 {
             self.0 = None;
         }
         result

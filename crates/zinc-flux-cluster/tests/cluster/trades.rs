@@ -2,6 +2,7 @@
 
 mod clocks;
 mod merges;
+mod offer_ids;
 
 use std::time::Duration;
 
@@ -377,16 +378,15 @@ fn exactly_one_of_a_cancellation_and_an_acceptance_wins() {
     cluster.apply_command(0, [build_offer(600), CANCEL]);
     cluster.wait_for_holdings([100, 100], SELLER);
     assert_eq!(cluster.try_command(8, [ACCEPT]), OFFER_NOT_FOUND);
+    assert_eq!(cluster.list_notices(0), [NoticeKind::OfferCancelled]);
 
+    let mut cluster = start_market();
     cluster.apply_command(0, [build_offer(600)]);
     cluster.delay_packets(0, 8, 40);
     cluster.apply_command(0, [CANCEL]);
     cluster.apply_command(8, [ACCEPT]);
     cluster.wait_for_holdings([129, 71], BUYER);
-    assert_eq!(
-        cluster.list_notices(0),
-        [NoticeKind::OfferCancelled, NoticeKind::OfferAccepted]
-    );
+    assert_eq!(cluster.list_notices(0), [NoticeKind::OfferAccepted]);
 }
 
 #[test]

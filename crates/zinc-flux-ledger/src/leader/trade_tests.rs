@@ -37,10 +37,13 @@ fn create_scan(remaining_count: usize) -> MessageScan {
     }
 }
 
-fn choose_operation(rng: &mut Rng) -> Operation {
+fn choose_operation(rng: &mut Rng, first_offer_id: u64) -> Operation {
     let account = AccountId(rng.u64(..ACCOUNT_COUNT));
     let partner = AccountId((account.0 + rng.u64(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT);
-    let (offer, key) = (OfferId(rng.u64(..2)), rng.char('a'..='b').to_string());
+    let (offer, key) = (
+        OfferId(first_offer_id + rng.u64(..2)),
+        rng.char('a'..='b').to_string(),
+    );
     let [give, take] = [(); 2].map(|()| AssetSelection {
         entries: (rng.u8(..4) == 0)
             .then(|| (key.clone(), None))
@@ -155,7 +158,7 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
             key: CommandKey::new(20 * step, 0),
             caller: String::new(),
             operations: (0..rng.u8(1..4))
-                .map(|_| choose_operation(&mut rng))
+                .map(|_| choose_operation(&mut rng, step / 50))
                 .collect(),
         };
         if let Ok(reply) = leader.execute_command(&command, 20 * step)

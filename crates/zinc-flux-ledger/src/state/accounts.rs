@@ -448,7 +448,7 @@ impl AccountStore {
         })
     }
 
-    fn update_offers<T>(
+    pub(super) fn update_offers<T>(
         &mut self,
         account: AccountId,
         update: impl FnOnce(&mut OfferMaps) -> T,

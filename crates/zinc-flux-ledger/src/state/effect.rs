@@ -78,6 +78,10 @@ pub(crate) enum Effect {
     SetMadeOffer(AccountId, OfferId, Option<MadeOffer>),
     /// Adds an entry with this Unix time to the feed.
     Notice(u64, Box<Notice>),
+    /// Retains the ID of an offer that the account has made, with the Unix time of its settlement.
+    RetainOfferId(AccountId, OfferId, u64),
+    /// Drops this many of the account's oldest retained IDs.
+    DropOfferIds(AccountId, usize),
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -220,6 +224,10 @@ impl RegionState {
             Effect::SetMadeOffer(account, id, offer) => {
                 self.accounts.write_made_offer(account, id, offer)?
             }
+            Effect::RetainOfferId(account, id, unix_time_ms) => {
+                self.accounts.retain_offer_id(account, id, unix_time_ms)?
+            }
+            Effect::DropOfferIds(account, count) => self.accounts.drop_offer_ids(account, count)?,
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);
                 if !is_speculative {

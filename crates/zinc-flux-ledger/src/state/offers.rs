@@ -1,6 +1,8 @@
-//! The keys of received offers.
+//! The keys of received offers, and the IDs of settled ones.
 
-use crate::{Account, AccountId, OfferId};
+use super::Undo;
+use super::accounts::AccountStore;
+use crate::{Account, AccountId, OfferId, Refusal};
 
 /// Names a received offer.
 #[derive(
@@ -29,4 +31,34 @@ pub(super) fn list_expiries(
             },
         )
     })
+}
+
+impl AccountStore {
+    pub(super) fn retain_offer_id(
+        &mut self,
+        account: AccountId,
+        id: OfferId,
+        unix_time_ms: u64,
+    ) -> Result<Undo, Refusal> {
+        self.require_account(account)?;
+        let is_new =
+            self.update_offers(account, |maps| maps.settled_ids.push_id((id, unix_time_ms)));
+        Ok(Undo::from_closure(move |state| {
+            if is_new {
+                (state.accounts).update_offers(account, |maps| maps.settled_ids.pop_id());
+            }
+        }))
+    }
+
+    pub(super) fn drop_offer_ids(
+        &mut self,
+        account: AccountId,
+        count: usize,
+    ) -> Result<Undo, Refusal> {
+        self.require_account(account)?;
+        let offers = self.update_offers(account, |maps| maps.settled_ids.drop_ids(count));
+        Ok(Undo::from_closure(move |state| {
+            (state.accounts).update_offers(account, |maps| maps.settled_ids.restore_ids(offers));
+        }))
+    }
 }

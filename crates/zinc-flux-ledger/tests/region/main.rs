@@ -15,6 +15,7 @@ mod keys;
 mod lanes;
 mod links;
 mod migration;
+mod offer_ids;
 mod overdrafts;
 mod parcels;
 mod random_schedules;

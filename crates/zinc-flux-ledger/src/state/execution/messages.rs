@@ -210,6 +210,11 @@ impl Execution<'_> {
             MessageKind::Return => build_notice(NoticeKind::TransferReturned, None),
             MessageKind::Settlement { offer, outcome } => {
                 self.emit_effect(Effect::SetMadeOffer(account, offer, None))?;
+                self.emit_effect(Effect::RetainOfferId(
+                    account,
+                    offer,
+                    self.get_unix_time_ms(),
+                ))?;
                 build_notice(outcome, Some(offer))
             }
             MessageKind::Offer {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::Execution;
-use crate::limits::MAX_OFFER_COUNT;
+use crate::limits::{MAX_OFFER_COUNT, MAX_SETTLED_OFFER_COUNT};
 use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
@@ -83,8 +83,9 @@ impl Execution<'_> {
         to_account: AccountId,
         terms: &OfferTerms,
     ) -> Result<(), Refusal> {
-        let made_offers = self.get_made_offers(from_account)?;
-        if made_offers.contains_key(&offer) {
+        let offers = &self.state.accounts.require_account(from_account)?.offers;
+        let (made_offers, settled_ids) = (offers.get_made(), offers.get_settled_ids());
+        if made_offers.contains_key(&offer) || settled_ids.contains_id(offer) {
             return Err(Refusal::OfferExists {
                 from_account,
                 offer,
@@ -95,6 +96,15 @@ impl Execution<'_> {
             made_offers.len() + 1,
             MAX_OFFER_COUNT,
         )?;
+        let expired_count = settled_ids.count_expired_ids(self.get_earliest_time_ms());
+        check_limit(
+            "the account's count of offers that were settled within 10 minutes",
+            settled_ids.count_ids() - expired_count + 1,
+            MAX_SETTLED_OFFER_COUNT,
+        )?;
+        if expired_count > 0 {
+            self.emit_effect(Effect::DropOfferIds(from_account, expired_count))?;
+        }
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }

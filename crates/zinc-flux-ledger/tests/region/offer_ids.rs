@@ -1,0 +1,108 @@
+//! The retention of the IDs of settled offers.
+
+use std::time::Duration;
+
+use zinc_flux_ledger::limits::*;
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+
+const BUYER: AccountId = AccountId(77);
+
+struct Market {
+    region: Region,
+    unix_time_ms: u64,
+    key_count: u128,
+}
+
+impl Market {
+    fn new() -> Self {
+        let mut market = Self {
+            region: World::create_pair().regions.swap_remove(0),
+            unix_time_ms: UNIX_TIME_MS,
+            key_count: 0,
+        };
+        market.region.get_leader().add_claim(BUYER, false);
+        let creation = Operation::Put {
+            account: Some(BUYER),
+            key: "name".to_owned(),
+            value: Default::default(),
+            expected_version: None,
+        };
+        assert_eq!(market.execute_operations(&[creation, mine_ore(0, 1)]), None);
+        market
+    }
+
+    fn execute_operations(&mut self, operations: &[Operation]) -> Option<Refusal> {
+        self.key_count += 1;
+        let command = Command {
+            key: CommandKey::new(self.unix_time_ms, self.key_count),
+            ..build_command(0, operations)
+        };
+        let leader = self.region.get_leader();
+        leader.set_time(Duration::ZERO, self.unix_time_ms);
+        let reply = leader.execute_command(&command, self.unix_time_ms).unwrap();
+        self.region.commit_all();
+        match reply.outcome {
+            CommandOutcome::Applied { .. } => None,
+            CommandOutcome::Refused { refusal, .. } => Some(refusal),
+        }
+    }
+
+    fn settle_offer(&mut self, id: usize) -> Option<Refusal> {
+        self.execute_operations(&build_cancelled_offer(id))
+    }
+
+    fn is_id_refused(&mut self, id: usize) -> bool {
+        matches!(self.settle_offer(id), Some(Refusal::OfferExists { .. }))
+    }
+}
+
+fn build_cancelled_offer(id: usize) -> [Operation; 2] {
+    let (account, offer) = (PLAYER, OfferId(id as u64));
+    let terms = OfferTerms {
+        give: Default::default(),
+        take: Default::default(),
+        timeout_s: 600,
+    };
+    let creation = Operation::Offer {
+        account,
+        offer,
+        to_account: BUYER,
+        terms: terms.into(),
+    };
+    [creation, Operation::CancelOffer { account, offer }]
+}
+
+#[test]
+fn an_account_refuses_new_offers_instead_of_dropping_a_recent_id() {
+    let mut market = Market::new();
+    for id in 0..MAX_SETTLED_OFFER_COUNT {
+        assert_eq!(market.settle_offer(id), None);
+    }
+    market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
+    let refusal = market.settle_offer(MAX_SETTLED_OFFER_COUNT);
+    assert!(matches!(refusal, Some(Refusal::LimitExceeded { .. })));
+    let snapshot = market.region.state.encode_snapshot();
+    market.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
+    market.region.fail_over();
+    assert!(market.is_id_refused(0));
+
+    market.unix_time_ms += 1;
+    let offers = [MAX_SETTLED_OFFER_COUNT; 2].map(build_cancelled_offer);
+    assert!(market.execute_operations(offers.as_flattened()).is_some());
+    assert!(market.is_id_refused(0), "the refused command dropped IDs");
+    assert_eq!(market.settle_offer(MAX_SETTLED_OFFER_COUNT), None);
+    assert!(market.is_id_refused(MAX_SETTLED_OFFER_COUNT - MIN_SETTLED_OFFER_COUNT));
+}
+
+#[test]
+#[should_panic(expected = "the ID was reused")]
+fn an_id_is_refused_after_any_time_and_any_number_of_offers() {
+    let mut market = Market::new();
+    for id in 0..=MIN_SETTLED_OFFER_COUNT + 1 {
+        market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
+        assert_eq!(market.settle_offer(id), None);
+    }
+    assert!(market.is_id_refused(0), "the ID was reused");
+}
