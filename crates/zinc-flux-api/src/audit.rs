@@ -119,3 +119,15 @@ pub struct DeliveryReconciliation {
     /// By quantity, the initial units of lost regions. They are logged as a sink.
     pub lost_initial_totals: BTreeMap<String, Total>,
 }
+
+/// An unsettled offer of which a backup holds neither the offered assets nor the outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LostOffer {
+    /// The account that made it.
+    pub account: crate::AccountKey,
+    /// Its ID.
+    pub offer: crate::AccountKey,
+    /// The account that could have accepted it.
+    pub to_account: crate::AccountKey,
+}

@@ -143,7 +143,7 @@ pub enum Operation {
     /// Appears only in the feed: `event` happened to `account`, which was credited `amounts` and `entries`.
     Notice {
         /// `account_arrived`, `transfer_arrived`, `transfer_returned`, `offer_arrived`,
-        /// `offer_accepted`, `offer_cancelled`, `offer_expired` or `offer_returned`.
+        /// `offer_accepted`, `offer_cancelled`, `offer_expired`, `offer_returned` or `offer_lost`.
         #[schema(value_type = String)]
         event: NoticeKind,
         account: AccountKey,

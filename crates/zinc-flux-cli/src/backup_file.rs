@@ -104,6 +104,13 @@ pub struct Backup {
 }
 
 impl Backup {
+    pub fn decode_states(&self) -> Result<BTreeMap<RegionId, RegionState>> {
+        let snapshots = self.snapshots.iter();
+        (snapshots
+            .map(|(&region, snapshot)| Ok((region, RegionState::decode_cut_snapshot(snapshot)?))))
+        .collect()
+    }
+
     pub fn decode(mut bytes: Bytes) -> Result<Self> {
         ensure!(
             bytes.starts_with(MAGIC),

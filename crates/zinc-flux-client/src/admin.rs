@@ -6,10 +6,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CreationProgress, DeliveryReconciliation, MoveProgress, MoveRequest, NodeProgress,
-    NodeState, NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport, RecoveryReport,
-    RecoveryRequest, RepairRequest, ScanRequest, Scope, TickRateRequest, Token, TokenList,
-    TokenRequest, WorldPlan,
+    CheckResult, CreationProgress, DeliveryReconciliation, LostOffer, MoveProgress, MoveRequest,
+    NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport,
+    RecoveryReport, RecoveryRequest, RepairRequest, ScanRequest, Scope, TickRateRequest, Token,
+    TokenList, TokenRequest, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -216,6 +216,19 @@ impl Client {
     pub async fn reconcile_deliveries(&self) -> Result<DeliveryReconciliation, ClientError> {
         let path = "/v1/deliveries/reconcile".to_owned();
         self.request_repair(path, &()).await
+    }
+
+    /// Ends an offer that a lossy recovery has lost. Any `region` serves the request.
+    pub async fn settle_lost_offer(
+        &self,
+        region: u32,
+        offer: &LostOffer,
+    ) -> Result<(), ClientError> {
+        let request = ApiRequest::for_region(Method::POST, region, "lost-offers");
+        self.transport
+            .fetch_bytes(request.with_json(offer))
+            .await
+            .map(drop)
     }
 
     async fn request_repair<T: DeserializeOwned>(

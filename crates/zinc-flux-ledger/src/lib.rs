@@ -44,9 +44,9 @@ pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
-    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, HaltCause,
-    HistoryContext, KnownAccount, LazySnapshot, LinkCounters, MergePayload, Message, MessageKind,
-    MessageScan, MigrationError, Occupancy, ParcelId, ReceiverState, ReconcileError,
+    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, FrozenFeeds,
+    HaltCause, HistoryContext, KnownAccount, LazySnapshot, LinkCounters, MergePayload, Message,
+    MessageKind, MessageScan, MigrationError, Occupancy, ParcelId, ReceiverState, ReconcileError,
     Reconciliation, RecordError, RegionOutline, RegionPhase, RegionState, Removal, SettledCut,
     StepPosition, StreamId,
 };

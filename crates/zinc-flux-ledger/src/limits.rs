@@ -74,6 +74,9 @@ pub const MAX_ACCOUNT_OFFER_BYTES: usize = 512 << 10;
 /// The longest `timeout_s` of an offer, which is 30 days.
 pub const MAX_OFFER_TIMEOUT_S: u32 = 30 * 24 * 3600;
 
+/// Bytes of the feeds of removed regions that their heir retains.
+pub const MAX_FROZEN_FEED_BYTES: usize = 64 << 20;
+
 /// A region retains each idempotency key for at least this long after its command.
 pub const MIN_KEY_RETENTION_MS: u64 = 10_000;
 /// A region retains a key for this long, unless it exceeds one of the next two limits.

@@ -187,6 +187,8 @@ pub(crate) enum Event {
         key: CommandKey,
         fingerprint: u64,
     },
+    /// Whether a request, and not a tick, has set the tick rate last.
+    SetTickRateOverridden(bool),
 }
 
 impl<'a> Entry<'a> {

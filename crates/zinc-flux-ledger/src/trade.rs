@@ -178,6 +178,19 @@ pub enum NoticeKind {
     OfferExpired,
     /// The account got its offer back, because the recipient is closed or cannot hold it.
     OfferReturned,
+    /// A lossy recovery discarded the account's offer or its outcome. The account gets nothing.
+    OfferLost,
+}
+
+/// An unsettled offer of which a cut holds neither the offered assets nor the outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostOffer {
+    /// The account that made it.
+    pub account: AccountId,
+    /// Its ID.
+    pub offer: OfferId,
+    /// The account that could have accepted it.
+    pub to_account: AccountId,
 }
 
 /// A change of an account that no command in its region made.

@@ -110,8 +110,13 @@ impl PlanetParameters {
         }
     }
 
-    /// Returns the rate that the zones last assigned to a region that now runs at `current_rate`.
-    pub fn infer_scheduled_rate(&self, region: RegionId, current_rate: TickRate) -> TickRate {
+    /// Returns `current_rate` if the zones can have assigned it to `region`. Any other is from an
+    /// operator, even if an import or format 2 has not recorded that.
+    pub fn infer_scheduled_rate(
+        &self,
+        region: RegionId,
+        current_rate: TickRate,
+    ) -> Option<TickRate> {
         let reaches_region = |zone: &FastZone| {
             let columns = match zone.move_interval_s {
                 Some(_) => 0..self.grid.column_count,
@@ -121,14 +126,9 @@ impl PlanetParameters {
                 columns.map(|column| self.grid.get_region_id([column, zone.center[1]]));
             centers.any(|center| self.grid.get_distance(center, region) <= zone.radius)
         };
-        if self
-            .fast_zones
-            .iter()
-            .any(|zone| zone.tick_hz == current_rate && reaches_region(zone))
-        {
-            return current_rate;
-        }
-        self.base_rates
-            .get_row_rate(self.grid.get_coordinates(region)[1])
+        let base_rate = (self.base_rates).get_row_rate(self.grid.get_coordinates(region)[1]);
+        let is_zone_rate = (self.fast_zones.iter())
+            .any(|zone| zone.tick_hz == current_rate && reaches_region(zone));
+        (is_zone_rate || current_rate == base_rate).then_some(current_rate)
     }
 }

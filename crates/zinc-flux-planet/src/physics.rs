@@ -162,8 +162,8 @@ fn list_elevations(terrain: &Terrain, positions: impl Iterator<Item = Position>)
 /// builds it again.
 pub struct Physics {
     parameters: PlanetParameters,
-    /// The rate that the zones assigned to the region at its previous tick.
-    scheduled_rate: TickRate,
+    /// The rate that the zones assigned to the region at its previous tick, if that is known.
+    scheduled_rate: Option<TickRate>,
     elevations: Vec<f64>,
     faces: Vec<[u32; 2]>,
     face_buffers: [FluxBuffer; 3],
@@ -193,7 +193,8 @@ impl Physics {
                 .collect(),
             climate: parameters.has_climate.then(|| Climate::new(positions)),
             scheduled_rate: parameters
-                .infer_scheduled_rate(tick.get_region_id(), tick.get_tick_rate()),
+                .infer_scheduled_rate(tick.get_region_id(), tick.get_tick_rate())
+                .filter(|_| !tick.is_tick_rate_overridden()),
             parameters,
         })
     }
@@ -230,7 +231,7 @@ impl Physics {
         let rate = self
             .parameters
             .get_tick_rate(tick.get_region_id(), unix_time);
-        if std::mem::replace(&mut self.scheduled_rate, rate) != rate {
+        if (self.scheduled_rate.replace(rate)).is_some_and(|previous| previous != rate) {
             tick.set_tick_rate(rate);
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zinc_flux::{
     LedgerConfig, LinkExchange, OpenTick, QuantityId, RegionContents, RegionId, RegionLeader,
-    RegionState,
+    RegionState, TickRate,
 };
 use zinc_flux_planet::{Physics, World};
 
@@ -343,4 +343,34 @@ fn fast_zone_moves_east_and_wraps() {
             "at {time_s} s"
         );
     }
+}
+
+#[test]
+fn rate_of_an_operator_outlasts_a_failover_until_the_zone_moves() {
+    let planet = "fast_zones = [{ tick_hz = 60, center = [1, 0], move_interval_s = 10 }]";
+    let mut simulation = Simulation::new(
+        &format_world("square_torus", [4, 1], 4, "default_hz = 1", planet),
+        |_, _| {},
+    );
+    let fail_over = |simulation: &mut Simulation| {
+        for region in &mut simulation.regions {
+            region.state = RegionState::decode_snapshot(&region.state.encode_snapshot()).unwrap();
+            let leader = RegionLeader::new(&region.state, LedgerConfig::default());
+            (region.leader, region.physics) = (Some(leader.into()), None);
+        }
+    };
+    // Each of the first two rates is one that the zone could have assigned.
+    for (region, tick_hz) in simulation.regions.iter_mut().zip([60.0, 1.0, 5.0]) {
+        (region.leader.as_mut().unwrap()).set_tick_rate(TickRate::from_hz(tick_hz).unwrap());
+    }
+    simulation.run_until(2, |_| {});
+    fail_over(&mut simulation);
+    simulation.run_until(9, |_| {});
+    assert_eq!(simulation.list_tick_rates(), [60.0, 1.0, 5.0, 1.0]);
+    simulation.run_until(20, |_| {});
+    assert_eq!(simulation.list_tick_rates()[..3], [60.0, 1.0, 60.0]);
+    // The zone's own rate does not outlast it, although no leader saw it leave.
+    fail_over(&mut simulation);
+    simulation.run_until(23, |_| {});
+    assert_eq!(simulation.list_tick_rates(), [60.0, 1.0, 1.0, 60.0]);
 }

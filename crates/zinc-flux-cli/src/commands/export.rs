@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 
 use super::audit::take_backup;
-use crate::arguments::ExportArguments;
+use crate::arguments::{Connection, ExportArguments};
 use crate::atomic_file::AtomicFile;
 use crate::backup_file::Backup;
 use crate::import::write_export;
@@ -26,14 +26,11 @@ pub async fn export_world(arguments: &ExportArguments) -> Result<()> {
         "{} exists and is not an export; choose another path",
         path.display()
     );
-    let load_backup = |path: &Path| load_file("backup", path, |bytes| Backup::decode(bytes.into()));
     let backup = match &arguments.backup {
         Some(backup_path) => load_backup(backup_path)?,
         None => {
-            let backup_file =
-                create_temporary_file(&std::path::absolute(path)?.with_file_name(""))?;
-            take_backup(backup_file.path(), &arguments.connection).await?;
-            load_backup(backup_file.path())?
+            let directory = std::path::absolute(path)?.with_file_name("");
+            download_backup(&directory, &arguments.connection).await?
         }
     };
     write_export(&backup, &mut |line| file.write_bytes(line))?;
@@ -44,6 +41,17 @@ pub async fn export_world(arguments: &ExportArguments) -> Result<()> {
         backup.header.epoch,
         path.display()
     ))
+}
+
+/// Takes a backup, by way of a temporary file in `directory`.
+pub async fn download_backup(directory: &Path, connection: &Connection) -> Result<Backup> {
+    let backup_file = create_temporary_file(directory)?;
+    take_backup(backup_file.path(), connection).await?;
+    load_backup(backup_file.path())
+}
+
+fn load_backup(path: &Path) -> Result<Backup> {
+    load_file("backup", path, |bytes| Backup::decode(bytes.into()))
 }
 
 fn is_empty_or_export(path: &Path) -> Result<bool> {

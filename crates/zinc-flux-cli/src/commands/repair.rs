@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future, stream};
-use zinc_flux_api::{ClusterFile, ClusterStatus, RecoveryReport, RecoveryRequest};
+use zinc_flux::SettledCut;
+use zinc_flux_api::{ClusterFile, ClusterStatus, LostOffer, RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError, NodeReachability};
 
-use crate::arguments::{Connected, Group, LinkCommand, RecoverArguments};
+use super::export::download_backup;
+use crate::arguments::{Connected, Connection, Group, LinkCommand, RecoverArguments};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
@@ -173,7 +175,7 @@ pub async fn run_link_command(
         dry_run,
     } = command
     else {
-        return reconcile_deliveries(&connection.create_client()?).await;
+        return reconcile_deliveries(&connection).await;
     };
     let report = connection
         .create_client()?
@@ -203,11 +205,13 @@ pub async fn run_link_command(
     })
 }
 
-async fn reconcile_deliveries(client: &Client) -> Result<()> {
+async fn reconcile_deliveries(connection: &Connection) -> Result<()> {
+    let client = connection.create_client()?;
     let reconciliation = client.reconcile_deliveries().await?;
     let (surpluses, lost_totals) = (reconciliation.surpluses, reconciliation.lost_initial_totals);
     if surpluses.is_empty() && lost_totals.is_empty() {
-        return print_line("No delivery was duplicated or lost.");
+        print_line("No delivery was duplicated or lost.")?;
+        return settle_lost_offers(&client, connection).await;
     }
     for (quantity, total) in lost_totals {
         print_line(format!(
@@ -221,5 +225,30 @@ async fn reconcile_deliveries(client: &Client) -> Result<()> {
             surplus.0.unsigned_abs()
         ))?;
     }
-    print_line("Confirm it with `zinc-flux audit`.")
+    print_line("Confirm it with `zinc-flux audit`, then run this command again to end lost offers.")
+}
+
+/// Only a balanced cut shows that an offer is nowhere.
+async fn settle_lost_offers(client: &Client, connection: &Connection) -> Result<()> {
+    let backup = match download_backup(&std::env::temp_dir(), connection).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Failure::CheckFailed(_))) => {
+            return print_line(
+                "Once `zinc-flux audit` balances, run this command again to end lost offers.",
+            );
+        }
+        backup => backup.context("searching for lost offers")?,
+    };
+    for (region, lost) in SettledCut::list_lost_offers(&backup.decode_states()?, &backup.topology) {
+        let offer = LostOffer {
+            account: lost.account.0.into(),
+            offer: lost.offer.0.into(),
+            to_account: lost.to_account.0.into(),
+        };
+        client.settle_lost_offer(region.0, &offer).await?;
+        print_line(format!(
+            "Offer {} of account {} was lost, and has ended.",
+            lost.offer, lost.account
+        ))?;
+    }
+    Ok(())
 }

@@ -23,10 +23,7 @@ pub fn write_export(
     backup: &Backup,
     write_line: &mut dyn FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
-    let mut states = BTreeMap::new();
-    for (&region, snapshot) in &backup.snapshots {
-        states.insert(region, RegionState::decode_cut_snapshot(snapshot)?);
-    }
+    let states = backup.decode_states()?;
     let definition = &backup.header.definition;
     let quantity_count = definition.quantities.len();
     let reports = Vec::from_iter(states.values().map(|state| Some(state.build_cut_report())));

@@ -60,7 +60,8 @@ impl WorldBuilder {
             (TransferArrived, None) => MessageKind::Transfer,
             (TransferReturned, None) => MessageKind::Return,
             (
-                outcome @ (OfferAccepted | OfferCancelled | OfferExpired | OfferReturned),
+                outcome @ (OfferAccepted | OfferCancelled | OfferExpired | OfferReturned
+                | OfferLost),
                 Some(offer),
             ) => {
                 let (account, id) = (record.to_account.0, offer.0);

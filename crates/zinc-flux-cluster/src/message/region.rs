@@ -11,9 +11,9 @@ use zinc_flux_ledger::audit::{CutReport, LostTotal};
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
-    CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, KnownAccount,
-    MergePayload, Occupancy, Operation, QuantityDefinition, QuantityId, RegionId, RegionPhase,
-    Removal, StateEntry, TickRate, TopologyStep,
+    CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
+    KnownAccount, LostOffer, MergePayload, Occupancy, Operation, QuantityDefinition, QuantityId,
+    RegionId, RegionPhase, Removal, StateEntry, TickRate, TopologyStep,
 };
 use zinc_flux_replication::LogId;
 
@@ -98,6 +98,8 @@ pub enum RegionRequest {
         /// Whether to return the report without changing anything.
         is_dry_run: bool,
     },
+    /// Ends an offer that a lossy recovery has lost, wherever its account is. Returns `Committed`.
+    SettleLostOffer(LostOffer),
     /// Returns `Cut`: the region's totals at the cut of an audit.
     ReadCut {
         /// The epoch of the cut.
@@ -162,6 +164,8 @@ pub(crate) enum RegionPeerRequest {
     ReadOccupancy,
     /// Returns `Commands`, from the keys of this removed region.
     ReplayCommands(RegionId, Arc<Vec<Command>>),
+    /// Answers the `ReadFeed` or `ReadChanges` that was sent to this removed region, from its feed.
+    ReadFrozenFeed(RegionId, Box<RegionRequest>),
 }
 
 /// Anything that a region's leader serves.
@@ -312,9 +316,9 @@ pub enum RegionResponse {
     /// The region's quantities, each with its default escrow bound.
     #[doc(hidden)]
     Quantities(Vec<(QuantityDefinition, u64)>),
-    /// What a sealed region gives to its heir, and the regions that it has inherited.
+    /// What a sealed region gives to its heir, the regions that it has inherited, and their feeds.
     #[doc(hidden)]
-    MergePayload(Box<MergePayload>, RegionSet),
+    MergePayload(Box<MergePayload>, RegionSet, FrozenFeeds),
     /// The sizes of the region's contents, and the removal that has sealed it.
     #[doc(hidden)]
     Occupancy(Occupancy, Option<Removal>),

@@ -388,6 +388,7 @@ impl Leadership {
             )
             | Peer(
                 RegionPeerRequest::InspectBorder(..)
+                | RegionPeerRequest::ReadFrozenFeed(..)
                 | RegionPeerRequest::ReadOccupancy
                 | RegionPeerRequest::TraceAccount(TraceRequest {
                     revoked_grant: None,
@@ -399,6 +400,7 @@ impl Leadership {
                 | RegionRequest::ClaimAccounts(_)
                 | RegionRequest::SetTickRate(_)
                 | RegionRequest::ResumeTicks
+                | RegionRequest::SettleLostOffer(_)
                 | RegionRequest::Keyed(..)
                 | RegionRequest::ReconcileLink { .. },
             )

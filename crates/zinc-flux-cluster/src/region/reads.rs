@@ -5,15 +5,16 @@
 
 use std::collections::VecDeque;
 
-use zinc_flux_ledger::{Account, AccountTrace, LinkExchange, QuantityId, RegionState};
+use zinc_flux_ledger::{Account, AccountTrace, LinkExchange, QuantityId, RegionId, RegionState};
 use zinc_flux_replication::GroupId;
 
 use super::cell_reads::select_quantities;
 use super::commit_queue::DeferredResponse;
 use crate::context::Context;
 use crate::message::{
-    AnyRegionRequest, CellSample, ControlError, MAX_BATCH_ACCOUNT_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,
-    RegionPeerRequest, RegionRequest, RegionResponse, RequestError, TraceRequest,
+    AnyRegionRequest, CellSample, ChangeCursor, ChangeSet, ControlError, MAX_BATCH_ACCOUNT_COUNT,
+    MAX_FEED_PAGE_ENTRY_COUNT, RegionPeerRequest, RegionRequest, RegionResponse, RequestError,
+    TraceRequest,
 };
 use crate::request::ReplyTo;
 
@@ -89,7 +90,13 @@ pub(super) fn evaluate_read(
             return Ok(RegionResponse::MergePayload(
                 state.build_merge_payload().into(),
                 state.list_inherited_regions(),
+                state.freeze_feeds(),
             ));
+        }
+        AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {
+            let heir = Some(state.get_id());
+            return read_frozen_feed(state, region, &request)
+                .ok_or(RequestError::RegionRemoved { region, heir });
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadOccupancy) => {
             return Ok(RegionResponse::Occupancy(
@@ -121,6 +128,43 @@ pub(super) fn evaluate_read(
         RegionRequest::ReadCut { epoch } => read_cut(state, epoch)?,
         request => unreachable!("{request:?} is not a read"),
     })
+}
+
+/// Answers `request` for the removed `region`, unless its reader has every retained command.
+fn read_frozen_feed(
+    state: &RegionState,
+    region: RegionId,
+    request: &RegionRequest,
+) -> Option<RegionResponse> {
+    match *request {
+        RegionRequest::ReadFeed {
+            after_sequence,
+            max_count,
+        } => {
+            let max_count = max_count.min(MAX_FEED_PAGE_ENTRY_COUNT) as usize;
+            let (page, _) = state.read_frozen_feed(region, after_sequence, max_count)?;
+            Some(RegionResponse::Feed(page))
+        }
+        RegionRequest::ReadChanges {
+            cursor: Some(cursor),
+            ..
+        } => {
+            let (commands, tick) =
+                state.read_frozen_feed(region, cursor.feed_sequence, usize::MAX)?;
+            Some(RegionResponse::Changes(Box::new(ChangeSet {
+                cursor: ChangeCursor {
+                    feed_sequence: commands.entries.last()?.sequence,
+                    ..cursor
+                },
+                tick,
+                is_snapshot: false,
+                cells: Vec::new(),
+                commands,
+                arrived_accounts: Vec::new(),
+            })))
+        }
+        _ => None,
+    }
 }
 
 fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestError> {

@@ -300,6 +300,7 @@ fn execute_write(
         Peer(RegionPeerRequest::TraceAccount(_) | RegionPeerRequest::ListAccounts(_)) => {
             return Ok(DeferredResponse::Read(request));
         }
+        Public(RegionRequest::SettleLostOffer(offer)) => leader.settle_lost_offer(offer),
         Peer(RegionPeerRequest::DropDepartures(departures)) => leader.drop_departures(departures),
         Peer(RegionPeerRequest::ConfirmRecovery(count)) => {
             leader.set_reported_recovery_count(count)

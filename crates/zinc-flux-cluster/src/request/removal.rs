@@ -1,13 +1,14 @@
 //! What becomes of a request to a region that has been removed.
 //!
-//! Invariant: the heir answers the commands of a removed region only from that region's keys.
+//! Invariant: the heir answers the commands of a removed region only from that region's keys, and
+//! its feed readers only from that region's feed.
 
 use std::time::Duration;
 
 use zinc_flux_ledger::RegionId;
 
-use crate::message::AnyRegionRequest::Peer;
-use crate::message::{AnyRequest, RegionPeerRequest, Removals, RequestError};
+use crate::message::AnyRegionRequest::{Peer, Public};
+use crate::message::{AnyRequest, RegionPeerRequest, RegionRequest, Removals, RequestError};
 
 /// `status` omits a removed region, so no operator recovers one that has lost its quorum. Its cuts
 /// count as evicted after this time without a leader, and the caller takes a new cut without it.
@@ -43,7 +44,22 @@ pub(super) fn redirect_to_heir(
                 std::mem::take(commands),
             ));
         }
-        Peer(RegionPeerRequest::ReplayCommands(..) | RegionPeerRequest::Deliver(_)) => {}
+        Public(
+            read @ (RegionRequest::ReadFeed { .. }
+            | RegionRequest::ReadChanges {
+                cursor: Some(_), ..
+            }),
+        ) => {
+            *request = Peer(RegionPeerRequest::ReadFrozenFeed(
+                region,
+                read.clone().into(),
+            ));
+        }
+        Peer(
+            RegionPeerRequest::ReplayCommands(..)
+            | RegionPeerRequest::ReadFrozenFeed(..)
+            | RegionPeerRequest::Deliver(_),
+        ) => {}
         _ => return Err(error),
     }
     *addressee = heir.ok_or(error)?;

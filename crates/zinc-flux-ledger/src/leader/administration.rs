@@ -28,8 +28,16 @@ impl RegionLeader {
         }
     }
 
-    /// Changes the tick rate. Deferred flow is logged too, because the next tick may be distant.
+    /// Changes the tick rate between ticks, which then find it overridden.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
+        self.log_tick_rate(tick_rate, true);
+    }
+
+    /// Changes the tick rate. Deferred flow is logged too, because the next tick may be distant.
+    pub(crate) fn log_tick_rate(&mut self, tick_rate: TickRate, is_overridden: bool) {
+        if is_overridden != self.logged.is_tick_rate_overridden {
+            self.append_event(&Event::SetTickRateOverridden(is_overridden));
+        }
         if tick_rate != self.logged.tick_rate {
             self.append_event(&Event::SetTickRate(tick_rate));
             self.checkpoint_fields();

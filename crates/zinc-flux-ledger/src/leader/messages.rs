@@ -12,8 +12,8 @@ use crate::record::{Event, write_effects};
 use crate::state::{Delivery, Execution, Payload};
 use crate::world::RegionSet;
 use crate::{
-    AccountId, DeliveryBatch, DeliveryReceipt, MessageScan, NoticeKind, QuantityId, Refusal,
-    RegionId, StreamId,
+    AccountId, DeliveryBatch, DeliveryReceipt, LostOffer, MessageScan, NoticeKind, QuantityId,
+    Refusal, RegionId, StreamId,
 };
 
 /// Further held messages and expired offers wait for the next record.
@@ -106,6 +106,11 @@ impl RegionLeader {
             }
         }
         true
+    }
+
+    /// Ends an offer that [`SettledCut::list_lost_offers`](crate::SettledCut::list_lost_offers) has found.
+    pub fn settle_lost_offer(&mut self, offer: LostOffer) {
+        self.append_effects(|execution| execution.settle_lost_offer(offer));
     }
 
     /// Drops the deliveries of `stream` that `receipt` covers.

@@ -15,7 +15,7 @@ use crate::sign::Sign;
 use crate::state::{TopologyEvent, raise_versions};
 use crate::world::{DEFAULT_ESCROW_BOUND, RegionSet};
 use crate::{
-    Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker,
+    Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, FrozenFeeds,
     LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId, RecordError,
     Refusal, RegionId, RegionPhase, StepPosition,
 };
@@ -59,8 +59,8 @@ pub enum StepAction {
     Stop,
     /// Makes the contents of the stopped region final, for `heir`. It must have no links.
     Seal { heir: RegionId },
-    /// Takes over a sealed region, and the regions that it has inherited.
-    Inherit(Box<MergePayload>, RegionSet),
+    /// Takes over a sealed region, the regions that it has inherited, and their feeds.
+    Inherit(Box<MergePayload>, RegionSet, FrozenFeeds),
     /// Makes the region ignore every earlier step, unless it has inherited this region.
     ExcludeInheritance(RegionId),
 }
@@ -119,8 +119,10 @@ impl RegionLeader {
         if self.check_quantity_count(step.registry.len()).is_ok() {
             self.append_registry(&step.registry);
         }
-        let mut following_event = (!skipped_accounts.is_empty())
-            .then(|| TopologyEvent::SkipAccounts(skipped_accounts.clone()));
+        let mut following_events = Vec::from_iter(
+            (!skipped_accounts.is_empty())
+                .then(|| TopologyEvent::SkipAccounts(skipped_accounts.clone())),
+        );
         let event = match step.action {
             StepAction::AddLinks { mut links, .. } => {
                 for link in &mut links {
@@ -164,13 +166,16 @@ impl RegionLeader {
                 None => TopologyEvent::Seal(heir),
             },
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
-            StepAction::Inherit(mut payload, mut regions) => {
+            StepAction::Inherit(mut payload, mut regions, feeds) => {
                 self.credit_merge_payload_cells(&mut payload)?;
                 self.logged.raise_inherited_versions(&mut payload);
                 self.unrouted_accounts.extend(payload.list_addressees());
                 regions.insert(payload.get_region());
                 regions.insert_all(&self.logged.list_recent_inheritances());
-                following_event = Some(TopologyEvent::RecordInheritances(regions));
+                following_events.extend([
+                    TopologyEvent::RecordInheritances(regions),
+                    TopologyEvent::InheritFeeds(feeds),
+                ]);
                 TopologyEvent::Inherit(payload)
             }
         };
@@ -192,7 +197,7 @@ impl RegionLeader {
         if changes_links {
             self.halo_encoders = HaloEncoder::for_links(&self.logged.links).collect();
         }
-        if let Some(event) = following_event {
+        for event in following_events {
             self.append_event(&Event::Topology(position, event));
         }
         Ok(skipped_accounts)
@@ -203,7 +208,7 @@ impl RegionLeader {
     fn answer_repeated_step(&self, step: &TopologyStep) -> Result<Vec<AccountId>, StepError> {
         let topology = &self.logged.topology;
         match &step.action {
-            StepAction::Inherit(payload, _)
+            StepAction::Inherit(payload, ..)
                 if topology.last_inherited_region != Some(payload.get_region()) =>
             {
                 Err(StepError::NotInherited {

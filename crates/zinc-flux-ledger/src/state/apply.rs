@@ -249,6 +249,9 @@ impl RegionState {
             }
             Event::SetReportedRecoveryCount(count) => self.reported_recovery_count = count,
             Event::SetTickRate(tick_rate) => self.tick_rate = tick_rate,
+            Event::SetTickRateOverridden(is_overridden) => {
+                self.is_tick_rate_overridden = is_overridden
+            }
             Event::SetBound {
                 link,
                 quantity,

@@ -10,6 +10,7 @@ use crate::codec::write_value;
 use crate::limits::{MAX_FEED_ARCHIVE_BYTES, MAX_FEED_BYTES, MAX_FEED_PAGE_BYTES};
 use crate::{
     Command, CommandKey, CommandOutcome, FeedEntry, FeedPage, NOTICE_CALLER, Notice, Operation,
+    SkippedRange,
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,7 +62,14 @@ impl Feed {
         self.push(sequence, false, &bytes);
     }
 
-    pub fn read_page(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {
+    pub fn read_page(
+        &self,
+        after_sequence: u64,
+        max_entry_count: usize,
+        skipped_ranges: &[SkippedRange],
+    ) -> FeedPage {
+        let skipped_ranges =
+            (skipped_ranges.iter()).filter(|range| range.last_sequence >= after_sequence);
         let mut byte_count = 0;
         let entries = (self.archive.iterate_after(after_sequence))
             .chain(self.recent.iterate_after(after_sequence))
@@ -76,7 +84,7 @@ impl Feed {
             entries: entries.collect(),
             first_retained_sequence: self.recent.get_first_sequence().unwrap_or(1),
             last_sequence: self.get_last_sequence(),
-            skipped_ranges: Vec::new(),
+            skipped_ranges: skipped_ranges.copied().collect(),
         }
     }
 

@@ -64,6 +64,7 @@ impl RegionState {
             now_ms.saturating_sub(*keys.inheritance_time_ms.get_or_insert(now_ms))
                 < KEY_RETENTION_MS
         });
+        self.drop_feeds_without_keys();
     }
 
     /// Returns the result of `key` in the removed `region`, or `None` without that region's keys.

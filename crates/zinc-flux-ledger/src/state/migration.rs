@@ -3,12 +3,14 @@
 //! Invariant: whatever is in transit at the cut appears exactly once: in its destination cell, as an
 //! account of its destination region, or as a message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::message::{Message, MessageKind};
 use super::{Link, Payload, RegionState};
 use crate::world::WorldTopology;
-use crate::{Account, AccountId, MadeOffer, OfferId, QuantityId, RegionContents, RegionId};
+use crate::{
+    Account, AccountId, LostOffer, MadeOffer, OfferId, QuantityId, RegionContents, RegionId,
+};
 
 /// Why a cut cannot become the contents of a new world.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +34,7 @@ pub struct SettledCut<'a> {
     accounts: BTreeMap<(RegionId, AccountId), &'a Account>,
     account_regions: BTreeMap<AccountId, RegionId>,
     messages: Vec<&'a Message>,
+    duplicate_accounts: BTreeSet<AccountId>,
 }
 
 impl<'a> SettledCut<'a> {
@@ -40,7 +43,19 @@ impl<'a> SettledCut<'a> {
         states: &'a BTreeMap<RegionId, RegionState>,
         topology: &WorldTopology,
     ) -> Result<Self, MigrationError> {
+        let cut = Self::collect_contents(states, topology);
+        match cut.duplicate_accounts.first() {
+            Some(&account) => Err(MigrationError::DuplicateAccount(account)),
+            None => Ok(cut),
+        }
+    }
+
+    fn collect_contents(
+        states: &'a BTreeMap<RegionId, RegionState>,
+        topology: &WorldTopology,
+    ) -> Self {
         let mut cut = Self {
+            duplicate_accounts: BTreeSet::new(),
             states,
             accounts: BTreeMap::new(),
             account_regions: BTreeMap::new(),
@@ -48,7 +63,7 @@ impl<'a> SettledCut<'a> {
         };
         for (&region, state) in states {
             for (&id, account) in state.get_accounts() {
-                cut.add_account(region, id, account)?;
+                cut.add_account(region, id, account);
             }
             cut.messages
                 .extend(state.held_messages.get_messages().values());
@@ -59,7 +74,7 @@ impl<'a> SettledCut<'a> {
                     .iter()
                     .filter(|parcel| parcel.sequence > applied_sequence)
                 {
-                    cut.add_account(region, parcel.account_id, &parcel.account)?;
+                    cut.add_account(region, parcel.account_id, &parcel.account);
                 }
             }
             for stream in state.deliveries.list_streams() {
@@ -73,26 +88,54 @@ impl<'a> SettledCut<'a> {
                     deliveries.filter(|delivery| !receipts.has_applied(stream, delivery.id))
                 {
                     match &delivery.payload {
-                        Payload::Account(id, account) => cut.add_account(receiver, *id, account)?,
+                        Payload::Account(id, account) => cut.add_account(receiver, *id, account),
                         Payload::Message(message) => cut.messages.push(message),
                     }
                 }
             }
         }
-        Ok(cut)
+        cut
     }
 
-    fn add_account(
-        &mut self,
-        region: RegionId,
-        id: AccountId,
-        account: &'a Account,
-    ) -> Result<(), MigrationError> {
+    fn add_account(&mut self, region: RegionId, id: AccountId, account: &'a Account) {
         self.accounts.insert((region, id), account);
-        match self.account_regions.insert(id, region) {
-            Some(_) => Err(MigrationError::DuplicateAccount(id)),
-            None => Ok(()),
+        if self.account_regions.insert(id, region).is_some() {
+            self.duplicate_accounts.insert(id);
         }
+    }
+
+    /// Returns the offers that can never settle, each with the region of its account. The cut may have
+    /// duplicate accounts, whose offers are omitted.
+    pub fn list_lost_offers(
+        states: &'a BTreeMap<RegionId, RegionState>,
+        topology: &WorldTopology,
+    ) -> Vec<(RegionId, LostOffer)> {
+        let cut = Self::collect_contents(states, topology);
+        let messages = cut.list_messages().into_iter();
+        let live_offers = BTreeSet::from_iter(messages.filter_map(|message| match message.kind {
+            MessageKind::Offer { offer, .. } => Some((message.from_account, offer)),
+            MessageKind::Settlement { offer, .. } => Some((message.to_account, offer)),
+            _ => None,
+        }));
+        let mut lost_offers = Vec::new();
+        for (&(region, account), contents) in &cut.accounts {
+            for (&offer, &MadeOffer { to_account, .. }) in contents.offers.get_made() {
+                let has_duplicate = [account, to_account]
+                    .iter()
+                    .any(|id| cut.duplicate_accounts.contains(id));
+                if !has_duplicate && !live_offers.contains(&(account, offer)) {
+                    lost_offers.push((
+                        region,
+                        LostOffer {
+                            account,
+                            offer,
+                            to_account,
+                        },
+                    ));
+                }
+            }
+        }
+        lost_offers
     }
 
     /// Returns what `region` holds once its inbound escrow is credited. The accounts have no offers,

@@ -18,6 +18,7 @@ mod execution;
 mod feed;
 mod feed_queue;
 mod format_1_account;
+mod frozen_feeds;
 mod frozen_keys;
 mod held_messages;
 mod history;
@@ -51,6 +52,7 @@ pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount
 pub use dispatch::{DeliveryBatch, DeliveryReceipt};
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
 pub(crate) use format_1_account::Format1Parcel;
+pub use frozen_feeds::FrozenFeeds;
 pub use held_messages::MessageScan;
 pub use history::HistoryContext;
 pub(crate) use history::{NumberSkip, raise_versions};
@@ -90,6 +92,8 @@ pub struct RegionState {
     pub(crate) applied_index: u64,
     pub(crate) tick: u64,
     pub(crate) tick_rate: TickRate,
+    /// Whether a request, and not a tick, has set `tick_rate` last.
+    pub(crate) is_tick_rate_overridden: bool,
     pub(crate) marker: CutMarker,
     pub(crate) fields: LoggedFields,
     pub(crate) links: Vec<Link>,
@@ -226,12 +230,11 @@ impl RegionState {
 
     /// Returns up to `max_entry_count` retained commands above `after_sequence`.
     pub fn read_feed(&self, after_sequence: u64, max_entry_count: usize) -> FeedPage {
-        let skipped_ranges = (self.history.skipped_ranges.iter())
-            .filter(|range| range.last_sequence >= after_sequence);
-        FeedPage {
-            skipped_ranges: skipped_ranges.copied().collect(),
-            ..self.feed.read_page(after_sequence, max_entry_count)
-        }
+        (self.feed).read_page(
+            after_sequence,
+            max_entry_count,
+            &self.history.skipped_ranges,
+        )
     }
 
     /// Returns the first and the last date of the next range of expired keys that ends at or after

@@ -67,6 +67,7 @@ impl RegionState {
             applied_index: 0,
             tick: 0,
             tick_rate: definition.tick_rate,
+            is_tick_rate_overridden: false,
             marker: CutMarker::default(),
             fields: LoggedFields::default(),
             links: definition.links.iter().map(Link::new).collect(),
@@ -175,9 +176,11 @@ impl RegionState {
         write_value(&self.deliveries, &mut snapshot);
         write_value(&self.held_messages, &mut snapshot);
         write_value(&self.default_bounds, &mut snapshot);
+        write_value(&self.is_tick_rate_overridden, &mut snapshot);
         write_value(&self.topology.skipped_accounts, &mut snapshot);
         write_value(&self.topology.inherited_regions, &mut snapshot);
         write_value(&self.topology.removal, &mut snapshot);
+        write_value(&self.topology.frozen_feeds, &mut snapshot);
         snapshot
     }
 
@@ -213,12 +216,14 @@ impl RegionState {
             deliveries: read_format_2_value(&mut reader)?,
             held_messages: read_format_2_value(&mut reader)?,
             default_bounds: read_format_3_value(&mut reader)?,
+            is_tick_rate_overridden: read_format_3_value(&mut reader)?,
             fields: LoggedFields::default(),
             cuts: Default::default(),
         };
         state.topology.skipped_accounts = read_format_3_value(&mut reader)?;
         state.topology.inherited_regions = read_format_3_value(&mut reader)?;
         state.topology.removal = read_format_3_value(&mut reader)?;
+        state.topology.frozen_feeds = read_format_3_value(&mut reader)?;
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;
@@ -252,6 +257,7 @@ impl RegionState {
             default_bounds: _,
             tick: _,
             tick_rate: _,
+            is_tick_rate_overridden: _,
             fields: _,
             links: _,
             held_messages: _,

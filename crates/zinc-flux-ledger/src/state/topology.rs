@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use super::frozen_feeds::FrozenFeeds;
 use super::frozen_keys::FrozenKeys;
 use super::merge_payload::MergePayload;
 use super::{AppliedRecord, Arrival, Link, RecordError, RegionState};
@@ -73,6 +74,9 @@ pub(crate) struct TopologyState {
     /// The removal that sealed this region. Stored separately too.
     #[serde(skip)]
     pub removal: Option<Removal>,
+    /// Stored separately too.
+    #[serde(skip)]
+    pub frozen_feeds: FrozenFeeds,
 }
 
 /// The change that may give a sealed region to an heir.
@@ -122,6 +126,8 @@ pub(crate) enum TopologyEvent {
     Seal(RegionId),
     /// Only raises the position.
     SkipSteps,
+    /// Follows the `Inherit` at the same position.
+    InheritFeeds(FrozenFeeds),
 }
 
 impl RegionState {
@@ -327,6 +333,7 @@ impl RegionState {
                 self.topology.removal = Some(Removal { version, heir });
             }
             TopologyEvent::SkipSteps => {}
+            TopologyEvent::InheritFeeds(feeds) => self.inherit_feeds(feeds),
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
             TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,
         }

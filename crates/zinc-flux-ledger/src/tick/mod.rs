@@ -32,8 +32,8 @@ pub struct OpenTick<Tail: ?Sized = [()]> {
     start_time: Duration,
     savepoint: Savepoint,
     buffers: Box<TickBuffers>,
-    /// The rate from the next tick on. It is logged once, however often the tick changes it.
-    tick_rate: TickRate,
+    /// The rate from the next tick on, if this tick sets one. It is logged once, however often the tick changes it.
+    tick_rate: Option<TickRate>,
     /// Set during each write, so that it stays set if the write panics.
     is_writing: bool,
     _tail: Tail,
@@ -78,7 +78,7 @@ impl OpenTick {
         }
         leader.record.exempt_entries();
         Box::new(OpenTick {
-            tick_rate: leader.get_tick_rate(),
+            tick_rate: None,
             leader,
             start_time: now,
             savepoint,
@@ -125,7 +125,7 @@ impl OpenTick {
 
     /// Changes the tick rate, from the next tick on.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
-        self.tick_rate = tick_rate;
+        self.tick_rate = Some(tick_rate);
     }
 
     /// Changes the escrow bound of an outbound link. Lowering it throttles, and discards nothing.
@@ -150,7 +150,9 @@ impl OpenTick {
         let output = self.encode_output();
         let mut leader = self.leader;
         leader.fields.commit_tick();
-        leader.set_tick_rate(self.tick_rate);
+        if let Some(tick_rate) = self.tick_rate {
+            leader.log_tick_rate(tick_rate, false);
+        }
         leader.checkpoint_due_fields(self.start_time);
         let deferrable_record = leader.get_deferrable_record();
         let record = leader.seal_record();

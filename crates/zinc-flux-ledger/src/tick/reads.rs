@@ -26,7 +26,12 @@ impl OpenTick {
 
     /// Returns the tick rate.
     pub fn get_tick_rate(&self) -> TickRate {
-        self.tick_rate
+        self.tick_rate.unwrap_or(self.leader.get_tick_rate())
+    }
+
+    /// Returns whether a request such as `region set-rate`, and not a tick, has set the rate last.
+    pub fn is_tick_rate_overridden(&self) -> bool {
+        self.tick_rate.is_none() && self.leader.logged.is_tick_rate_overridden
     }
 
     /// Returns the number of cells.

@@ -37,7 +37,7 @@ fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep {
     let payload = removed_region.state.build_merge_payload();
     build_step(
         version,
-        StepAction::Inherit(payload.into(), Default::default()),
+        StepAction::Inherit(payload.into(), Default::default(), Default::default()),
     )
 }
 

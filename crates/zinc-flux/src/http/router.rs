@@ -18,7 +18,8 @@ use zinc_flux_api::{Problem, Scope};
 
 use super::admission::{AdmissionPolicy, admit_request, finish_response};
 use super::endpoints::{
-    admin, audits, changes, commands, health, map, metrics, reads, status, tokens, topology, world,
+    admin, audits, changes, commands, health, map, metrics, offers, reads, status, tokens,
+    topology, world,
 };
 use super::problem::PROBLEM_CONTENT_TYPE;
 use super::session::ServerState;
@@ -123,6 +124,7 @@ fn list_admin_endpoints() -> Endpoints {
         .routes(routes!(admin::scan_registry))
         .routes(routes!(admin::reconcile_link))
         .routes(routes!(audits::reconcile_deliveries))
+        .routes(routes!(offers::settle_lost_offer))
         .routes(routes!(
             tokens::create_token,
             tokens::list_tokens,

@@ -209,6 +209,13 @@ impl Execution<'_> {
             MessageKind::Transfer => build_notice(NoticeKind::TransferArrived, None),
             MessageKind::Return => build_notice(NoticeKind::TransferReturned, None),
             MessageKind::Settlement { offer, outcome } => {
+                // The request that ends a lost offer may be repeated.
+                if outcome == NoticeKind::OfferLost
+                    && (self.get_made_offers(account)?.get(&offer))
+                        .is_none_or(|made_offer| made_offer.to_account != from_account)
+                {
+                    return Ok(());
+                }
                 self.emit_effect(Effect::SetMadeOffer(account, offer, None))?;
                 self.emit_effect(Effect::RetainOfferId(
                     account,

@@ -8,6 +8,7 @@ pub(super) mod health;
 mod keyed;
 pub(super) mod map;
 pub(super) mod metrics;
+pub(super) mod offers;
 pub(super) mod reads;
 pub(super) mod status;
 pub(super) mod tokens;

@@ -275,11 +275,16 @@ impl Round {
     ) -> Result<(), String> {
         match (response, &*pending.change) {
             (
-                RegionResponse::MergePayload(payload, regions),
+                RegionResponse::MergePayload(payload, regions, feeds),
                 &TopologyChange::RemoveRegion { heir, .. },
             ) => {
                 self.pointers = payload.list_pointers(heir).collect();
-                self.send_step(context, input, heir, StepAction::Inherit(payload, regions));
+                self.send_step(
+                    context,
+                    input,
+                    heir,
+                    StepAction::Inherit(payload, regions, feeds),
+                );
             }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
             (RegionResponse::LinkSequences(sequences), _) => {

@@ -1,0 +1,76 @@
+//! The feed of a removed region.
+
+use std::time::Duration;
+
+use zinc_flux_cluster::{RegionRequest, RegionResponse, RequestError};
+use zinc_flux_ledger::limits::KEY_RETENTION_MS;
+use zinc_flux_ledger::{FeedPage, RegionId};
+
+use super::{DUNGEON, add_dungeon, build_removal, build_source};
+use crate::harness::{ORE, TestCluster};
+use crate::player::{REGION_0, REGION_1, expect_variant};
+
+fn read_feed(
+    cluster: &mut TestCluster,
+    region: RegionId,
+    after_sequence: u64,
+) -> Result<FeedPage, RequestError> {
+    let request = RegionRequest::ReadFeed {
+        after_sequence,
+        max_count: 100,
+    };
+    let response = cluster.execute_region_request(region, request)?;
+    Ok(expect_variant!(response, RegionResponse::Feed))
+}
+
+#[test]
+fn readers_finish_the_feed_of_a_removed_region_at_its_heirs() {
+    let mut cluster = TestCluster::with_world(3, 2, 1.0);
+    cluster.apply_change(add_dungeon(DUNGEON));
+    let read_changes = |cluster: &mut TestCluster, cursor| {
+        let quantities = None;
+        let response = cluster
+            .execute_region_request(DUNGEON, RegionRequest::ReadChanges { cursor, quantities });
+        response.map(|response| expect_variant!(response, RegionResponse::Changes))
+    };
+    let cursor = read_changes(&mut cluster, None).unwrap().cursor;
+    for amount in 1..=3 {
+        cluster.execute_operation(DUNGEON, build_source(ORE, amount));
+    }
+    let page = read_feed(&mut cluster, DUNGEON, 0).unwrap();
+    assert_eq!(page.entries.len(), 3);
+
+    for (region, heir) in [(DUNGEON, REGION_1), (REGION_1, REGION_0)] {
+        cluster.apply_change(build_removal(region, heir));
+        cluster.run_for(Duration::from_secs(2));
+        let leader = cluster.wait_for_leader(heir);
+        cluster.wipe_node(leader);
+        cluster.start_node(leader);
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(read_feed(&mut cluster, DUNGEON, 0).as_ref(), Ok(&page));
+        let changes = read_changes(&mut cluster, Some(cursor)).unwrap();
+        assert_eq!(changes.commands.entries, page.entries);
+        let error = RequestError::RegionRemoved {
+            region: DUNGEON,
+            heir: Some(heir),
+        };
+        assert_eq!(
+            read_changes(&mut cluster, Some(changes.cursor)),
+            Err(error.clone())
+        );
+        assert_eq!(
+            read_feed(&mut cluster, DUNGEON, page.last_sequence),
+            Err(error)
+        );
+    }
+    let state = cluster.take_backup().remove(0);
+    assert_eq!(state.read_frozen_feed(DUNGEON, 0, 100).unwrap().0, page);
+
+    for _ in 0..2 {
+        cluster.execute_operation(REGION_0, build_source(ORE, 1));
+        assert!(read_feed(&mut cluster, DUNGEON, 0).is_ok());
+        cluster.run_for(Duration::from_millis(KEY_RETENTION_MS / 2 + 1000));
+    }
+    cluster.execute_operation(REGION_0, build_source(ORE, 1));
+    assert!(read_feed(&mut cluster, DUNGEON, 0).is_err());
+}

@@ -1,0 +1,71 @@
+//! The feeds of removed regions, which their heir retains so that readers can finish them.
+//!
+//! Invariant: a frozen feed never changes, and is dropped whole, at the latest with its region's keys.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::RegionState;
+use super::feed::Feed;
+use crate::limits::MAX_FROZEN_FEED_BYTES;
+use crate::{FeedPage, RegionId, SkippedRange};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct FrozenFeed {
+    region: RegionId,
+    /// The region's last tick.
+    tick: u64,
+    feed: Feed,
+    skipped_ranges: Vec<SkippedRange>,
+}
+
+/// The feeds of removed regions, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FrozenFeeds(VecDeque<FrozenFeed>);
+
+impl RegionState {
+    /// Returns the region's frozen feeds, followed by its own feed.
+    pub fn freeze_feeds(&self) -> FrozenFeeds {
+        let mut feeds = self.topology.frozen_feeds.clone();
+        feeds.0.push_back(FrozenFeed {
+            region: self.id,
+            tick: self.tick,
+            feed: self.feed.clone(),
+            skipped_ranges: self.history.skipped_ranges.clone(),
+        });
+        feeds
+    }
+
+    pub(super) fn inherit_feeds(&mut self, inherited_feeds: FrozenFeeds) {
+        self.topology.frozen_feeds.0.extend(inherited_feeds.0);
+        self.drop_feeds_without_keys();
+        let feeds = &mut self.topology.frozen_feeds.0;
+        let mut byte_count: usize = feeds.iter().map(|frozen| frozen.feed.measure_bytes()).sum();
+        while byte_count > MAX_FROZEN_FEED_BYTES
+            && let Some(frozen) = feeds.pop_front()
+        {
+            byte_count -= frozen.feed.measure_bytes();
+        }
+    }
+
+    pub(super) fn drop_feeds_without_keys(&mut self) {
+        let tables = &self.topology.frozen_keys;
+        (self.topology.frozen_feeds.0)
+            .retain(|frozen| tables.iter().any(|keys| keys.region == frozen.region));
+    }
+
+    /// Like [`read_feed`](Self::read_feed), for the removed `region`. Also returns its last tick. The
+    /// result is `None` if no entry after `after_sequence` is retained.
+    pub fn read_frozen_feed(
+        &self,
+        region: RegionId,
+        after_sequence: u64,
+        max_entry_count: usize,
+    ) -> Option<(FeedPage, u64)> {
+        let frozen =
+            (self.topology.frozen_feeds.0.iter()).rfind(|frozen| frozen.region == region)?;
+        let page = (frozen.feed).read_page(after_sequence, max_entry_count, &frozen.skipped_ranges);
+        (after_sequence < page.last_sequence).then_some((page, frozen.tick))
+    }
+}
