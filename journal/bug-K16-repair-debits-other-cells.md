@@ -18,5 +18,15 @@ split a conveyor's items or take a deposit from a touched cell. [Partial checkpo
 model test and the simulator's `fields.rs` required many repairs, and now require none. The repair's own tests cut the
 checkpoint off a record to get a state of format 2.
 
-**Cost.** Rivers, wind and deferred sources log their group's changed cells in most ticks, as in format 1. The cost is
-unmeasured. No change of format.
+**Cost.** Rivers, wind and deferred sources log their group's changed cells in most ticks, as in format 1. No change of format.
+Medians of three alternating runs of `5a29039` and `b767ca9` on an idle 32-vCPU machine; the latter has every fix up to then:
+
+| Program | Measure | Before | After |
+|---|---|---|---|
+| `zinc-flux-rivers --warmup-s 38 --duration-s 15` | CPU relative to plain arrays | 2.22 | 4.91 |
+| | Disk and network per node, MB/s | 1.65, 1.19 | 20.5, 11.9 |
+| With `--sunlight` | CPU relative to plain arrays | 2.03 | 6.46 |
+| | Disk and network per node, MB/s | 2.13, 1.34 | 42.0, 23.8 |
+| `zirconia.toml`, 45+15 s | Cores | 3.25 (2.73-3.50) | 3.10 (2.86-3.70) |
+| | Disk bytes per transfer | 30.6 | 34.0 |
+| | Border and command p99, ms | 9.7, 22.8 | 8.9, 22.1 |
