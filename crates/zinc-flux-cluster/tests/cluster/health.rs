@@ -1,15 +1,24 @@
 //! Readiness, the restart check and the status agree with what a group can survive.
 
 mod disks;
+mod random_schedules;
 
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupOverview};
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
 use crate::recovery::operator::{recover_all, stop_in_turn};
+
+fn list_groups(cluster: &mut TestCluster, node: u32) -> Vec<GroupOverview> {
+    let status = cluster.get_status(node);
+    let groups = (status.regions.iter().map(|region| &region.group))
+        .chain(status.shards.iter().map(|shard| &shard.group))
+        .chain([&status.directory]);
+    groups.cloned().collect()
+}
 
 fn is_ready(cluster: &mut TestCluster, node: u32) -> bool {
     (cluster.list_blockers(node, ControlRequest::CheckReadiness)).is_empty()

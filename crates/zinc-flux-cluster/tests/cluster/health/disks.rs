@@ -3,20 +3,12 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
-use zinc_flux_cluster::control::{GroupOverview, GroupState};
+use zinc_flux_cluster::control::GroupState;
 
-use super::{is_ready, permits_restart};
+use super::{is_ready, list_groups, permits_restart};
 use crate::harness::TestCluster;
 use crate::operator::start_world;
 use crate::player::{REGION_0, mine_ore};
-
-fn list_groups(cluster: &mut TestCluster, node: u32) -> Vec<GroupOverview> {
-    let status = cluster.get_status(node);
-    let groups = (status.regions.iter().map(|region| &region.group))
-        .chain(status.shards.iter().map(|shard| &shard.group))
-        .chain([&status.directory]);
-    groups.cloned().collect()
-}
 
 fn start_settled_world(node_count: u32, is_ticking: bool) -> TestCluster {
     let mut cluster = start_world(node_count, node_count);
