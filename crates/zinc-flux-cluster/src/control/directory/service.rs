@@ -511,10 +511,16 @@ impl DirectoryLeader {
                 )));
             }
         }
-        let nodes = Topology::new(&view.members).extend_set(
-            ReplicaNodes::new(),
-            requested_nodes.iter().chain(current_nodes),
-        );
+        let topology = Topology::new(&view.members);
+        let mut nodes = topology.extend_set(ReplicaNodes::new(), requested_nodes);
+        if !requested_nodes.is_empty() {
+            let usable_nodes = view.members.iter().filter_map(|(node, member)| {
+                let is_live = self.observations.get_live_report(*node).is_some();
+                (is_live && member.state == MemberState::Active).then_some(node)
+            });
+            nodes = topology.extend_across_racks(nodes, current_nodes.iter().chain(usable_nodes));
+        }
+        let nodes = topology.extend_set(nodes, current_nodes);
         if !nodes.starts_with(requested_nodes) || nodes.len() < current_nodes.len() {
             return Err(ControlError::Invalid(format!(
                 "nodes is {}; a region has {REPLICA_COUNT} replicas on distinct machines",

@@ -8,6 +8,7 @@ use zinc_flux_cluster::control::{ControlRequest, MemberState};
 
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots};
+use crate::player::REGION_0;
 
 const RACK_COUNT: u32 = 3;
 
@@ -68,5 +69,20 @@ fn groups_return_to_distinct_racks_after_the_outage_of_a_rack() {
         cluster.run_for(Duration::from_secs(20));
         rack_nodes.for_each(|node| cluster.start_node(node));
         assert_racks_are_restored(&mut cluster);
+    }
+}
+
+#[test]
+fn a_move_chooses_followers_in_other_racks() {
+    let mut cluster = start_world(6, 6);
+    for nodes in [&[3][..], &[4], &[2], &[0, 1], &[5, 3]] {
+        let request = ControlRequest::MoveRegion {
+            region: REGION_0,
+            nodes: nodes.iter().copied().map(NodeId).collect(),
+        };
+        cluster.execute_control(0, request).unwrap();
+        cluster.run_for(Duration::from_secs(5));
+        assert_eq!(cluster.find_leader(REGION_0), Some(nodes[0]));
+        assert_eq!(count_groups_sharing_racks(&mut cluster), 0, "{nodes:?}");
     }
 }
