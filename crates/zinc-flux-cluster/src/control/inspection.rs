@@ -18,8 +18,8 @@ use super::protocol::{ControlResult, DIRECTORY_LEADER, Outcome, format_nodes};
 use super::restart_check::{check_restart, list_live_partners};
 use super::view_cache::get_seed_nodes;
 use crate::context::Context;
-use crate::message::ControlResponse;
 use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
+use crate::message::{ControlResponse, ReplicaNodes};
 use crate::request::ReplyTo;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -90,14 +90,9 @@ impl Control {
         let nodes = if view.get_member(node)?.state == super::MemberState::Active {
             let sets = view
                 .iter_groups()
-                .map(|(_, nodes)| nodes)
+                .map(|(group, _)| ReplicaNodes::from_iter(view.iter_candidate_nodes(group)))
                 .filter(|nodes| nodes.contains(&node));
-            Vec::from_iter(
-                sets.flatten()
-                    .copied()
-                    .chain([node])
-                    .collect::<BTreeSet<_>>(),
-            )
+            Vec::from_iter(sets.flatten().chain([node]).collect::<BTreeSet<_>>())
         } else {
             // The placement no longer names the partners of a draining node.
             self.list_broadcast_nodes(context)

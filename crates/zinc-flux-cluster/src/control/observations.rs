@@ -190,6 +190,18 @@ impl Observations {
         self.is_placed_on(group, nodes) && self.get_leader(group) == nodes.first().copied()
     }
 
+    /// Returns the groups that `view` lists as moving and that have reached their placement or lack one.
+    pub fn list_finished_moves(&self, view: &ClusterView) -> Vec<(GroupId, Option<ReplicaNodes>)> {
+        (view.move_sources.keys())
+            .map(|&group| (group, view.find_group_nodes(group).cloned()))
+            .filter(|(group, nodes)| {
+                nodes
+                    .as_ref()
+                    .is_none_or(|nodes| self.is_placed_on(*group, nodes))
+            })
+            .collect()
+    }
+
     pub fn get_voter_nodes<'a>(
         &'a self,
         group: GroupId,

@@ -13,6 +13,7 @@ mod registry;
 mod status;
 mod topology;
 mod view;
+mod view_moves;
 pub(crate) mod view_pages;
 
 use serde::{Deserialize, Serialize};

@@ -41,6 +41,9 @@ pub struct ClusterView {
     /// snapshot stores them last.
     #[serde(skip)]
     pub shards: Vec<ShardPlacement>,
+    /// The earlier placements of each moving group, where its replicas may still be.
+    #[serde(skip)]
+    pub(crate) move_sources: BTreeMap<GroupId, ReplicaNodes>,
     /// The HTTP tokens.
     pub tokens: Vec<TokenRecord>,
     /// The last versions of recent directory terms.
@@ -162,6 +165,7 @@ pub(crate) enum PageKey {
     Regions(u32),
     Shards,
     Removals,
+    Moves,
 }
 
 impl ClusterView {

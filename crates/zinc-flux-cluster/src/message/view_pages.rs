@@ -41,6 +41,7 @@ impl PageKey {
             Self::World => (1, 1),
             Self::Tokens => (1, 2),
             Self::Shards => (1, 3),
+            Self::Moves => (1, 4),
             // Pages are loaded in the order of these keys.
             Self::Removals => (3, PAGE_VALUE_KEYS.start - 1),
             Self::Members(page_index) => (2, page_index),
@@ -127,6 +128,7 @@ impl ClusterView {
             PageKey::World => encode_value(&self.world),
             PageKey::Tokens => encode_value(&self.tokens),
             PageKey::Shards => encode_value(&self.shards),
+            PageKey::Moves => encode_value(&self.move_sources),
             PageKey::Removals => encode_value(&self.removals),
             PageKey::Members(page_index) => {
                 let members = self.members.range(NodeId(page_index * MEMBERS_PER_PAGE)..);
@@ -164,6 +166,7 @@ impl ClusterView {
             PageKey::World => self.world = postcard::from_bytes(contents)?,
             PageKey::Tokens => self.tokens = postcard::from_bytes(contents)?,
             PageKey::Shards => self.shards = postcard::from_bytes(contents)?,
+            PageKey::Moves => self.move_sources = postcard::from_bytes(contents)?,
             PageKey::Removals => {
                 self.removals = postcard::from_bytes(contents)?;
                 self.drop_deleted_regions();

@@ -110,12 +110,10 @@ impl RouteTable {
     /// Replaces the directory's placement.
     pub(crate) fn set_view(&mut self, view: Arc<ClusterView>) {
         for (&group, route) in &mut self.routes {
-            if let Some(nodes) = view
-                .find_group_nodes(group)
-                .filter(|nodes| !nodes.is_empty())
-            {
+            let nodes: NodeList = view.iter_candidate_nodes(group).collect();
+            if !nodes.is_empty() {
                 let previous_target = route.get_target();
-                route.placed_nodes = NodeList::from_slice(nodes);
+                route.placed_nodes = nodes;
                 if route.get_target() != previous_target {
                     self.changed_groups.insert(group);
                 }
@@ -146,7 +144,7 @@ impl RouteTable {
     pub(crate) fn get_target(&self, group: GroupId) -> Option<NodeId> {
         match self.routes.get(&group) {
             Some(route) => route.get_target(),
-            None => self.view.find_group_nodes(group)?.first().copied(),
+            None => self.view.iter_candidate_nodes(group).next(),
         }
     }
 
@@ -162,12 +160,9 @@ impl RouteTable {
 
     /// Creates the route on first use, so that the table does not grow with the world.
     fn get_route_mut(&mut self, group: GroupId) -> &mut Route {
-        self.routes.entry(group).or_insert_with(|| {
-            let nodes = self.view.find_group_nodes(group).into_iter().flatten();
-            Route {
-                placed_nodes: nodes.copied().collect(),
-                ..Route::default()
-            }
+        self.routes.entry(group).or_insert_with(|| Route {
+            placed_nodes: self.view.iter_candidate_nodes(group).collect(),
+            ..Route::default()
         })
     }
 

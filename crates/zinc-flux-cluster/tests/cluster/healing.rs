@@ -1,5 +1,6 @@
 //! What the cluster repairs and balances without an operator.
 
+mod moves;
 mod racks;
 mod removed_regions;
 

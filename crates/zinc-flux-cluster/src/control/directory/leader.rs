@@ -254,6 +254,10 @@ impl DirectoryLeader {
                 },
             );
         }
+        let moves = self.observations.list_finished_moves(view);
+        if !moves.is_empty() {
+            propose_command(context, &DirectoryCommand::FinishMoves(moves));
+        }
         self.audits
             .watch_for_faults(context, view, &self.observations);
         self.observations.drop_deleted_groups(view);

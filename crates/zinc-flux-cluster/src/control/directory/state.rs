@@ -63,7 +63,8 @@ pub(super) enum DirectoryCommand {
     SetMemberState(NodeId, MemberState),
     CreateWorld(Arc<WorldPlan>, Vec<ReplicaNodes>),
     StartWorld,
-    SetPlacements {
+    /// Like `SetPlacements`, but records no sources of moves.
+    Format2SetPlacements {
         changes: Vec<(GroupId, ReplicaNodes)>,
         is_pinned: bool,
     },
@@ -103,6 +104,12 @@ pub(super) enum DirectoryCommand {
         nodes: ReplicaNodes,
         first_term: u64,
     },
+    SetPlacements {
+        changes: Vec<(GroupId, ReplicaNodes)>,
+        is_pinned: bool,
+    },
+    /// Forgets the sources of each group that still has the given placement, or none.
+    FinishMoves(Vec<(GroupId, Option<ReplicaNodes>)>),
 }
 
 impl DirectoryCommand {
@@ -131,6 +138,7 @@ impl DirectoryState {
                 &self.request_keys,
                 &self.initial_totals,
                 self.quantity_recovery_count,
+                &view.move_sources,
             ),
         ))
     }
@@ -147,6 +155,7 @@ impl DirectoryState {
                     state.request_keys,
                     state.initial_totals,
                     state.quantity_recovery_count,
+                    view.move_sources,
                 ) = postcard::from_bytes(remainder)?;
             }
         } else if let Some(plan) = &state.plan {
@@ -205,7 +214,12 @@ impl DirectoryState {
             DirectoryCommand::StartWorld => {
                 self.update_world(version, |world| world.is_running = true)
             }
+            DirectoryCommand::FinishMoves(moves) => self.view.finish_moves(version, &moves),
             DirectoryCommand::SetPlacements { changes, is_pinned } => {
+                self.view.record_move_sources(version, &changes);
+                self.set_placements(version, changes, is_pinned)
+            }
+            DirectoryCommand::Format2SetPlacements { changes, is_pinned } => {
                 self.set_placements(version, changes, is_pinned)
             }
             DirectoryCommand::AddQuantity(quantity, escrow_bound) => self.add_quantity(
