@@ -36,6 +36,19 @@ fn sample_passes_and_reaches_every_fault_path() {
     }
 }
 
+/// Each once left a client waiting, for a closed account ID or for the cut of a removed region.
+#[test]
+fn clients_are_answered_after_rare_schedules() {
+    let seeds = [
+        307_644, 309_021, 338_366, 1_008_937, 1_018_115, 1_023_187, 1_023_624, 1_024_338,
+        1_030_334, 1_037_629, 1_049_171, 1_056_806, 2_009_950,
+    ];
+    seeds.into_par_iter().for_each(|seed| {
+        let failures = Scenario::generate(seed).run().unwrap().failures;
+        assert!(failures.is_empty(), "seed {seed}: {failures:?}");
+    });
+}
+
 #[test]
 fn seed_replays_exactly() {
     let run_seeds = || [1, 2, 3, 4, 5, 6].map(|seed| Scenario::generate(seed).run().unwrap());
