@@ -10,6 +10,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use zinc_flux::RegionId;
+use zinc_flux::world::RegionSet;
 use zinc_flux_api::{AccountKey, Drift, FeedEntry, Location, Operation, ReasonTotal, RegionCut};
 use zinc_flux_client::{Client, ClientError};
 
@@ -87,6 +89,12 @@ async fn read_region_cuts(
     let requests = stream::iter(regions).map(|region| client.get_region_cut(region, epoch));
     let cuts = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT);
     cuts.inspect(|_| bar.inc(1)).try_collect().await
+}
+
+fn is_region_removed(error: &ClientError) -> bool {
+    error
+        .as_problem()
+        .is_some_and(|problem| problem.code == "region_removed")
 }
 
 impl Summary<'_> {
@@ -192,11 +200,25 @@ impl Summary<'_> {
                     .map(|region| region.id),
             ),
         };
+        self.add_region_feeds(client, regions, start_time_ms).await
+    }
+
+    async fn add_region_feeds(
+        &mut self,
+        client: &Client,
+        regions: Vec<u32>,
+        start_time_ms: u64,
+    ) -> Result<()> {
         let bar = start_progress_bar("Reading feeds", Some(regions.len()));
-        let mut truncated_regions = Vec::new();
+        let (mut truncated_regions, mut removed_regions) = (Vec::new(), RegionSet::default());
         for region in bar.wrap_iter(regions.into_iter()) {
-            if !self.add_feed(client, region, start_time_ms).await? {
-                truncated_regions.push(region);
+            match self.add_feed(client, region, start_time_ms).await {
+                Ok(true) => {}
+                Ok(false) => truncated_regions.push(region),
+                Err(error) if self.arguments.region.is_none() && is_region_removed(&error) => {
+                    removed_regions.insert(RegionId(region));
+                }
+                Err(error) => return Err(error.into()),
             }
         }
         self.notes.push(
@@ -209,7 +231,11 @@ impl Summary<'_> {
             ));
         }
         if self.arguments.region.is_none() {
-            let removed_regions = client.get_topology().await?.removed_regions;
+            removed_regions.insert_all(&client.get_topology().await?.removed_regions);
+            // A region may have been removed after some of its feed was read.
+            let is_removed = |region| removed_regions.contains(RegionId(region));
+            self.totals
+                .retain(|key, _| !key.region.is_some_and(is_removed));
             let ranges = Vec::from(removed_regions).into_iter();
             let ranges = Vec::from_iter(ranges.map(|[first, last]| {
                 if first == last {
@@ -229,7 +255,12 @@ impl Summary<'_> {
     }
 
     /// Returns whether the feed retains every source and sink since `start_time_ms`.
-    async fn add_feed(&mut self, client: &Client, region: u32, start_time_ms: u64) -> Result<bool> {
+    async fn add_feed(
+        &mut self,
+        client: &Client,
+        region: u32,
+        start_time_ms: u64,
+    ) -> Result<bool, ClientError> {
         let (mut sequence, mut end_sequence, mut is_complete) = (0, u64::MAX, true);
         while sequence < end_sequence {
             let page = client.read_feed(region, sequence).await?;
@@ -338,5 +369,68 @@ impl Summary<'_> {
             rows.into_iter().map(format_row),
         )?;
         self.notes.iter().try_for_each(print_line)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use clap::Parser;
+    use serde_json::json;
+    use zinc_flux_client::ClientConfig;
+
+    use super::*;
+    use crate::arguments::{Arguments, Command};
+
+    /// Returns a client of a mock node that has no region, and whose topology lists no removal yet.
+    fn create_mock_client() -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                let (status, body) = if head.starts_with("GET /v1/topology") {
+                    (
+                        200,
+                        json!({"version": 0, "regions": [], "removed_regions": [], "next_region_id": 8}),
+                    )
+                } else {
+                    (
+                        410,
+                        json!({"status": 410, "type": "", "title": "", "code": "region_removed", "detail": ""}),
+                    )
+                };
+                write!(
+                    stream,
+                    "HTTP/1.1 {status} Test\r\nConnection: close\r\n\r\n{body}"
+                )
+                .unwrap();
+            }
+        });
+        Client::new(ClientConfig::new([url], "token")).unwrap()
+    }
+
+    #[tokio::test]
+    async fn region_that_is_removed_during_the_report_is_omitted_and_named() {
+        let command = Arguments::parse_from(["zinc-flux", "sources", "--by", "account"]).command;
+        let Command::Sources(arguments) = &command else {
+            unreachable!()
+        };
+        let key = RowKey {
+            region: Some(7),
+            ..RowKey::default()
+        };
+        let mut summary = Summary {
+            arguments,
+            totals: [(key, [1, 0])].into(),
+            notes: Vec::new(),
+        };
+        let client = create_mock_client();
+        summary.add_region_feeds(&client, vec![7], 0).await.unwrap();
+        assert!(summary.totals.is_empty());
+        assert!(summary.notes.concat().contains("removed regions 7,"));
     }
 }
