@@ -16,7 +16,9 @@ apart, and readers of commands queued behind snapshots. The rate is per region, 
 With the rate alone, the first snapshot still took up to 0.36 s on a host at twice its cores' load, because the same step allocated
 the tracker's copy. That copy now takes several scans. One snapshot is still built and encoded in one step, and a mostly empty region
 gets no stall allowance for it. That step takes about 15 ms of CPU. At a load of 65 to 80 on 32 cores, the slowest command took 0.1 to
-0.7 s instead of 3.5 to 7.5 s, but 3 of 8 runs still had a failover. Without readers of cells it took under 0.1 s.
+0.7 s instead of 3.5 to 7.5 s, but 3 of 8 runs still had a failover. Without readers of cells it took under 0.1 s. A stall allowance for
+the tracker's copy was tried and dropped: it delays every failover of that node, and at a load of 190, 2 of 6 runs still had a
+failover, against 4 of 6.
 
 **Test.** `change_readers::` in the cluster crate.
 
