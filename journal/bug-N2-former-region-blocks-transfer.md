@@ -10,10 +10,16 @@ told the registry, so after its failure every search led to it.
 **Fix.** A settlement is held until a search has found its account. Attempts start alternately at the offer's region and at the registry,
 so either may be down. The receiver of a carry reports it too. Followers track arrivals as well, so a new leader repeats the report.
 
-Two cases remain. Assets that were already in an outbox to the failed region wait, because it may have applied them. Arrivals are not
-stored, so searches also wait if the receiver's new leader loaded a snapshot that was taken between the arrival and its report.
+Snapshots store the arrivals, so a leader that loaded one reports them too.
+
+**What remains.** New transfers get 503 until the receiver's next report, for at most 20 s. Reporting each carry at once would add a shard commit to each.
+
+Assets that were already in an outbox to the failed region wait for its return, and no sender can change that. It sees the same silence whether the region lost the
+delivery, or applied it and holds it for forwarding. Sending it again elsewhere would duplicate it in the second case, unless every account retained the ID of each
+transfer that it has received, for an unbounded time.
 
 **Test.** `assets_reach_an_account_whose_former_region_is_down`. `a_price_needs_no_registry_while_its_payee_stays_in_one_region` guards the earlier behavior.
+`a_snapshot_has_the_arrivals_that_a_new_leader_must_report` covers snapshots. `a_transfer_in_the_outbox_to_a_failed_region_follows_its_recipient` is expected to fail.
 
 **Cost.** A price or refund between regions takes one more search and commit. Reports have up to twice the pointers, and a replica keeps about 17 bytes
-per carried account. All are unmeasured.
+per carried account, of which up to 14 are in each snapshot. All are unmeasured.

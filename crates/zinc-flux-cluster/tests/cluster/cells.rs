@@ -191,15 +191,14 @@ fn add_unplaced_units(snapshot: &[u8]) -> Bytes {
     state.encode_snapshot().into()
 }
 
-#[test]
-fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
-    let mut cluster = TestCluster::new(3, |_| ());
-    let plan = build_sized_plan(3, 2, 60.0, CELL_COUNT);
+fn check_repair_of_format_2(node_count: u32) {
+    let mut cluster = TestCluster::new(node_count, |_| ());
+    let plan = build_sized_plan(node_count, 2, 60.0, CELL_COUNT);
     let snapshots = build_snapshots(&plan);
     cluster.is_ticking = false;
     cluster.begin_world(&plan);
     cluster.create_region(0, &add_unplaced_units(&snapshots[0]));
-    // A quorum then confirms the read long before the repair commits.
+    // A single node confirms a read without its disk, and thus before the repair commits.
     for node in &mut cluster.nodes {
         node.sync_latency = Duration::from_millis(100);
     }
@@ -210,7 +209,7 @@ fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
     cluster.submit_request(0, Request::Control(creation));
     let ids = Vec::from_iter((0..400).map(|_| {
         cluster.run_for(Duration::from_millis(5));
-        cluster.submit_request(2, Request::Region(REGION_0, READ_ALL_CELLS))
+        cluster.submit_request(0, Request::Region(REGION_0, READ_ALL_CELLS))
     }));
     let expected = vec![INITIAL_CELL_VALUE + 1; CELL_COUNT as usize];
     for id in ids {
@@ -221,6 +220,7 @@ fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
     }
     let leader = cluster.wait_for_leader(REGION_0);
     cluster.kill_process(leader);
+    cluster.start_node(leader);
     let gateway = cluster.get_gateway();
     let id = cluster.submit_request(gateway, Request::Region(REGION_0, READ_ALL_CELLS));
     assert!(
@@ -229,4 +229,9 @@ fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
     );
     cluster.is_ticking = true;
     cluster.assert_balanced(gateway);
+}
+
+#[test]
+fn read_waits_for_the_repair_of_format_2_which_a_failover_keeps() {
+    [1, 3].into_iter().for_each(check_repair_of_format_2);
 }

@@ -465,6 +465,34 @@ fn assets_reach_an_account_whose_former_region_is_down() {
 }
 
 #[test]
+fn a_snapshot_has_the_arrivals_that_a_new_leader_must_report() {
+    let mut cluster = start_market();
+    cluster.apply_command(0, [build_carry(SELLER, 4)]);
+    cluster.run_for(DELIVERY_DURATION);
+    let state = cluster.get_state(4);
+    let arrivals = state.list_arrivals(None, usize::MAX);
+    assert_eq!(arrivals.len(), 1);
+    let mut state = RegionState::decode_snapshot(&state.encode_snapshot()).unwrap();
+    assert_eq!(state.list_arrivals(None, usize::MAX), arrivals);
+    state.reset_for_restore();
+    assert_eq!(state.list_arrivals(None, usize::MAX), []);
+}
+
+#[test]
+#[should_panic(expected = "the transfer waits")]
+fn a_transfer_in_the_outbox_to_a_failed_region_follows_its_recipient() {
+    let mut cluster = start_market();
+    cluster.delay_packets(0, 8, 40);
+    cluster.apply_command(0, [build_transfer(5, &[])]);
+    (6..9).for_each(|node| cluster.nodes[node].blocked_peers = vec![0, 1, 2]);
+    cluster.apply_command(8, [build_carry(BUYER, 4)]);
+    (6..9).for_each(|node| cluster.kill_process(node));
+    cluster.run_for(Duration::from_secs(30));
+    let balance = cluster.get_state(4).get_accounts()[&BUYER].get_balance(ORE);
+    assert_eq!(balance, 105, "the transfer waits");
+}
+
+#[test]
 fn a_price_needs_no_registry_while_its_payee_stays_in_one_region() {
     let mut cluster = start_market();
     cluster.apply_command(0, [build_carry(SELLER, 6)]);

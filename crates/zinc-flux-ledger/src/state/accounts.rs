@@ -142,7 +142,7 @@ pub(crate) struct AccountStore {
     pub state_version: u64,
     /// The pointer version at which each resident account arrived or was created. Snapshots omit these.
     arrival_versions: FxHashMap<AccountId, u64>,
-    /// For each resident account that a carry brought, the log index before its arrival. Snapshots omit these.
+    /// For each resident account that a carry brought, the log index before its arrival.
     pub(super) arrival_indexes: FxHashMap<AccountId, u64>,
     /// The arrival version for the accounts that the store was loaded with.
     loaded_pointer_version: u64,

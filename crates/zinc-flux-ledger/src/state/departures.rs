@@ -275,7 +275,7 @@ impl RegionState {
     }
 
     /// Returns the first `max_count` arrivals after `cursor` whose accounts are still resident, each as
-    /// a log index and an account. A replica knows only the arrivals since it loaded its snapshot.
+    /// a log index and an account. A snapshot of format 2 lacks them.
     pub fn list_arrivals(
         &self,
         cursor: Option<(u64, AccountId)>,

@@ -19,7 +19,7 @@ use crate::limits::{
     MAX_CELL_COUNT, MAX_ESCROW_BOUND, MAX_INITIAL_STATE_VERSION, MAX_LANE_COUNT, MAX_LINK_COUNT,
     MAX_QUANTITY_COUNT, MAX_REGION_VALUE_COUNT,
 };
-use crate::{CutMarker, LinkDefinition, RegionContents, RegionDefinition};
+use crate::{AccountId, CutMarker, LinkDefinition, RegionContents, RegionDefinition};
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
     fields.count_stored_values() * 4
@@ -181,6 +181,7 @@ impl RegionState {
         write_value(&self.topology.inherited_regions, &mut snapshot);
         write_value(&self.topology.removal, &mut snapshot);
         write_value(&self.topology.frozen_feeds, &mut snapshot);
+        write_value(&self.list_arrivals(None, usize::MAX), &mut snapshot);
         snapshot
     }
 
@@ -224,6 +225,15 @@ impl RegionState {
         state.topology.inherited_regions = read_format_3_value(&mut reader)?;
         state.topology.removal = read_format_3_value(&mut reader)?;
         state.topology.frozen_feeds = read_format_3_value(&mut reader)?;
+        let arrivals: Vec<(u64, AccountId)> = read_format_3_value(&mut reader)?;
+        for (log_index, account) in arrivals {
+            check_field(
+                state.accounts.holds_account(account),
+                "arrived account",
+                account.0 as usize,
+            )?;
+            state.accounts.arrival_indexes.insert(account, log_index);
+        }
         state.check_shape()?;
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;
@@ -245,8 +255,8 @@ impl RegionState {
             reported_recovery_count,
             // `WorldTopology::from_cut` continues above its position.
             topology: _,
-            // The first leader skips their versions and sequence numbers.
-            accounts: _,
+            accounts,
+            // The first leader skips sequence numbers, and the versions of `accounts`.
             command_count: _,
             feed: _,
             // These refer to no log, term or epoch.
@@ -268,6 +278,7 @@ impl RegionState {
         (*applied_index, *marker, *cuts, *reported_recovery_count) = Default::default();
         history.is_restored = true;
         deliveries.reset_epochs();
+        accounts.arrival_indexes.clear();
     }
 
     /// Checks that the region stays within the size limits with `quantity_count` quantities.
