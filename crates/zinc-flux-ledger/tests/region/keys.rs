@@ -317,3 +317,22 @@ fn a_new_key_is_executed_at_a_date_that_wrong_clocks_have_used() {
     (timed.clock_error_ms, timed.elapsed_ms) = (0, DAY_MS + 2 * SECOND_MS);
     timed.run_load(1, 1000, 0, &write_nothing());
 }
+
+#[test]
+#[should_panic(expected = "KeyExpired")]
+fn a_backdated_key_among_the_last_keys_is_retained() {
+    let mut timed = TimedRegion::new();
+    timed.run_load(60 * SECOND_MS, 10_000, 0, &write_nothing());
+    let backdated = Command {
+        key: CommandKey::new(UNIX_TIME_MS, 0),
+        ..timed.create_command(0, &write_nothing())
+    };
+    assert!(timed.execute_command(&backdated).is_ok());
+    timed.run_load(
+        KEY_RETENTION_MS + 60 * SECOND_MS,
+        10_000_000,
+        0,
+        &write_nothing(),
+    );
+    timed.assert_retained(&backdated);
+}
