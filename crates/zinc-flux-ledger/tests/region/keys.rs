@@ -322,7 +322,8 @@ fn a_new_key_is_executed_at_a_date_that_wrong_clocks_have_used() {
 #[should_panic(expected = "KeyExpired")]
 fn a_backdated_key_among_the_last_keys_is_retained() {
     let mut timed = TimedRegion::new();
-    timed.run_load(60 * SECOND_MS, 10_000, 0, &write_nothing());
+    timed.elapsed_ms = 20 * SECOND_MS;
+    timed.run_load(5, 1, 0, &write_nothing());
     let backdated = Command {
         key: CommandKey::new(UNIX_TIME_MS, 0),
         ..timed.create_command(0, &write_nothing())
