@@ -70,9 +70,9 @@ class FaultInjector:
 
     def upgrade_nodes(self, binary: str, signal_number: signal.Signals) -> None:
         """Follows the upgrade step, and waits until the cluster has healed."""
-        start = time.monotonic()
-        self._cluster.upgrade_nodes(binary, signal_number)
-        self._session.binary = binary
+        with self._session.replace_binary(binary):
+            start = time.monotonic()
+            self._cluster.upgrade_nodes(binary, signal_number)
         self._session.history.append_event("fault", start=start, name="upgrade")
         self._wait_for_health(has_disk_fault=False)
 

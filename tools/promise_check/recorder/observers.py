@@ -122,10 +122,10 @@ class BackupTaker:
 
     def run_step(self) -> None:
         """Takes one backup. Retains each binary's latest one and its slowest one."""
-        start, binary = time.monotonic(), self._session.binary
+        start = time.monotonic()
         path = self._output_directory / f"{start * 1000:.0f}.backup"
         if self._session.run_cli("backup", path).status == 0:
-            latest = Backup(path, start, time.monotonic())
+            latest, binary = Backup(path, start, time.monotonic()), self._session.binary
             backups = [*self._backups_by_binary.get(binary, []), latest]
             retained = {latest, max(backups, key=lambda backup: backup.end - backup.start)}
             self._backups_by_binary[binary] = sorted(retained)

@@ -8,8 +8,8 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -65,6 +65,8 @@ class Session:
         self.urls: dict[int, str] = {node["id"]: node["http_url"] for node in cluster["nodes"]}
         self.authorization = {"Authorization": f"Bearer {cluster['token']}"}
         self.stop_event = threading.Event()
+        self._running_commands: list[list[str]] = []
+        self._binary_lock = threading.Lock()
         self._retry_times = dict.fromkeys(self.urls, 0.0)
         self._tls_context = ssl.create_default_context(cadata=cluster.get("ca_certificate"))
 
@@ -72,6 +74,17 @@ class Session:
     def has_trades(self) -> bool:
         """Whether `binary` is later than 0.1.0, which lacks trades and topology changes."""
         return read_version(self.binary) != "0.1.0"
+
+    @contextmanager
+    def replace_binary(self, binary: str) -> Iterator[None]:
+        """Runs the body between the last `run_cli` of the earlier binary and the first of `binary`.
+
+        An earlier command refuses the formats of later nodes.
+        """
+        with self._binary_lock:
+            wait_until(lambda: not self._running_commands, "the earlier command to exit")
+            yield
+            self.binary = binary
 
     def choose_node(self) -> int:
         """Returns a random node, preferably one whose retry delay has ended."""
@@ -183,7 +196,9 @@ class Session:
 
     def run_cli(self, *arguments: object) -> Response:
         """Records one run of the command line. Returns its exit code and standard output."""
-        start, words = time.monotonic(), list(map(str, arguments))
+        with self._binary_lock:
+            start, words = time.monotonic(), list(map(str, arguments))
+            self._running_commands.append(words)
         process = subprocess.run(
             [self.binary, *words, "--cluster", self.cluster_path],
             capture_output=True,
@@ -191,6 +206,7 @@ class Session:
             timeout=PROGRESS_TIMEOUT_S,
             check=False,
         )
+        self._running_commands.remove(words)
         response = Response(process.returncode, process.stdout)
         self.history.append_event(
             "cli", start=start, arguments=words, stderr=process.stderr, **response._asdict()
