@@ -20,8 +20,11 @@ impl TestCluster {
     }
 
     fn expire_inherited_keys(&mut self, heir: RegionId) {
-        self.run_for(Duration::from_secs(660));
-        self.execute_operation(heir, build_source(ORE, 1));
+        // Only commands advance the clock of the keys.
+        for _ in 0..13 {
+            self.run_for(Duration::from_secs(60));
+            self.execute_operation(heir, build_source(ORE, 1));
+        }
     }
 
     /// Like `discard_changes`, but returns before the groups have all their replicas.
@@ -232,6 +235,10 @@ fn discarded_removals_are_recorded_after_their_keys_have_expired() {
         cluster.apply_change(build_removal(regions[1], REGION_0));
         cluster.apply_change(build_addition(vec![build_region(regions[2])], &[]));
         cluster.apply_change(build_removal(regions[2], REGION_0));
+        // Otherwise the directory would gain a replica that has the changes.
+        DIRECTORY_NODES
+            .into_iter()
+            .for_each(|node| cluster.kill_process(node));
         cluster.expire_inherited_keys(REGION_0);
     });
     for region in regions {
@@ -256,6 +263,31 @@ fn directory_records_discarded_changes_of_borders_again() {
     assert_eq!(cluster.get_topology().regions, expected_regions);
     cluster.apply_change(build_removal(DUNGEON, REGION_0));
     assert_eq!(cluster.take_backup().len(), 2);
+}
+
+#[test]
+fn rewound_addition_keeps_the_region_that_has_served() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    while cluster.get_topology().version == 0 {}
+    // The survivor is a follower, so the first attempt succeeds.
+    cluster.kill_process(2);
+    cluster.discard_changes([2, 1, 0], |cluster| {
+        cluster.wait_for_version(1);
+        cluster.execute_operation(DUNGEON, build_source(ORE, 5));
+        // A restarted creator gets a new attempt.
+        REGION_1_NODES
+            .into_iter()
+            .for_each(|node| cluster.kill_process(node));
+        REGION_1_NODES
+            .into_iter()
+            .for_each(|node| cluster.start_node(node));
+    });
+    cluster.wait_for_version(1);
+    assert_eq!(
+        cluster.run_audit(3, false).result.quantities[0].source_total,
+        REGION_TOTAL + 5
+    );
 }
 
 #[test]
