@@ -489,6 +489,7 @@ fn build_round_input<'a>(
     RoundInput {
         view: &state.view,
         observations,
+        needs_recovery: needs_recovery(state),
         marker: CutMarker {
             epoch: state.epoch,
             retains_state: audits.is_retaining_state(),

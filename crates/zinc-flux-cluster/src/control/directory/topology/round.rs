@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zinc_flux_ledger::{
-    AccountId, AccountPointer, CutMarker, RegionId, StepAction, StepPosition, TopologyStep,
+    AccountId, AccountPointer, CutMarker, RegionId, RegionPhase, StepAction, StepPosition,
+    TopologyStep,
 };
 
 use super::phases::{Attempt, PendingChange, Phase};
-use super::staging::{build_state, choose_nodes, continue_history, is_usable};
+use super::staging::{build_state, choose_nodes, complete_nodes, continue_history, is_usable};
 use super::state::TopologyCommand;
 use crate::context::Context;
 use crate::control::observations::Observations;
@@ -35,6 +36,8 @@ pub(in super::super) struct RoundInput<'a> {
     pub observations: &'a Observations,
     /// The marker of the latest cut.
     pub marker: CutMarker,
+    /// Whether the directory has not heard from every region since a lossy recovery.
+    pub needs_recovery: bool,
 }
 
 #[derive(Default)]
@@ -71,7 +74,21 @@ impl Round {
         };
         match (pending.get_phase(), &*pending.change) {
             (Some(Phase::Stage), TopologyChange::Add { regions, .. }) => {
-                self.probe_creators(context, input, pending, regions, renews_attempts);
+                let has_served = |region: &NewRegion| {
+                    (input
+                        .observations
+                        .get_region_status(get_group_id(region.id)))
+                    .is_some_and(|status| !matches!(status.phase, RegionPhase::Staged { .. }))
+                };
+                if regions.iter().any(has_served) {
+                    self.adopt_attempts(input, pending, regions);
+                } else if input.needs_recovery {
+                    self.obstacle = Some(
+                        "the directory's lossy recovery may have discarded its progress".to_owned(),
+                    );
+                } else {
+                    self.probe_creators(context, input, pending, regions, renews_attempts);
+                }
             }
             (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, .. }) => {
                 self.send_to_region(
@@ -129,6 +146,43 @@ impl Round {
             timeout,
         );
         self.pending_requests.insert(id, region);
+    }
+
+    /// Keeps the groups of `regions`, whose staging a lossy recovery has discarded. A new attempt
+    /// would replace a region that has served.
+    fn adopt_attempts(
+        &mut self,
+        input: RoundInput,
+        pending: &PendingChange,
+        regions: &[NewRegion],
+    ) {
+        for region in regions.iter().map(|region| region.id) {
+            let report = input.observations.get_group_report(get_group_id(region));
+            let Some((report, status)) =
+                report.and_then(|report| Some((report, report.status.as_ref()?)))
+            else {
+                self.obstacle = Some(format!(
+                    "region {region} has not reported since the directory's lossy recovery"
+                ));
+                continue;
+            };
+            let logged_number = pending.attempts.get(&region).map(|attempt| attempt.number);
+            let number = match status.phase {
+                RegionPhase::Staged { attempt } => attempt,
+                _ => logged_number.unwrap_or(1),
+            };
+            if logged_number != Some(number) {
+                let nodes = complete_nodes(input.view, &report.voter_nodes);
+                self.attempts.push((
+                    region,
+                    Attempt {
+                        number,
+                        boot_id: 0,
+                        nodes,
+                    },
+                ));
+            }
+        }
     }
 
     fn probe_creators(

@@ -8,7 +8,7 @@ use zinc_flux_replication::{LogId, NodeId};
 
 use crate::context::Context;
 use crate::control::observations::Observations;
-use crate::control::placement::REPLICA_COUNT;
+use crate::control::placement::{REPLICA_COUNT, Topology};
 use crate::message::{
     ClusterView, MAX_TOPOLOGY_CHANGE_BYTES, MemberState, NewRegion, ReplicaNodes, TopologyChange,
     get_group_id,
@@ -136,4 +136,11 @@ pub(super) fn choose_nodes(
     };
     let best_set = sets.filter_map(rank_set).min();
     Some(best_set.or_else(|| rank_set(&view.directory_nodes))?.2)
+}
+
+/// Returns the placement of a region that has `voter_nodes`, some of which `view` may lack.
+pub(super) fn complete_nodes(view: &ClusterView, voter_nodes: &[NodeId]) -> ReplicaNodes {
+    let members = Vec::from_iter(view.iter_members().map(|(node, _)| node));
+    let voters = voter_nodes.iter().filter(|node| members.contains(node));
+    Topology::new(&view.members).extend_set(ReplicaNodes::new(), voters.chain(&members))
 }
