@@ -10,17 +10,24 @@
 **Fix.** Node states, moves, quantities and revocations use the directory's keys. Tick rates and `resume` must work without the directory, so
 `Event::RequestKey` stores theirs in the region's key table.
 
-The third script sends no key, so no server can tell its retry from a new request. Requiring a key would break every such program. The node
-now reads from the executing group first, and the HTTP server drops the request if its caller has left by then. That covers a node that is
-paused or cut off when the request arrives. It does not cover a fault that begins between that read and the commit, or a proxy that keeps the
-connection open; only a key does.
+The third script sends no key, and requiring one would break every such program. The first fix read from the executing group, and dropped
+the request if its caller had left by then. A fault between that read and the commit still let it run late. The read now returns a
+revision, which changes with each administrative request and each leader, and the change applies only at that revision. Otherwise the node
+reads again, which again needs a connected caller.
 
-Recoveries, reconciliations and registry scans take no key. A recovery has no quorum to store one, and is refused once its group has one.
+A recovery has no quorum to store a key. Its revision is the last entry of the replica that it keeps. A reconciliation of deliveries
+uses the directory's revision. That of a link, and a rebuild of the registry, only need a caller that outlasts one read; a late one changes
+no balance and undoes no change.
+
+**Open.** If the node does not see the connection close, as behind a proxy or a partition, it receives the same bytes as from a caller who
+sends a new request. No server can tell these apart without a key. Both clients send one, except for recoveries, reconciliations and
+scans. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is expected to fail.
 
 **Test.** `request_keys::late_copies_neither_admit_a_removed_node_nor_pin_a_region`, `request_keys::late_copy_does_not_revert_a_tick_rate`,
-`http::retries::abandoned_attempt_without_a_key_is_not_submitted`, and `redelivery`.
+`request_keys::conditional_*`, `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, and `redelivery`.
 
-**Cost.** One event variant in format 3. A request without a key takes one more round trip. Time is unmeasured.
+**Cost.** One event variant in format 3. A request without a key takes one more round trip. A recovery probes twice, so it
+waits 6 s for lost nodes instead of 3 s. Other times are unmeasured.
 
 **A wrong first test.** It abandoned the request with a client timeout, and failed 1 of 64 runs. That client closes its socket in a background
 task, which the test's thread blocked while it started the other nodes. The caller was thus still connected, and the revocation was right. Blocking
