@@ -317,7 +317,8 @@ impl Transport {
             let status = error.get_status();
             may_have_executed |= status.is_none_or(|status| status == 410 || status >= 500);
             // Only these refusals are stored under the key, and so cover the earlier attempts.
-            let is_final = matches!(status, Some(400 | 404 | 409 | 422));
+            let is_final = matches!(status, Some(400 | 404 | 409 | 422))
+                && (error.as_problem()).is_none_or(|problem| problem.code != "key_in_future");
             match backoff.wait_for_retry(error).await {
                 Err(error) if may_have_executed && !is_final => {
                     return Err(request.create_unknown_outcome(error));
