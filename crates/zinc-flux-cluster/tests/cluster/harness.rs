@@ -100,7 +100,7 @@ pub struct TestCluster {
     start_count: u64,
     /// The arrival time, sender, receiver and contents of each packet in flight.
     packets: Vec<(Duration, u32, u32, Vec<u8>)>,
-    responses: BTreeMap<RequestId, RequestResult>,
+    pub responses: BTreeMap<RequestId, RequestResult>,
 }
 
 impl TestCluster {

@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::message::{
-    AnyRequest, ControlResponse, RegionResponse, RequestId, RequestResult, Response,
+    AnyRequest, ControlResponse, RegionResponse, RegistryResponse, RequestId, RequestResult,
+    Response, ShardAnswer,
 };
 
 /// Requests beyond this many unanswered ones are refused with [`RequestError::Overloaded`].
@@ -74,12 +75,17 @@ impl InboundRequests {
 }
 
 /// Whether a late duplicate of the request could undo a newer change. Commands have their own
-/// keys and reads change nothing, so neither needs the cache.
+/// keys and reads change nothing, so neither needs the cache. A repeated claim would find its own
+/// grant, and have to revoke it and claim again, which periodic losses can repeat indefinitely.
 fn is_cached(result: &RequestResult, byte_count: usize) -> bool {
     match result {
         Ok(Response::Control(ControlResponse::Peer(_))) => false,
         Ok(Response::Control(_)) => byte_count <= MAX_CACHED_RESPONSE_BYTES,
         Ok(Response::Region(RegionResponse::Committed | RegionResponse::ReconcileReply(_))) => true,
+        Ok(Response::Registry(RegistryResponse::Answers(answers))) => {
+            byte_count <= MAX_CACHED_RESPONSE_BYTES
+                && (answers.iter()).any(|answer| matches!(answer, ShardAnswer::Granted(..)))
+        }
         _ => false,
     }
 }
