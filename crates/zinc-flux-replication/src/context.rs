@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub disk: Disk,
     /// The latest sync that exceeds the sync timeout, while the disk is that slow.
     pub slow_sync_start: Option<SlowSync>,
+    /// The consecutive periodic checks at which a peer's disk was faster than this slow one.
+    pub stalled_check_count: u32,
     pub peers: Peers,
     /// Whether a route changed since the monitored peers were last derived from the routes.
     pub has_route_changes: bool,
@@ -88,6 +90,11 @@ impl Context {
     pub fn has_faster_disk(&self, node: NodeId) -> bool {
         (self.slow_sync_start)
             .is_some_and(|sync| self.peers.is_disk_fast_since(self.now, node, sync))
+    }
+
+    /// Whether the caller has had one check interval for planned handovers since the disk stalled.
+    pub fn is_stall_handover_due(&self) -> bool {
+        self.stalled_check_count > 1
     }
 
     pub fn allocate_replica_id(&mut self) -> ReplicaId {

@@ -26,6 +26,12 @@ impl NodeCore {
         loop {
             self.context.replication.process(self.context.now.monotonic);
             let mut has_progress = self.dispatch_group_events()?;
+            if self.context.replication.poll_disk_stall() {
+                // A planned handover logs the deferred flow, which the followers commit without this disk.
+                for region in self.regions.get_region_ids() {
+                    self.regions.begin_handover(&mut self.context, region, None);
+                }
+            }
             self.control
                 .process(&mut self.context, &mut self.regions, &self.shards);
             self.shards.process(&mut self.context);

@@ -124,6 +124,7 @@ impl Replication {
             disk: Disk::new(wal),
             config,
             slow_sync_start: None,
+            stalled_check_count: 0,
             has_route_changes: true,
             lazy_scheduler: Default::default(),
             tombstones: Default::default(),

@@ -22,6 +22,7 @@ const MAX_INSPECTED_GROUP_COUNT: usize = 4;
 pub(super) struct PeriodicChecks {
     next_check_at: Duration,
     next_idle_check_at: Duration,
+    has_unreported_stall: bool,
 }
 
 impl PeriodicChecks {
@@ -68,6 +69,7 @@ impl Replication {
         }
         self.update_monitored_nodes();
         self.check_disk();
+        self.count_stalled_checks();
         let context = &mut self.context;
         for group in self.retransmit_groups.drain(..) {
             if let Some(replica) = self.groups.mark_dirty(group) {
@@ -97,6 +99,23 @@ impl Replication {
             (context.peers).set_monitored_nodes(context.now, nodes.collect());
             context.peers.open_sessions(context.now);
         }
+    }
+
+    /// Returns true once after [`is_disk_stalled`](Self::is_disk_stalled) has become true. Each
+    /// leadership that the caller has not begun to hand over 100 ms later moves without its help.
+    pub fn poll_disk_stall(&mut self) -> bool {
+        std::mem::take(&mut self.periodic_checks.has_unreported_stall)
+    }
+
+    fn count_stalled_checks(&mut self) {
+        let is_stalled = self.context.slow_sync_start.is_some() && self.is_disk_stalled();
+        let count = &mut self.context.stalled_check_count;
+        *count = if is_stalled {
+            count.saturating_add(1)
+        } else {
+            0
+        };
+        self.periodic_checks.has_unreported_stall |= *count == 1;
     }
 
     fn check_disk(&mut self) {

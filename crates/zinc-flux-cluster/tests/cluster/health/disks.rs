@@ -6,6 +6,7 @@ use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::GroupState;
 
 use super::{is_ready, list_groups, permits_restart};
+use crate::failover::assert_nothing_rewound;
 use crate::harness::TestCluster;
 use crate::operator::start_world;
 use crate::player::{REGION_0, mine_ore};
@@ -132,5 +133,17 @@ fn the_replicas_of_a_hung_disk_are_replaced() {
             assert_eq!(group.healthy_replica_count, 3, "{group:?}");
         }
         assert!(permits_restart(&mut cluster, other_node));
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_its_deferred_flow() {
+    for start_ms in (0..1000).step_by(130) {
+        let mut cluster = TestCluster::with_world(3, 1, 60.0);
+        cluster.run_for(Duration::from_millis(start_ms));
+        cluster.nodes[0].is_disk_stalled = true;
+        let leader =
+            cluster.wait_for(|cluster| cluster.find_leader(REGION_0).filter(|&node| node != 0));
+        assert_nothing_rewound(&mut cluster, leader);
     }
 }

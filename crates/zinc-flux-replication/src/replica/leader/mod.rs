@@ -93,8 +93,9 @@ impl Leadership {
     ) -> Option<Member> {
         let is_leaving = !consensus.membership.is_incoming_voter(consensus.get_id());
         if !is_leaving && is_host_ready {
-            let faster_voters = (consensus.membership.voters.iter())
-                .filter(|voter| context.has_faster_disk(voter.node));
+            let faster_voters = (consensus.membership.voters.iter()).filter(|voter| {
+                context.is_stall_handover_due() && context.has_faster_disk(voter.node)
+            });
             return faster_voters.copied().find(|voter| {
                 self.followers
                     .is_replicating(context, consensus, voter, Readiness::ReadyToLead)
