@@ -1,8 +1,9 @@
 //! The backup format: a magic line, length-prefixed sections and a SHA-256 of all preceding bytes.
 //! The first section is a JSON header; each further one is a region's snapshot, in order of ID.
 //!
-//! Invariant: the snapshots are audited when they are written and again when they are read, so a
-//! backup never starts a world whose regions are from different times.
+//! Invariant: a backup passes the same verification when it is written and when it is read. It
+//! therefore never starts a world whose regions are from different times, and never replaces a file
+//! with one that a restore would refuse.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zinc_flux::audit::{CutReport, audit_cut};
 use zinc_flux::world::{RegionSet, WorldDefinition, WorldTopology};
-use zinc_flux::{RegionId, RegionState};
+use zinc_flux::{RegionId, RegionOutline, RegionState};
 
 use crate::atomic_file::AtomicFile;
 
@@ -47,7 +48,7 @@ pub struct BackupWriter {
     file: AtomicFile,
     hasher: Sha256,
     header: BackupHeader,
-    reports: Vec<Option<CutReport>>,
+    verifier: CutVerifier,
 }
 
 impl BackupWriter {
@@ -64,7 +65,7 @@ impl BackupWriter {
             file,
             hasher: Sha256::new(),
             header,
-            reports: Vec::new(),
+            verifier: CutVerifier::default(),
         };
         writer.write_hashed_bytes(MAGIC)?;
         writer.write_section(&header_bytes)?;
@@ -73,14 +74,15 @@ impl BackupWriter {
 
     /// Appends the snapshot of the next region.
     pub fn append_snapshot(&mut self, snapshot: &[u8]) -> Result<()> {
-        self.reports.push(Some(
-            decode_state(self.reports.len(), snapshot)?.build_cut_report(),
-        ));
+        self.verifier.add_snapshot(snapshot)?;
         self.write_section(snapshot)
     }
 
     pub fn commit_backup(mut self) -> Result<()> {
-        verify_cut(&self.header, &self.reports)?;
+        // A quantity may have been added after the cut, and after the removal of one of its regions.
+        let topology = self.verifier.build_topology(&self.header)?;
+        (topology.validate(self.header.definition.quantities.len()))
+            .context("the cut has no room for a later quantity; run the command again")?;
         self.file.write_bytes(&self.hasher.finalize())?;
         self.file.commit_file()
     }
@@ -124,21 +126,12 @@ impl Backup {
         bytes.advance(MAGIC.len());
         let header: BackupHeader =
             serde_json::from_slice(&split_section(&mut bytes)?).context("header")?;
-        header.definition.validate()?;
-        let (mut snapshots, mut reports, mut outlines) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut snapshots, mut verifier) = (BTreeMap::new(), CutVerifier::default());
         while !bytes.is_empty() {
             let snapshot = split_section(&mut bytes)?;
-            let state = decode_state(reports.len(), &snapshot)?;
-            reports.push(Some(state.build_cut_report()));
-            outlines.push(state.get_outline());
-            snapshots.insert(state.get_id(), snapshot);
+            snapshots.insert(verifier.add_snapshot(&snapshot)?, snapshot);
         }
-        verify_cut(&header, &reports)?;
-        let topology = WorldTopology::from_cut(
-            header.topology_version,
-            header.removed_regions.clone(),
-            &outlines,
-        );
+        let topology = verifier.build_topology(&header)?;
         Ok(Self {
             header,
             snapshots,
@@ -156,8 +149,33 @@ fn split_section(bytes: &mut Bytes) -> Result<Bytes> {
     Ok(bytes.split_to(length as usize))
 }
 
-fn decode_state(index: usize, snapshot: &[u8]) -> Result<RegionState> {
-    RegionState::decode_cut_snapshot(snapshot).with_context(|| format!("snapshot {index}"))
+#[derive(Default)]
+struct CutVerifier {
+    reports: Vec<Option<CutReport>>,
+    outlines: Vec<RegionOutline>,
+}
+
+impl CutVerifier {
+    /// Decodes the next snapshot, and returns its region.
+    fn add_snapshot(&mut self, snapshot: &[u8]) -> Result<RegionId> {
+        let state = RegionState::decode_cut_snapshot(snapshot)
+            .with_context(|| format!("snapshot {}", self.reports.len()))?;
+        self.reports.push(Some(state.build_cut_report()));
+        self.outlines.push(state.get_outline());
+        Ok(state.get_id())
+    }
+
+    /// Checks `header` and audits the snapshots. Returns the topology of the restored world.
+    fn build_topology(&self, header: &BackupHeader) -> Result<WorldTopology> {
+        header.definition.validate_for_restore()?;
+        verify_cut(header, &self.reports)?;
+        let removed_regions = header.removed_regions.clone();
+        Ok(WorldTopology::from_cut(
+            header.topology_version,
+            removed_regions,
+            &self.outlines,
+        ))
+    }
 }
 
 fn verify_cut(header: &BackupHeader, reports: &[Option<CutReport>]) -> Result<()> {

@@ -49,9 +49,11 @@ impl WorldSource {
     pub fn load_backup(path: &Path) -> Result<Self> {
         load_file("backup", path, |bytes| {
             let _progress = start_progress_bar("Verifying", None);
+            let (checksum, backup) = (compute_checksum(&bytes), Backup::decode(bytes.into())?);
+            (backup.topology).validate(backup.header.definition.quantities.len())?;
             Ok(Self {
-                checksum: compute_checksum(&bytes),
-                contents: Contents::Restored(Backup::decode(bytes.into())?),
+                checksum,
+                contents: Contents::Restored(backup),
             })
         })
     }

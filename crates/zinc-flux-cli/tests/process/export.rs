@@ -215,3 +215,34 @@ fn imported_world_keeps_state_trades_and_topology() {
     imported.workspace.run_command("border open 3 4");
     imported.check_export();
 }
+
+#[test]
+fn backup_opens_with_more_quantities_than_a_removed_initial_border_could_hold() {
+    let cell_pairs = Vec::from_iter((0..4096).map(|cell| [cell, cell]));
+    let mut records = vec![
+        json!({ "world": { "name": "wide" } }),
+        json!({ "border": { "regions": [0, 1], "cell_pairs": cell_pairs } }),
+    ];
+    records.extend((0..256).map(|index| json!({ "quantity": { "name": format!("gem{index}") } })));
+    records.extend(
+        (0..2).map(|id| json!({ "region": { "id": id, "cell_count": 4096, "tick_hz": 1 } })),
+    );
+    let workspace = Workspace::new();
+    let lines = Vec::from_iter(records.iter().map(Value::to_string));
+    fs::write(workspace.get_path("wide.jsonl"), lines.join("\n")).unwrap();
+    let cluster = Cluster::start_in(workspace, "--import wide.jsonl --nodes 1");
+    cluster
+        .workspace
+        .assert_failure("quantity add sand", 2, "cell pair count");
+    cluster.workspace.run_command("border remove 0 1");
+    cluster.workspace.run_command("quantity add sand");
+    (cluster.connect_api()).apply_command(0, json!([build_source(1, "sand", 7, "quest")]));
+    cluster.workspace.run_command("backup world.backup");
+    cluster.workspace.run_command("export world.jsonl");
+
+    let backup_path = cluster.workspace.get_path("world.backup");
+    let restored = Cluster::start(&format!("--restore {} --nodes 1", backup_path.display()));
+    for copy in [restored, import_export(&cluster, 1)] {
+        assert_eq!(copy.connect_api().get_balance(0, 1, "sand"), Some(7));
+    }
+}

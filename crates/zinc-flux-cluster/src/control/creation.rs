@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::message::peer::{Directive, PeerRequest, ShardPlan};
 use crate::message::{
     ClusterView, ControlError, ControlRequest, ControlResponse, Destination, StagedRegion,
-    WorldInput, WorldPlan,
+    WorldInput,
 };
 use crate::registry::encode_empty_shard;
 use crate::request::ReplyTo;
@@ -37,8 +37,7 @@ impl Control {
         reply_to: ReplyTo,
         input: WorldInput,
     ) -> Outcome {
-        validate_plan(&input.plan, context.config.seed_peers.len())
-            .map_err(ControlError::Invalid)?;
+        validate_plan(&input, context.config.seed_peers.len()).map_err(ControlError::Invalid)?;
         if let Some(topology) = &input.topology {
             topology.validate(input.plan.definition.quantities.len())?;
         }
@@ -318,10 +317,13 @@ pub(super) fn build_unreachable_error(broadcast: &BroadcastResult) -> ControlErr
     ))
 }
 
-fn validate_plan(plan: &WorldPlan, seed_count: usize) -> Result<(), String> {
-    plan.definition
-        .validate()
-        .map_err(|error| error.to_string())?;
+fn validate_plan(input: &WorldInput, seed_count: usize) -> Result<(), String> {
+    let plan = &input.plan;
+    let result = match input.topology {
+        Some(_) => plan.definition.validate_for_restore(),
+        None => plan.definition.validate(),
+    };
+    result.map_err(|error| error.to_string())?;
     if matches!(plan.node_count, 0 | 2) {
         return Err(format!(
             "node_count is {}; a world needs 1 node or at least 3",

@@ -102,6 +102,17 @@ pub fn validate_quantity(
 impl WorldDefinition {
     /// Checks every name, size and reference in the definition.
     pub fn validate(&self) -> Result<(), WorldError> {
+        self.validate_with_capacity(self.quantities.len())
+    }
+
+    /// Checks the definition of a world whose topology may have changed. Its initial regions and
+    /// borders need no room for every quantity, because some may have been added after their removal.
+    pub fn validate_for_restore(&self) -> Result<(), WorldError> {
+        self.validate_with_capacity(1)
+    }
+
+    /// Requires room for `quantity_count` quantities in each region and border.
+    fn validate_with_capacity(&self, quantity_count: usize) -> Result<(), WorldError> {
         self.validate_metadata()?;
         self.validate_quantities()?;
         let region_count = self.regions.len();
@@ -116,9 +127,9 @@ impl WorldDefinition {
             )?;
         }
         for (id, region) in (0..).zip(&self.regions) {
-            self.validate_region_size(RegionId(id), region.cell_count)?;
+            validate_region_size(RegionId(id), region.cell_count, quantity_count)?;
         }
-        self.validate_borders()
+        self.validate_borders(quantity_count)
     }
 
     /// Checks the name and the host parameters.
@@ -167,6 +178,11 @@ impl WorldDefinition {
         region_ids: [RegionId; 2],
         cell_pairs: &[[u32; 2]],
     ) -> Result<(), WorldError> {
+        let cell_counts = self.find_cell_counts(region_ids)?;
+        validate_cell_pairs(region_ids, cell_counts, cell_pairs, self.quantities.len())
+    }
+
+    fn find_cell_counts(&self, region_ids: [RegionId; 2]) -> Result<[u32; 2], WorldError> {
         let [first, second] = region_ids.map(|region| {
             let parameters = self.regions.get(region.0 as usize);
             parameters
@@ -177,15 +193,10 @@ impl WorldDefinition {
                     region_count: self.regions.len(),
                 })
         });
-        validate_cell_pairs(
-            region_ids,
-            [first?, second?],
-            cell_pairs,
-            self.quantities.len(),
-        )
+        Ok([first?, second?])
     }
 
-    fn validate_borders(&self) -> Result<(), WorldError> {
+    fn validate_borders(&self, quantity_count: usize) -> Result<(), WorldError> {
         let mut region_pairs = BTreeSet::new();
         for border in &self.borders {
             let regions = border.regions.map(|region| region.0);
@@ -195,7 +206,8 @@ impl WorldDefinition {
                 regions,
                 layout_index,
             })?;
-            self.validate_border(border.regions, cell_pairs)?;
+            let cell_counts = self.find_cell_counts(border.regions)?;
+            validate_cell_pairs(border.regions, cell_counts, cell_pairs, quantity_count)?;
             if !region_pairs.insert((regions[0].min(regions[1]), regions[0].max(regions[1]))) {
                 return Err(WorldError::DuplicateBorder { regions });
             }
