@@ -324,6 +324,12 @@ fn data_directories_replay_to_the_recorded_responses() {
         (0..node_count).for_each(|node| api.wait_until_ready(node));
         check_reads(&api, &responses.directory_reads);
         check_world(&mut cluster, &responses);
+        // The log does not show whether format 2 restored this world below its regions' steps.
+        let topology = api.get_resource("/v1/topology").1;
+        assert!(
+            topology["version"].as_u64() > Some(1_000_000_000),
+            "{topology}"
+        );
     }
 }
 

@@ -6,6 +6,7 @@ use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
 use zinc_flux_ledger::world::TopologyError;
 use zinc_flux_ledger::{CommandKey, QuantityId, RegionId, Removal};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
+use zinc_flux_storage::FORMAT_VERSION;
 
 use super::leader::{DirectoryLeader, propose_command};
 use super::request_keys::RequestKey;
@@ -602,12 +603,12 @@ impl DirectoryLeader {
                 "the directory is creating its replicas".to_owned(),
             ));
         }
-        Ok(match restored_topology {
-            Some(topology) => {
-                let topology = skip_discarded_versions(topology, context.now.unix);
-                DirectoryCommand::RestoreWorld(plan.clone(), placements, topology.into())
-            }
-            None => DirectoryCommand::CreateWorld(plan.clone(), placements),
+        Ok(DirectoryCommand::CreateWorld {
+            plan: plan.clone(),
+            placements,
+            topology: (restored_topology.as_ref())
+                .map(|topology| skip_discarded_versions(topology, context.now.unix).into()),
+            format_version: FORMAT_VERSION,
         })
     }
 }

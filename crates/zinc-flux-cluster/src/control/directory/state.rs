@@ -13,7 +13,6 @@ use zinc_flux_ledger::limits::MAX_NAME_BYTES;
 use zinc_flux_ledger::world::{WorldDefinition, WorldError, WorldTopology};
 use zinc_flux_ledger::{QuantityDefinition, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
-use zinc_flux_storage::FORMAT_VERSION;
 
 use super::request_keys::{RequestKey, RequestKeys};
 use super::topology::{TopologyCommand, TopologyState};
@@ -61,7 +60,8 @@ pub(super) enum DirectoryCommand {
     BeginTerm,
     RegisterNode(NodeId, NodeDescriptor),
     SetMemberState(NodeId, MemberState),
-    CreateWorld(Arc<WorldPlan>, Vec<ReplicaNodes>),
+    /// Creates a world of format 2. Logs of format 1 contain it too.
+    Format2CreateWorld(Arc<WorldPlan>, Vec<ReplicaNodes>),
     StartWorld,
     /// Like `SetPlacements`, but records no sources of moves.
     Format2SetPlacements {
@@ -81,7 +81,7 @@ pub(super) enum DirectoryCommand {
     /// Places the shards of the account registry, unless it has some.
     PlaceShards(Vec<ReplicaNodes>),
     ConfirmShard(ShardId),
-    RestoreWorld(Arc<WorldPlan>, Vec<ReplicaNodes>, Arc<WorldTopology>),
+    Format2RestoreWorld(Arc<WorldPlan>, Vec<ReplicaNodes>, Arc<WorldTopology>),
     Topology(TopologyCommand),
     /// Applies `plan` and stores its result, unless `key` has one.
     Keyed {
@@ -110,6 +110,14 @@ pub(super) enum DirectoryCommand {
     },
     /// Forgets the sources of each group that still has the given placement, or none.
     FinishMoves(Vec<(GroupId, Option<ReplicaNodes>)>),
+    CreateWorld {
+        plan: Arc<WorldPlan>,
+        placements: Vec<ReplicaNodes>,
+        /// Present if it differs from the plan's.
+        topology: Option<Arc<WorldTopology>>,
+        /// That of the leader, so that a later release replays the entry alike.
+        format_version: u32,
+    },
 }
 
 impl DirectoryCommand {
@@ -201,12 +209,18 @@ impl DirectoryState {
             DirectoryCommand::SetMemberState(node, state) => {
                 self.set_member_state(version, node, state)?
             }
-            DirectoryCommand::CreateWorld(plan, placements) => {
-                self.create_world(version, plan, placements, None)?
+            DirectoryCommand::Format2CreateWorld(plan, placements) => {
+                self.create_world(version, plan, placements, None, 2)?
             }
-            DirectoryCommand::RestoreWorld(plan, placements, topology) => {
-                self.create_world(version, plan, placements, Some(topology))?
+            DirectoryCommand::Format2RestoreWorld(plan, placements, topology) => {
+                self.create_world(version, plan, placements, Some(topology), 2)?
             }
+            DirectoryCommand::CreateWorld {
+                plan,
+                placements,
+                topology,
+                format_version,
+            } => self.create_world(version, plan, placements, topology, format_version)?,
             DirectoryCommand::Topology(command) => {
                 self.changes
                     .apply_command(&mut self.view, version, command)?
@@ -365,6 +379,7 @@ impl DirectoryState {
         plan: Arc<WorldPlan>,
         placements: Vec<ReplicaNodes>,
         topology: Option<Arc<WorldTopology>>,
+        format_version: u32,
     ) -> Result<(), ControlError> {
         if self.check_plan(&plan)? {
             return Ok(());
@@ -373,7 +388,7 @@ impl DirectoryState {
         self.view.world = Some(WorldSummary {
             name: definition.name.clone(),
             is_running: false,
-            format_version: FORMAT_VERSION,
+            format_version,
             quantities: definition.quantities.clone(),
             escrow_bounds: definition.get_escrow_bounds(),
             grid: definition.grid,
