@@ -12,7 +12,7 @@ use crate::message::{DegradedLink, RegionStatus};
 const MAX_SAMPLE_COUNT: usize = 8;
 
 impl RegionStatus {
-    pub(super) fn from_follower(state: &RegionState) -> Self {
+    pub(crate) fn from_follower(state: &RegionState) -> Self {
         Self {
             is_leader: false,
             tick: state.get_tick(),

@@ -44,6 +44,8 @@ pub struct CutAuditor {
     /// These count only if no other report includes their region.
     sealed_reports: Vec<CutReport>,
     inherited_regions: BTreeSet<RegionId>,
+    /// An heir's report can name one of these, if a world of format 2 has used its ID twice.
+    unsealed_regions: BTreeSet<RegionId>,
     /// Each closed end, as its region and the neighbor.
     closed_ends: BTreeSet<(RegionId, RegionId)>,
     /// The link ends that wait for their other end, by sender and receiver.
@@ -73,6 +75,7 @@ impl CutAuditor {
             has_reported: regions.map(|region| (region, false)).collect(),
             sealed_reports: Vec::new(),
             inherited_regions: BTreeSet::new(),
+            unsealed_regions: BTreeSet::new(),
             closed_ends: BTreeSet::new(),
             unpaired_outbound: BTreeMap::new(),
             unpaired_inbound: BTreeMap::new(),
@@ -121,14 +124,16 @@ impl CutAuditor {
         if report.topology.is_sealed {
             self.sealed_reports.push(report);
         } else {
+            self.unsealed_regions.insert(region);
             self.count_report(report);
         }
     }
 
     /// Iterates over the regions of the cut, without those that an heir's report includes.
     pub fn list_regions(&self) -> impl Iterator<Item = RegionId> {
-        (self.has_reported.keys().copied())
-            .filter(|region| !self.inherited_regions.contains(region))
+        (self.has_reported.keys().copied()).filter(|region| {
+            !self.inherited_regions.contains(region) || self.unsealed_regions.contains(region)
+        })
     }
 
     fn count_report(&mut self, report: CutReport) {
@@ -167,6 +172,7 @@ impl CutAuditor {
 
     /// Runs the checks that need every report. Regions that were not added count as missing.
     pub fn finish(mut self) -> AuditResult {
+        self.inherited_regions = &self.inherited_regions - &self.unsealed_regions;
         self.has_reported
             .retain(|region, _| !self.inherited_regions.contains(region));
         for report in std::mem::take(&mut self.sealed_reports) {

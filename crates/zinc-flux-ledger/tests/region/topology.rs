@@ -174,3 +174,15 @@ fn neighbor_adds_a_quantity_with_its_default_bound() {
         10
     );
 }
+
+#[test]
+fn cut_includes_an_unsealed_region_with_an_inherited_id() {
+    let (mut heir, region) = (create_region(0, 1), create_region(1, 1));
+    commit_step(&mut heir, build_inheritance(1, &create_region(1, 1))).unwrap();
+    let mut auditor = audit::CutAuditor::for_regions(0, (0..2).map(RegionId));
+    for region in [heir, region] {
+        auditor.add_report(region.state.build_cut_report(), None);
+    }
+    assert_eq!(auditor.list_regions().count(), 2);
+    assert_eq!(auditor.finish().region_count, 2);
+}

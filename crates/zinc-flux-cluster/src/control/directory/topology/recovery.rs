@@ -35,6 +35,20 @@ impl TopologyState {
         !topology.regions.contains_key(&region) && !topology.removed_regions.contains(region)
     }
 
+    /// Returns whether `region` may be a later one than its heir has inherited. In format 2, a change
+    /// after a recovery could take the ID of a region whose addition and removal were discarded.
+    fn may_be_added_again(
+        &self,
+        view: &ClusterView,
+        observations: &Observations,
+        region: RegionId,
+    ) -> bool {
+        let status = observations.get_region_status(get_group_id(region));
+        self.recovery_count == LogId::count_lossy_recoveries(view.version.term)
+            && self.topology.regions.contains_key(&region)
+            && status.is_none_or(|status| status.phase != RegionPhase::Sealed)
+    }
+
     /// Returns the command that records the changes that only the regions' reports show. Until
     /// `is_recovered`, the directory accepts no change, so any pending one may be complete.
     pub fn plan_recovery(
@@ -78,6 +92,7 @@ impl TopologyState {
                     is_recovered && self.find_sealing_removal(inherited_region).is_some();
                 if !(is_superseded
                     || is_pending
+                    || self.may_be_added_again(view, observations, inherited_region)
                     || view.removals.regions.contains(inherited_region))
                 {
                     changes.heirs.insert(inherited_region, region);
@@ -230,5 +245,79 @@ impl TopologyState {
             topology.version = topology.version.max(min_version);
             self.enqueue_change(log_id, repair);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinc_flux_ledger::{RegionDefinition, RegionState, TickRate};
+    use zinc_flux_replication::NodeId;
+
+    use super::*;
+    use crate::message::peer::{GroupReport, NodeReport};
+    use crate::message::{Member, MemberState, NodeDescriptor, RegionStatus};
+
+    const HEIR: RegionId = RegionId(0);
+    const REGION: RegionId = RegionId(1);
+
+    fn build_report(id: RegionId, phase: RegionPhase) -> GroupReport {
+        let definition = RegionDefinition {
+            id,
+            cell_count: 1,
+            tick_rate: TickRate::from_hz(1.0).unwrap(),
+            quantities: Vec::new(),
+            links: Vec::new(),
+            host_parameters: Default::default(),
+        };
+        let state = RegionState::new(&definition, Default::default()).unwrap();
+        GroupReport {
+            group: get_group_id(id),
+            term: 1,
+            voter_nodes: ReplicaNodes::new(),
+            is_reconfiguring: false,
+            reaches_all_voters: true,
+            unhealthy_nodes: ReplicaNodes::new(),
+            status: Some(RegionStatus {
+                phase,
+                inherited_regions: (id == HEIR).then_some(REGION).into_iter().collect(),
+                ..RegionStatus::from_follower(&state)
+            }),
+            shard_status: None,
+            achieved_tick_hz: None,
+        }
+    }
+
+    /// Returns whether a directory that lists `REGION` records its removal after one lossy recovery.
+    fn records_removal(has_later_change: bool, reported_phase: Option<RegionPhase>) -> bool {
+        let mut view = ClusterView::default();
+        view.version.term = LogId::FORCED_TERM_INCREMENT + 1;
+        let descriptor = NodeDescriptor {
+            peer_address: String::new(),
+            http_url: String::new(),
+            machine: String::new(),
+            rack: None,
+        };
+        let state = MemberState::Active;
+        view.members.insert(NodeId(0), Member { descriptor, state });
+        let mut changes = TopologyState::default();
+        changes.recovery_count = has_later_change.into();
+        Arc::make_mut(&mut changes.topology).regions =
+            [HEIR, REGION].map(|id| (id, RegionShape::default())).into();
+        let mut report = NodeReport::default();
+        report
+            .led_groups
+            .push(build_report(HEIR, RegionPhase::Active));
+        (report.led_groups).extend(reported_phase.map(|phase| build_report(REGION, phase)));
+        let mut observations = Observations::default();
+        observations.record_report(NodeId(0), report);
+        changes.plan_recovery(&view, &observations, false).is_some()
+    }
+
+    #[test]
+    fn region_that_format_2_may_have_added_again_is_not_removed() {
+        assert!(!records_removal(true, Some(RegionPhase::Active)));
+        assert!(!records_removal(true, None));
+        assert!(records_removal(true, Some(RegionPhase::Sealed)));
+        assert!(records_removal(false, None));
     }
 }

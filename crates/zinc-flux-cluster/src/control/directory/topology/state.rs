@@ -67,7 +67,8 @@ pub(in super::super) struct TopologyState {
     pub(super) pending_changes: BTreeMap<u64, PendingChange>,
     /// Each with its key, in order of completion. For a replaced one, `pending_work` is the error.
     complete_changes: VecDeque<(ChangeKey, ChangeProgress)>,
-    recovery_count: u64,
+    /// The number of lossy recoveries before the latest accepted change.
+    pub(super) recovery_count: u64,
 }
 
 impl TopologyState {
