@@ -23,7 +23,7 @@ That fix left four gaps, which its author listed or a model review found.
 |---|---|---|
 | An heir forgot an inheritance with its keys. The region could be removed again, or blocked backups if its replicas were gone | An heir stores every inherited ID, also those that it received through another heir. A report omits the IDs that its view has as removed | `discarded_removals_are_recorded_after_their_keys_have_expired` |
 | The heir may be unreachable and unknown to the recovered directory | A sealed region stores its heir. After a recovery, a removal needs its region's answer, and that heir's [release](bug-H9-removal-exceeds-heir.md) | `discarded_removal_cannot_be_repeated` showed this refusal while the reports were faulty |
-| Changes of borders were lost | The directory takes the borders of each region whose latest step it does not know. If the ends differ, it closes or removes the border | `directory_records_discarded_changes_of_borders_again`; differing ends are untested |
+| Changes of borders were lost | The directory takes the borders of each region whose latest step it does not know. If the ends differ, it closes or removes the border | `directory_records_discarded_changes_of_borders_again`, `directory_repairs_a_border_*` |
 | A rewound addition staged a region again that had served | The directory adopts the reported groups | `rewound_addition_keeps_the_region_that_has_served` |
 
 Filtering the reports first hid every inheritance: a node kept the removals of its discarded view if the recovered directory had no

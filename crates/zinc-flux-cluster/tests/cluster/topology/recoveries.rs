@@ -302,3 +302,61 @@ fn audit_before_the_regions_have_reported_reuses_no_discarded_epoch() {
     cluster.run_for(Duration::from_secs(5));
     assert!(cluster.run_audit(2, false).result.epoch > discarded_epoch);
 }
+
+#[test]
+fn directory_repairs_a_border_of_which_a_discarded_change_reached_one_end() {
+    for is_addition in [false, true] {
+        let mut cluster = start_world_with_separate_directory();
+        let request = ControlRequest::MoveRegion {
+            region: REGION_1,
+            nodes: [4, 3, 5].map(NodeId).to_vec(),
+        };
+        cluster.execute_control(0, request).unwrap();
+        cluster.wait_until(10, |cluster| cluster.find_leader(REGION_1) == Some(4));
+        let mut change = TopologyChange::CloseBorder(BORDER);
+        if is_addition {
+            cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+            change = build_addition(Vec::new(), &[BORDER]);
+        }
+        let get_borders = |cluster: &mut TestCluster| {
+            BORDER.map(|region| {
+                cluster
+                    .get_leader_state(region)
+                    .list_changed_borders()
+                    .into_values()
+                    .next()
+            })
+        };
+        cluster.discard_changes(DIRECTORY_NODES, |cluster| {
+            // The directory fails before region 1 has a reachable leader.
+            cluster.nodes[4].partition_index = 1;
+            cluster.begin_change(change);
+            cluster.wait_for(|cluster| {
+                let state = cluster.get_core(3).get_region_state(REGION_0)?;
+                state
+                    .list_changed_borders()
+                    .values()
+                    .any(|border| border.is_closed)
+                    .then_some(())
+            });
+            DIRECTORY_NODES
+                .into_iter()
+                .for_each(|node| cluster.kill_process(node));
+            cluster.nodes[4].partition_index = 0;
+            cluster.run_for(Duration::from_secs(1));
+            let [first_end, second_end] = get_borders(cluster);
+            assert_ne!(first_end, second_end);
+        });
+        cluster.run_for(Duration::from_secs(1));
+        let listed_border = cluster.get_topology().regions[&REGION_0]
+            .borders
+            .get(&REGION_1)
+            .copied();
+        assert_eq!(
+            listed_border.map(|border| border.is_closed),
+            (!is_addition).then_some(true)
+        );
+        assert_eq!(get_borders(&mut cluster), [listed_border; 2]);
+        cluster.assert_balanced(3);
+    }
+}
