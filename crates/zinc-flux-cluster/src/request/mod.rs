@@ -9,6 +9,8 @@ mod outbound;
 mod protocol;
 mod removal;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use zinc_flux_replication::GroupId;
 
@@ -18,6 +20,11 @@ pub use outbound::MAX_PENDING_REQUEST_COUNT;
 pub(crate) use outbound::{OutboundRequests, Requester};
 
 pub(crate) use crate::backoff::compute_backoff;
+
+/// Returns how long `byte_count` bytes take on a path of 1 MB/s.
+fn estimate_slow_transfer_duration(byte_count: usize) -> Duration {
+    Duration::from_micros(byte_count as u64)
+}
 
 /// A message on the request channel. The parameters let a sender serialize from references.
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 mod protocol;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zinc_flux_replication::{GroupId, NodeId};
@@ -44,6 +45,9 @@ pub(crate) struct InboundRequests {
     in_progress: FxHashMap<ReplyTo, bool>,
     cached_responses: FxHashMap<ReplyTo, RequestResult>,
     cache_order: VecDeque<ReplyTo>,
+    /// The requests that got a merge payload, each with the time until which that may be in transit.
+    /// A retransmission would build and send the whole region again, so it is ignored until then.
+    payload_deadlines: FxHashMap<ReplyTo, Duration>,
 }
 
 impl InboundRequests {
@@ -54,6 +58,10 @@ impl InboundRequests {
     /// Returns whether an earlier copy of the unanswered request of `reply_to` may have been executed.
     pub(crate) fn is_resent(&self, reply_to: ReplyTo) -> bool {
         self.in_progress.get(&reply_to) == Some(&true)
+    }
+
+    pub(super) fn is_in_progress(&self, reply_to: ReplyTo) -> bool {
+        self.in_progress.contains_key(&reply_to)
     }
 
     /// Removes the next request if it carries commands.

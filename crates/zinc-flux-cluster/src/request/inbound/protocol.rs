@@ -6,8 +6,8 @@ use zinc_flux_replication::GroupId;
 
 use super::{InboundRequest, MAX_IN_PROGRESS_COUNT, ReplyTo, is_cached};
 use crate::context::Context;
-use crate::message::{RequestError, RequestResult};
-use crate::request::RequestMessage;
+use crate::message::{RegionResponse, RequestError, RequestResult, Response};
+use crate::request::{RequestMessage, estimate_slow_transfer_duration};
 
 impl Context {
     /// Completes an inbound request. `Err(NotLeader)` makes its origin retry.
@@ -16,9 +16,16 @@ impl Context {
         self.metrics.overloaded_request_count +=
             u64::from(matches!(result, Err(RequestError::Overloaded)));
         if reply_to.node == self.config.node_id {
-            self.handle_response(reply_to.node, reply_to.id, result);
-        } else if is_cached(&result, self.send_response(reply_to, &result)) {
+            return self.handle_response(reply_to.node, reply_to.id, result);
+        }
+        let byte_count = self.send_response(reply_to, &result);
+        if is_cached(&result, byte_count) {
             self.inbound_requests.cache_response(reply_to, result);
+        } else if let Ok(Response::Region(RegionResponse::MergePayload(..))) = result {
+            let now = self.now.monotonic;
+            let deadlines = &mut self.inbound_requests.payload_deadlines;
+            deadlines.retain(|_, deadline| now < *deadline);
+            deadlines.insert(reply_to, now + estimate_slow_transfer_duration(byte_count));
         }
     }
 
@@ -43,6 +50,11 @@ impl Context {
 
     pub(in crate::request) fn accept_request(&mut self, inbound: InboundRequest, is_resent: bool) {
         let requests = &mut self.inbound_requests;
+        if (requests.payload_deadlines.get(&inbound.reply_to))
+            .is_some_and(|&deadline| self.now.monotonic < deadline)
+        {
+            return;
+        }
         if let Some(result) = requests.cached_responses.get(&inbound.reply_to).cloned() {
             self.send_response(inbound.reply_to, &result);
         } else if let Entry::Vacant(entry) = requests.in_progress.entry(inbound.reply_to) {

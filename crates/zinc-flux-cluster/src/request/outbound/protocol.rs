@@ -18,7 +18,7 @@ use crate::message::{
     RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::removal::redirect_to_heir;
-use crate::request::{InboundRequest, ReplyTo, RequestMessage};
+use crate::request::{InboundRequest, ReplyTo, RequestMessage, estimate_slow_transfer_duration};
 
 /// A larger batch of deliveries is sent to each target once. Copies would queue behind it on a slow path.
 const MAX_RETRANSMITTED_BATCH_BYTES: usize = 8 << 10;
@@ -36,6 +36,17 @@ fn build_delivery_probe(request: &AnyRequest) -> Option<AnyRequest> {
             RegionPeerRequest::Deliver(batch.build_probe()).into(),
         )
     })
+}
+
+/// Returns how much later `request`, of `byte_count` bytes, is retransmitted than an empty one.
+fn estimate_transfer_duration(request: &AnyRequest, byte_count: usize) -> Duration {
+    match request {
+        // A step can hold a whole region, so a needless copy blocks a path for seconds.
+        AnyRequest::Region(_, AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(_))) => {
+            estimate_slow_transfer_duration(byte_count)
+        }
+        _ => Duration::from_nanos(byte_count as u64 * RETRANSMIT_NANOSECONDS_PER_BYTE),
+    }
 }
 
 /// Reports an unknown outcome for each command that another copy of the request may still execute.
@@ -265,7 +276,9 @@ impl Context {
             pending.unanswered_count,
         );
         if target == Some(node) {
-            local_request = Some(pending.request.clone());
+            // A copy of a request in progress would be discarded, and may be large.
+            let is_in_progress = self.inbound_requests.is_in_progress(ReplyTo { node, id });
+            local_request = (!is_in_progress).then(|| pending.request.clone());
         } else if let Some(peer) = target {
             let is_repeated = pending.unanswered_count > 1;
             let probe = is_repeated
@@ -277,12 +290,12 @@ impl Context {
                 is_resent,
                 request: probe.as_ref().unwrap_or(&pending.request),
             };
-            let byte_count = self.send_request_message(peer, &message) as u64;
-            delay += Duration::from_nanos(byte_count * RETRANSMIT_NANOSECONDS_PER_BYTE);
+            let byte_count = self.send_request_message(peer, &message);
+            delay += estimate_transfer_duration(&pending.request, byte_count);
         }
         let start_time = self.now.monotonic
             + target.map_or(Duration::ZERO, |peer| self.get_relay_allowance(peer));
-        let is_first_remote_attempt = local_request.is_none() && pending.unanswered_count == 1;
+        let is_first_remote_attempt = target != Some(node) && pending.unanswered_count == 1;
         pending.retransmit_time = (is_first_remote_attempt && group.is_some())
             .then(|| start_time + std::mem::replace(&mut delay, ROUTE_QUERY_DELAY));
         self.outbound_requests.pending.insert(id, pending);

@@ -3,6 +3,7 @@
 use zinc_flux_cluster::control::ControlError;
 
 use super::*;
+use crate::harness::SlowPath;
 
 const SMALL_HEIR: RegionId = RegionId(2000);
 
@@ -64,5 +65,67 @@ fn blocked_removal_takes_another_heir_and_excludes_the_first() {
     assert_eq!(
         ore.cell_total + ore.escrow_total,
         2 * REGION_TOTAL + u128::from(CELL_COUNT) * u128::from(u64::MAX) + 1
+    );
+}
+
+const PAYLOAD_BYTES: usize = 1_200_000;
+
+/// Begins to remove region 8, with a payload of `PAYLOAD_BYTES`, into region 4. Each byte takes
+/// `byte_duration` on `paths`, which are pairs of a sender and a receiver.
+fn begin_slow_removal(paths: &[(usize, u32)], byte_duration: Duration) -> (TestCluster, u64) {
+    let (region, heir) = (RegionId(8), RegionId(4));
+    let mut cluster = start_market();
+    // The payload has each value in the state and in the feed.
+    for index in 0..PAYLOAD_BYTES / 120_000 {
+        let put = Operation::Put {
+            account: None,
+            key: index.to_string(),
+            value: vec![7; 60_000].into(),
+            expected_version: None,
+        };
+        cluster.execute_operation(region, put);
+    }
+    // The lazy follower receives the puts before the paths count bytes.
+    cluster.run_for(Duration::from_secs(2));
+    for &(sender, receiver) in paths {
+        let path = SlowPath {
+            byte_duration,
+            ..SlowPath::default()
+        };
+        cluster.nodes[sender].slow_paths.insert(receiver, path);
+    }
+    let id = cluster.begin_change(build_removal(region, heir));
+    let version = cluster.wait_for_progress(id).version;
+    (cluster, version)
+}
+
+#[test]
+fn merge_payload_crosses_each_slow_path_once() {
+    // The payload takes 1 s from node 8 to the directory's leader, and 1 s from there to node 4,
+    // also through a relay.
+    let directory_paths = (0..3).flat_map(|sender| (3..9).map(move |receiver| (sender, receiver)));
+    let paths = Vec::from_iter((0..8).map(|receiver| (8, receiver)).chain(directory_paths));
+    let (mut cluster, version) = begin_slow_removal(&paths, Duration::from_nanos(800));
+    cluster.wait_for_version(version);
+    let sent_byte_count: usize = (paths.iter())
+        .map(|(sender, receiver)| cluster.nodes[*sender].slow_paths[receiver].sent_byte_count)
+        .sum();
+    assert_eq!(sent_byte_count / PAYLOAD_BYTES, 2, "{sent_byte_count}");
+}
+
+#[test]
+#[should_panic(expected = "the heir lacks the removed region's state")]
+fn removal_completes_if_its_payload_takes_36_seconds() {
+    let paths = (6..9).flat_map(|sender| (0..6).map(move |receiver| (sender, receiver)));
+    let (mut cluster, _) = begin_slow_removal(&Vec::from_iter(paths), Duration::from_micros(30));
+    cluster.run_for(Duration::from_secs(120));
+    let response = cluster.execute_request(
+        4,
+        Request::Region(RegionId(4), RegionRequest::ReadState("0".to_owned())),
+    );
+    let response = expect_variant!(response.unwrap(), Response::Region);
+    assert!(
+        expect_variant!(response, RegionResponse::State).is_some(),
+        "the heir lacks the removed region's state"
     );
 }
