@@ -23,7 +23,11 @@ use crate::request::{ReplyTo, Requester};
 /// Searches beyond this count are refused with `Overloaded`.
 const MAX_SEARCH_COUNT: usize = 1 << 17;
 /// Further requests to regions wait, so that they leave room for commands.
-const MAX_PENDING_REQUEST_COUNT: usize = 4096;
+const MAX_PENDING_REQUEST_COUNT: usize = 8192;
+/// Beyond this many, only a region with fewer than `RESERVED_REQUEST_COUNT` pending requests gets
+/// another. Requests to a silent region, which last until their timeout, thus delay no other region.
+const MAX_SHARED_REQUEST_COUNT: usize = 4096;
+const RESERVED_REQUEST_COUNT: usize = 32;
 
 /// Who awaits a search.
 #[derive(Clone, Copy)]
@@ -60,7 +64,10 @@ struct ShardQueue {
 #[derive(Default)]
 pub(crate) struct AccountLocator {
     search_count: usize,
-    region_queue: VecDeque<(RegionId, AnyRegionRequest, Task)>,
+    /// No queue is empty.
+    region_queues: BTreeMap<RegionId, VecDeque<(AnyRegionRequest, Task)>>,
+    /// The number of pending requests of each region that has any.
+    region_request_counts: BTreeMap<RegionId, usize>,
     shard_queues: BTreeMap<ShardId, ShardQueue>,
     /// The steps that wait for this node to learn the shards, or for the shards' creation.
     unrouted_steps: VecDeque<(Step, Task)>,
@@ -168,11 +175,11 @@ impl AccountLocator {
             }
             (Step::Read(region), _) => {
                 let request = RegionRequest::ReadAccount(account);
-                self.region_queue.push_back((region, request.into(), task));
+                self.queue_region_request(region, request.into(), task);
             }
             (Step::Trace(region, request), _) => {
                 let request = RegionPeerRequest::TraceAccount(request);
-                self.region_queue.push_back((region, request.into(), task));
+                self.queue_region_request(region, request.into(), task);
             }
             (step, None) => self.unrouted_steps.push_back((step, task)),
             (Step::Peek, Some(shard)) => {
@@ -192,6 +199,47 @@ impl AccountLocator {
         }
     }
 
+    fn queue_region_request(&mut self, region: RegionId, request: AnyRegionRequest, task: Task) {
+        (self.region_queues.entry(region).or_default()).push_back((request, task));
+    }
+
+    /// Sends the queued requests to regions that the limits admit. Returns whether there were any.
+    fn send_region_requests(&mut self, context: &mut Context) -> bool {
+        let previous_count = self.pending_requests.len();
+        self.region_queues.retain(|&region, queue| {
+            while self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
+                && (self.pending_requests.len() < MAX_SHARED_REQUEST_COUNT
+                    || self.region_request_counts.get(&region) < Some(&RESERVED_REQUEST_COUNT))
+                && let Some((request, task)) = queue.pop_front()
+            {
+                let id = context.send_request_as(
+                    Requester::AccountLocator,
+                    Destination::Leader(get_group_id(region)),
+                    AnyRequest::Region(region, request.clone()),
+                    task.deadline.saturating_sub(context.now.monotonic),
+                );
+                *self.region_request_counts.entry(region).or_default() += 1;
+                (self.pending_requests)
+                    .insert(id, PendingRequest::Region(region, request.into(), task));
+            }
+            !queue.is_empty()
+        });
+        self.pending_requests.len() > previous_count
+    }
+
+    fn remove_pending_request(&mut self, id: RequestId) -> Option<PendingRequest> {
+        let request = self.pending_requests.remove(&id)?;
+        if let PendingRequest::Region(region, ..) = request
+            && let Some(count) = self.region_request_counts.get_mut(&region)
+        {
+            *count -= 1;
+            if *count == 0 {
+                self.region_request_counts.remove(&region);
+            }
+        }
+        Some(request)
+    }
+
     /// Sends the queued steps. Returns whether there were any.
     pub(crate) fn send_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_progress) = (context.now.monotonic, false);
@@ -201,19 +249,7 @@ impl AccountLocator {
             has_progress = true;
             self.queue_step(context, step, task);
         }
-        while self.pending_requests.len() < MAX_PENDING_REQUEST_COUNT
-            && let Some((region, request, task)) = self.region_queue.pop_front()
-        {
-            has_progress = true;
-            let id = context.send_request_as(
-                Requester::AccountLocator,
-                Destination::Leader(get_group_id(region)),
-                AnyRequest::Region(region, request.clone()),
-                task.deadline.saturating_sub(now),
-            );
-            (self.pending_requests)
-                .insert(id, PendingRequest::Region(region, request.into(), task));
-        }
+        has_progress |= self.send_region_requests(context);
         while let Some((shard, queue)) = self.shard_queues.pop_first() {
             has_progress = true;
             self.send_batches(context, shard, queue.closures, |closures| {
@@ -257,7 +293,7 @@ impl AccountLocator {
         id: RequestId,
         result: RequestResult,
     ) {
-        match (self.pending_requests.remove(&id), result) {
+        match (self.remove_pending_request(id), result) {
             (None, _) => {}
             // A delivery to a removed region arrives at its heir.
             (
@@ -266,7 +302,7 @@ impl AccountLocator {
                     heir: Some(heir), ..
                 }),
             ) if matches!(*request, AnyRegionRequest::Peer(_)) => {
-                self.region_queue.push_back((heir, *request, task));
+                self.queue_region_request(heir, *request, task);
             }
             (Some(PendingRequest::Region(region, _, task)), result) => {
                 self.handle_region_response(context, region, task, result);

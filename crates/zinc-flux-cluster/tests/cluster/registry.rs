@@ -384,3 +384,27 @@ fn account_that_moved_during_a_scan_frees_its_id_before_its_records_are_reported
         cluster.apply_operations(2, &[build_carry(account, 0)]);
     }
 }
+
+#[test]
+fn searches_in_a_silent_region_delay_no_search_in_another() {
+    let mut cluster = start_cluster();
+    let account = find_shard_account(0);
+    cluster.apply_operations(4, &[build_put(account)]);
+    cluster.set_partition(6..9, 1);
+    for account in (10_000..15_000).map(AccountId) {
+        let request = Request::LocateAccount {
+            account,
+            region_hint: Some(LAST_REGION),
+        };
+        cluster.submit_request(0, request);
+    }
+    cluster.run_step();
+    let start_time = cluster.time;
+    let request = Request::LocateAccount {
+        account,
+        region_hint: None,
+    };
+    let response = cluster.execute_request(0, request).unwrap();
+    assert!(expect_variant!(response, Response::AccountLocation).is_some());
+    assert!(cluster.time - start_time < SECOND / 10);
+}
