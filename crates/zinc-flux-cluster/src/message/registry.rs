@@ -8,6 +8,8 @@ use zinc_flux_ledger::{
 };
 use zinc_flux_replication::{GroupId, LogId};
 
+use super::RequestId;
+
 /// The most shards of a registry. Their groups have the IDs below the directory's.
 const MAX_SHARD_COUNT: u32 = 64;
 /// The most accounts in one request to a shard, and in one page of a region's accounts.
@@ -185,6 +187,9 @@ pub(crate) enum LocatorRequest {
     Resolve(Claimant, Vec<(AccountId, MissingAccount)>),
     /// Sends the request to every shard. Returns `Response::RegistryScanStarted`.
     Broadcast(ShardRequest),
+    /// Removes the results that this node's unfinished `Resolve` with the given ID has so far. Returns
+    /// [`RegistryResponse::Resolutions`].
+    TakeResolutions(RequestId),
 }
 
 /// What became of one account of [`LocatorRequest::Resolve`].

@@ -13,7 +13,7 @@ use zinc_flux_ledger::{
 };
 use zinc_flux_replication::LogId;
 
-use super::account_search::{read_resolutions, request_resolutions};
+use super::account_search::{read_resolutions, request_partial_resolutions, request_resolutions};
 use super::cut_pacing::MarkerGate;
 use crate::context::Context;
 use crate::message::{
@@ -62,6 +62,8 @@ struct ParkedRequest {
 enum SearchState {
     StartsAt(Duration),
     Pending(RequestId),
+    /// The deadline has passed, and the request waits only for the finished part of its search.
+    Ending(RequestId),
 }
 
 /// Who asked for a search.
@@ -302,6 +304,19 @@ impl AccountGate {
         id
     }
 
+    /// Fetches the finished part of the pending search of `parked`, so that one account in a silent
+    /// region fails no command on other accounts. The deadline is extended for that, once.
+    fn end_search(&mut self, context: &mut Context, region: RegionId, parked: &mut ParkedRequest) {
+        if let SearchState::Pending(search_id) = parked.search
+            && let Some(search) = self.pending_searches.get(&search_id).cloned()
+        {
+            let id = request_partial_resolutions(context, region, search_id);
+            self.pending_searches.insert(id, search);
+            parked.search = SearchState::Ending(id);
+            parked.deadline = context.now.monotonic + RETRY_DELAY;
+        }
+    }
+
     fn schedule_review(&mut self, time: Duration) {
         self.review_time = Some(self.review_time.map_or(time, |other| other.min(time)));
     }
@@ -387,8 +402,9 @@ impl AccountGate {
             resolutions,
             ..
         } = search;
-        let mut parked = (self.parked_requests.iter_mut())
-            .find(|parked| parked.search == SearchState::Pending(id));
+        let mut parked = (self.parked_requests.iter_mut()).find(|parked| {
+            [SearchState::Pending(id), SearchState::Ending(id)].contains(&parked.search)
+        });
         for ((account, missing), mut resolution) in accounts.into_iter().zip(resolutions) {
             // The search has read the committed state, which may lack this region's closure.
             let is_local = resolution == Resolution::Exists(leader.get_id());
@@ -444,6 +460,9 @@ impl AccountGate {
             let is_ready = parked.offer_deadline.is_none()
                 && parked.list_unresolved_accounts().next().is_none()
                 && !(parked.accounts.keys()).any(|account| self.awaited_accounts.contains(account));
+            if !is_ready && context.now.monotonic >= parked.deadline {
+                self.end_search(context, leader.get_id(), &mut parked);
+            }
             if is_ready || context.now.monotonic >= parked.deadline {
                 self.released_requests.push_back(parked);
                 continue;

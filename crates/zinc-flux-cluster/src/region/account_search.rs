@@ -1,6 +1,6 @@
 //! A leader's requests to its node's account locator.
 
-use zinc_flux_ledger::{AccountId, MissingAccount};
+use zinc_flux_ledger::{AccountId, MissingAccount, RegionId};
 
 use crate::context::Context;
 use crate::message::{
@@ -14,10 +14,24 @@ pub(super) fn request_resolutions(
     claimant: Claimant,
     accounts: Vec<(AccountId, MissingAccount)>,
 ) -> RequestId {
+    let request = LocatorRequest::Resolve(claimant, accounts);
+    send_to_locator(context, claimant.region, request)
+}
+
+/// Requests the results that the search `id` has so far. Its own response then lacks them.
+pub(super) fn request_partial_resolutions(
+    context: &mut Context,
+    region: RegionId,
+    id: RequestId,
+) -> RequestId {
+    send_to_locator(context, region, LocatorRequest::TakeResolutions(id))
+}
+
+fn send_to_locator(context: &mut Context, region: RegionId, request: LocatorRequest) -> RequestId {
     context.send_request_as(
-        Requester::RegionLeader(claimant.region),
+        Requester::RegionLeader(region),
         Destination::Local,
-        AnyRequest::Locator(LocatorRequest::Resolve(claimant, accounts)),
+        AnyRequest::Locator(request),
         LOCATOR_TIMEOUT,
     )
 }

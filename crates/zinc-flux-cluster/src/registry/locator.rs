@@ -111,6 +111,16 @@ impl AccountLocator {
                 self.begin_resolution(context, reply_to, claimant, accounts);
             }
             LocatorRequest::Broadcast(request) => self.begin_broadcast(context, reply_to, &request),
+            LocatorRequest::TakeResolutions(id) => {
+                let results = (self
+                    .resolutions
+                    .get_mut(&ReplyTo { id, ..reply_to })
+                    .into_iter())
+                .flat_map(|(_, results)| results)
+                .map(|result| std::mem::replace(result, Resolution::Unavailable));
+                let response = RegistryResponse::Resolutions(results.collect());
+                context.respond(reply_to, Ok(Response::Registry(response)));
+            }
         }
     }
 

@@ -408,3 +408,30 @@ fn searches_in_a_silent_region_delay_no_search_in_another() {
     assert!(expect_variant!(response, Response::AccountLocation).is_some());
     assert!(cluster.time - start_time < SECOND / 10);
 }
+
+#[test]
+fn recipient_in_a_silent_region_fails_no_other_command_of_its_batch() {
+    let mut cluster = start_cluster();
+    let [silent_account, serving_account, new_account] = [100, 101, 102].map(AccountId);
+    cluster.apply_operations(0, &[pay_account(PLAYER), pay_account(PLAYER)]);
+    cluster.apply_operations(8, &[build_put(silent_account)]);
+    cluster.apply_operations(4, &[build_put(serving_account)]);
+    cluster.set_partition(6..9, 1);
+    let operations = vec![
+        build_put(PLAYER),
+        build_transfer(silent_account),
+        build_transfer(serving_account),
+        build_put(new_account),
+    ];
+    let start_time = cluster.time;
+    assert_eq!(
+        cluster.execute_batch(REGION_0, operations),
+        [
+            Ok(None),
+            expect_unresolved(silent_account),
+            Ok(None),
+            Ok(None)
+        ]
+    );
+    assert!(cluster.time - start_time < SECOND);
+}
