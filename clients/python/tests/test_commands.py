@@ -259,3 +259,27 @@ def test_gets_of_a_silent_region_block_no_other_region(monkeypatch: pytest.Monke
             client.submit_command(1, gets)
         assert client.submit_command(0, OPERATIONS, key=key).result(TIMEOUT_S).tick == 1
         assert client.submit_command(0, gets, key=key).result(TIMEOUT_S).tick == 1
+
+
+def test_an_unanswered_region_occupies_few_batch_connections() -> None:
+    release, blocked_keys = threading.Event(), []
+    commands = [zf.Command(0, OPERATIONS) for _ in range(12)]
+    keys = {str(command.key) for command in commands}
+
+    def get_status(key: str) -> int:
+        if key in keys and not release.is_set():
+            blocked_keys.append(key)
+            release.wait(TIMEOUT_S)
+        return 200
+
+    with start_mock_node(get_status, has_stream=False) as url, zf.Client(url, "token") as client:
+        futures = []
+        for command in commands:
+            futures.append(client.submit_command(0, OPERATIONS, key=command.key))
+            # Another region is not delayed, and its result separates the batches.
+            client.execute_command(1, OPERATIONS)
+        # A batch blocks at its first command, which a later attempt repeats.
+        batch_count = len(set(blocked_keys))
+        release.set()
+        assert [future.result(TIMEOUT_S).tick for future in futures] == [1] * len(commands)
+    assert batch_count <= 2

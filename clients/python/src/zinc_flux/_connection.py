@@ -8,7 +8,8 @@ import asyncio
 import itertools
 import ssl
 import time
-from collections.abc import Iterable, Iterator
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
 from typing import Generic, Protocol, TypeVar
 
 import httpcore
@@ -30,6 +31,8 @@ _MAX_BATCH_COMMAND_COUNT = 1024
 _MAX_BATCH_GET_COUNT = 256
 # Further regions share the overflow connections of a node.
 _MAX_OVERFLOW_CONNECTION_COUNT = 4
+# Each unanswered batch occupies a connection, and the pool's work is quadratic in their number.
+_MAX_REGION_BATCH_COUNT = 2
 _BATCH_INTERVAL_S = 0.005
 _CANCELLATION_INTERVAL_S = 0.5
 _UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
@@ -245,13 +248,25 @@ class Connection(Generic[Item]):
         self._listener.finish_attempts(self.url, table.take_answered(indexes), outcome)
 
     async def _post_batches(self, table: _CommandTable[Item]) -> None:
+        queues: dict[int, deque[tuple[int, Item]]] = defaultdict(deque)
+        sender_counts = Counter[int]()
+
+        async def post_queue(region: int) -> None:
+            while queues[region] and table is self._table:
+                await self._post_batch(table, _take_batch(queues[region]))
+            sender_counts[region] -= 1
+
         async with asyncio.TaskGroup() as tasks:
             while True:
                 commands, has_ping = await table.take_unsent()
                 if has_ping:  # Each batch has a timeout of its own.
                     self._record_reply()
-                for lines in _split_batches(commands):
-                    tasks.create_task(self._post_batch(table, lines))
+                # A batch holds one region's commands, so an unavailable region delays no other.
+                for index, command in commands.items():
+                    queues[command.region].append((index, command))
+                    if sender_counts[command.region] < _MAX_REGION_BATCH_COUNT:
+                        sender_counts[command.region] += 1
+                        tasks.create_task(post_queue(command.region))
                 await asyncio.sleep(_BATCH_INTERVAL_S)
 
     async def _post_batch(self, table: _CommandTable[Item], lines: dict[int, bytes]) -> None:
@@ -278,23 +293,17 @@ async def _check_upgrade_response(response: httpx.Response) -> None:
                 raise
 
 
-def _split_batches(commands: dict[int, Item]) -> Iterator[dict[int, bytes]]:
-    """A batch holds the commands of one region, so that an unavailable region delays no other."""
-    by_region = sorted(commands, key=lambda index: commands[index].region)
-    for _, indexes in itertools.groupby(by_region, lambda index: commands[index].region):
-        lines: dict[int, bytes] = {}
-        byte_count = get_count = 0
-        for index in indexes:
-            line = commands[index].line
-            line_get_count = commands[index].get_count
-            if lines and (
-                len(lines) == _MAX_BATCH_COMMAND_COUNT
-                or byte_count + len(line) > MAX_COMMAND_BYTES
-                or get_count + line_get_count > _MAX_BATCH_GET_COUNT
-            ):
-                yield lines
-                lines, byte_count, get_count = {}, 0, 0
-            lines[index] = line
-            byte_count += len(line) + 1
-            get_count += line_get_count
-        yield lines
+def _take_batch(queue: deque[tuple[int, Item]]) -> dict[int, bytes]:
+    """Removes the first commands that fit in one batch, and returns their lines by index."""
+    lines: dict[int, bytes] = {}
+    byte_count = get_count = 0
+    while queue and len(lines) < _MAX_BATCH_COMMAND_COUNT:
+        index, command = queue[0]
+        byte_count += len(command.line)
+        get_count += command.get_count
+        if lines and (
+            byte_count + len(lines) > MAX_COMMAND_BYTES or get_count > _MAX_BATCH_GET_COUNT
+        ):
+            break
+        lines[index] = queue.popleft()[1].line
+    return lines

@@ -1,0 +1,16 @@
+# N63: Python's batches do not recover from an outage
+
+**Found by** an independent model tester of the host API and the clients (`n63_python_batches_collapse_after_outage.py`).
+
+**Symptom.** Behind a proxy without upgrades, at 400 commands/s, commands took over 20 s long after a 6 s outage.
+
+**Cause.** Each region started a batch every 5 ms, and each unanswered batch took a connection. The work of httpcore's pool is
+quadratic in their number, so the client's thread could not catch up.
+
+**Fix.** A region has at most two unanswered batches per node, and further commands share the next one. The Rust client is unchanged:
+a queued batch could start after its `retry_timeout`. It still opens one connection per batch.
+
+**Test.** `test_an_unanswered_region_occupies_few_batch_connections`.
+
+**Cost.** Without a stream, two slow batches delay their region's later commands, which can then leave after `retry_timeout_s`.
+An outage of hundreds of busy regions still opens hundreds of connections. Throughput was not measured.
