@@ -390,6 +390,14 @@ impl RegionHost {
             if let Some(replica) = self.find_leader(checkout) {
                 replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
                 self.replicas.mark_dirty(checkout.region);
+                // The tick holds the state that commands need, and any new term has its own.
+                let group = get_group_id(checkout.region);
+                let status = context.replication.get_group_status(group);
+                if status.is_some_and(|status| status.route.voters.len() > 1)
+                    && !has_successor(context, checkout.region, None)
+                {
+                    context.replication.step_down(group);
+                }
             }
             for region in self.get_region_ids() {
                 if region != checkout.region {
@@ -456,11 +464,9 @@ impl RegionHost {
         region: RegionId,
         successor: Option<NodeId>,
     ) {
-        let status = context.replication.get_group_status(get_group_id(region));
-        let has_successor = (status.iter().flat_map(|status| &status.ready_voters)).any(|&node| {
-            node != context.config.node_id && successor.is_none_or(|successor| successor == node)
-        });
-        if has_successor && let Some(replica) = self.replicas.mark_dirty(region) {
+        if has_successor(context, region, successor)
+            && let Some(replica) = self.replicas.mark_dirty(region)
+        {
             replica.request_handover(successor);
         }
     }
@@ -520,6 +526,14 @@ impl RegionHost {
     pub fn prefetch_regions(&self, regions: impl Iterator<Item = RegionId>) {
         prefetch_regions(&self.replicas, regions);
     }
+}
+
+/// Returns whether `successor`, or any other node if that is `None`, is ready to lead `region`.
+fn has_successor(context: &Context, region: RegionId, successor: Option<NodeId>) -> bool {
+    let status = context.replication.get_group_status(get_group_id(region));
+    (status.iter().flat_map(|status| &status.ready_voters)).any(|&node| {
+        node != context.config.node_id && successor.is_none_or(|successor| successor == node)
+    })
 }
 
 impl LocalRegions for RegionHost {

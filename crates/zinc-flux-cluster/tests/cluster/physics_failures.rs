@@ -245,3 +245,22 @@ fn fast_region_that_does_not_tick_releases_its_parcels() {
         }
     }
 }
+
+#[test]
+fn commands_and_audits_continue_after_every_replica_has_hung() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    cluster.is_ticking = false;
+    let (first_leader, _first_tick) = begin_tick_on_leader(&mut cluster, None);
+    let (_, _second_tick) = begin_tick_on_leader(&mut cluster, Some(first_leader));
+    cluster.run_for(Duration::from_secs(10));
+    cluster
+        .execute_region_request(REGION_0, RegionRequest::ResumeTicks)
+        .unwrap();
+    let (_, _third_tick) = begin_tick_on_leader(&mut cluster, None);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    assert_eq!(
+        cluster.run_audit(0, false).result.verdict,
+        AuditVerdict::Balanced
+    );
+}
