@@ -102,7 +102,9 @@ impl Output {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unanswered.command_count == 0 && self.bytes.is_empty()
+        self.unanswered.command_count == 0
+            && self.bytes.is_empty()
+            && !self.socket.has_buffered_output()
     }
 
     pub fn close_stream(&mut self) {
@@ -164,5 +166,35 @@ impl Output {
         } else {
             self.close_stream();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::server::ResolvesServerCertUsingSni;
+    use rustls::{ServerConfig, ServerConnection};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    #[allow(deprecated, reason = "the node uses the same provider")]
+    async fn stream_is_not_idle_while_tls_buffers_output() {
+        let config =
+            ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_no_client_auth()
+                .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        let mut tls = ServerConnection::new(config.into()).unwrap();
+        // It is the only record that can precede a handshake.
+        tls.send_close_notify();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let tcp = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let socket = ClientSocket::new(tcp.unwrap(), Some(tls), &mut Vec::new()).unwrap();
+        let output = SharedOutput::new(socket, oneshot::channel().0);
+        assert!(!output.lock().is_idle());
+        output.lock().socket.write_output(&mut Vec::new()).unwrap();
+        assert!(output.lock().is_idle());
     }
 }

@@ -52,6 +52,11 @@ impl ClientSocket {
         Ok(byte_count)
     }
 
+    /// Returns whether TLS holds output that the socket has not accepted.
+    pub(super) fn has_buffered_output(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
     /// Writes `output` until the socket is full, and removes what was accepted.
     pub(super) fn write_output(&mut self, output: &mut Vec<u8>) -> io::Result<()> {
         let mut offset = 0;
