@@ -17,8 +17,9 @@ use crate::{Batch, NodeHandle};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// A kernel's state, after the link version for which it was built.
-type KernelState<K> = (u64, <K as Kernel>::State);
+/// A kernel's state, after the term and the link version for which it was built. A tick can belong
+/// to a term whose events have not been polled yet.
+type KernelState<K> = ((u64, u64), <K as Kernel>::State);
 type PoolGuard<'a, K> = MutexGuard<'a, PoolState<KernelState<K>>>;
 
 pub(super) struct WorkerPool<K: Kernel> {
@@ -246,16 +247,16 @@ impl<K: Kernel> WorkerPool<K> {
         let result = catch_unwind(AssertUnwindSafe(|| {
             // The closure owns the tick, so that a panic drops it and the node counts the failure.
             let mut tick = tick;
-            let link_version = tick.get_link_version();
+            let tick_version = (tick.get_term(), tick.get_link_version());
             let mut state = match kernel_state.take() {
-                Some((version, state)) if version == link_version => state,
+                Some((version, state)) if version == tick_version => state,
                 _ => self.kernel.create_state(&tick),
             };
             self.kernel
                 .run_tick(&mut state, &mut tick, context)
                 .map(|()| {
                     self.kernel.handle_commit(&mut state, tick.commit());
-                    (link_version, state)
+                    (tick_version, state)
                 })
         }));
         match result {

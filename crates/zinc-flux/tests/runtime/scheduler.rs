@@ -1,5 +1,6 @@
 //! The scheduler under faulty physics.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -103,4 +104,66 @@ fn shutdown_does_not_wait_for_a_hung_tick() {
     node.shut_down().unwrap();
     wait_until(|| scheduler.is_finished());
     RELEASE.set(()).unwrap();
+}
+
+/// Replaces the leadership of region 0 while the scheduler is inside `handle_event`.
+struct ReelectingKernel {
+    node: NodeHandle,
+    first_term: OnceLock<u64>,
+    /// The terms of the state and of the tick, in the first tick of a later leadership.
+    later_terms: OnceLock<(u64, u64)>,
+}
+
+impl Kernel for ReelectingKernel {
+    type State = u64;
+
+    fn create_state(&self, tick: &Tick) -> u64 {
+        tick.get_term()
+    }
+
+    fn run_tick(
+        &self,
+        term: &mut u64,
+        tick: &mut Tick,
+        context: &TickContext,
+    ) -> Result<(), KernelError> {
+        let is_later = |&first_term: &u64| tick.get_term() > first_term;
+        if context.region == RegionId(0) && self.first_term.get().is_some_and(is_later) {
+            self.later_terms.get_or_init(|| (*term, tick.get_term()));
+        }
+        Ok(())
+    }
+
+    fn handle_event(&self, event: &HostEvent) {
+        if matches!(event.kind, HostEventKind::CommitResolved { .. })
+            && event.region == RegionId(0)
+            && let Ok(mut tick) = self.node.begin_tick(RegionId(0))
+            && self.first_term.set(tick.get_term()).is_ok()
+        {
+            // A panic inside a write ends the leadership.
+            let write = AssertUnwindSafe(|| tick.run_write(|_| panic!("injected panic")));
+            catch_unwind(write).unwrap_err();
+            drop(tick);
+            wait_until(|| self.node.begin_tick(RegionId(0)).is_ok());
+            // The region is then due before the scheduler polls the events again.
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+#[test]
+fn kernel_state_is_rebuilt_before_the_events_of_a_new_leadership_are_polled() {
+    let node = start_embedded_world(Arc::new(SimulatedFileSystem::new()), TIMEOUT);
+    let kernel = Arc::new(ReelectingKernel {
+        node: node.get_handle(),
+        first_term: OnceLock::new(),
+        later_terms: OnceLock::new(),
+    });
+    let (handle, scheduled_kernel) = (node.get_handle(), kernel.clone());
+    std::thread::spawn(move || {
+        run_scheduler(&handle, scheduled_kernel, SchedulerOptions::default())
+    });
+    wait_until(|| kernel.later_terms.get().is_some());
+    let (state_term, tick_term) = kernel.later_terms.get().unwrap();
+    assert_eq!(state_term, tick_term);
 }
