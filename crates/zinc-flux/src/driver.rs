@@ -5,9 +5,10 @@
 //! snapshots and callbacks run outside the lock. Either of two I/O threads writes the log while the
 //! other serves the network, so a stalled disk never silences the node. Between writes only one runs.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, LockResult, MutexGuard, OnceLock, Weak, mpsc};
 use std::time::Duration;
@@ -29,9 +30,13 @@ type Responses = Vec<(ResponseCallback, RequestResult)>;
 type QueuedResponses = (Responses, Option<Arc<dyn RequestSource>>);
 
 thread_local! {
-    static QUEUED_RESPONSES: RefCell<VecDeque<QueuedResponses>> = RefCell::default();
-    static IS_RUNNING_CALLBACKS: Cell<bool> = const { Cell::new(false) };
+    /// Present while the thread runs callbacks. It has no destructor, so that those of the host can use it.
+    static QUEUED_RESPONSES: RefCell<ManuallyDrop<Option<VecDeque<QueuedResponses>>>> =
+        const { RefCell::new(ManuallyDrop::new(None)) };
 }
+
+/// A longer chain of callbacks continues on a thread of its own.
+const MAX_CHAIN_LENGTH: usize = 1024;
 
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
@@ -167,28 +172,24 @@ impl Driver {
     /// Runs each callback. A callback's panic is the host's defect and does not stop the node.
     ///
     /// A callback may submit a request that completes at once. The callback of that request runs after
-    /// the first has returned, so that a chain of them does not grow the stack.
+    /// the first has returned, so that a chain of them does not grow the stack. A long chain moves to
+    /// a new thread, because its end may depend on the work of this one.
     pub fn run_callbacks(&self, responses: Responses) {
         if responses.is_empty() {
             return;
         }
-        QUEUED_RESPONSES
-            .with_borrow_mut(|queue| queue.push_back((responses, self.get_request_source())));
-        if IS_RUNNING_CALLBACKS.replace(true) {
-            return;
-        }
-        while let Some((responses, source)) = QUEUED_RESPONSES.with_borrow_mut(VecDeque::pop_front)
-        {
-            for (callback, result) in responses {
-                if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
-                    tracing::error!("a response callback panicked");
-                }
+        let mut queue = VecDeque::from([(responses, self.get_request_source())]);
+        QUEUED_RESPONSES.with_borrow_mut(|outer_queue| {
+            if let Some(outer_queue) = &mut **outer_queue {
+                outer_queue.append(&mut queue);
             }
-            if let Some(source) = source {
-                source.flush_responses();
+        });
+        while !queue.is_empty() {
+            queue = run_queued_callbacks(queue, MAX_CHAIN_LENGTH);
+            if !queue.is_empty() {
+                queue = spawn_callback_thread(queue);
             }
         }
-        IS_RUNNING_CALLBACKS.set(false);
     }
 
     pub fn lock_state(&self) -> StateGuard<'_> {
@@ -417,6 +418,37 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+/// Runs at most `max_count` groups of callbacks, including those that they queue, and returns the rest.
+fn run_queued_callbacks(
+    queue: VecDeque<QueuedResponses>,
+    max_count: usize,
+) -> VecDeque<QueuedResponses> {
+    QUEUED_RESPONSES.with_borrow_mut(|slot| **slot = Some(queue));
+    let pop_responses = || QUEUED_RESPONSES.with_borrow_mut(|queue| queue.as_mut()?.pop_front());
+    for (responses, source) in std::iter::from_fn(pop_responses).take(max_count) {
+        for (callback, result) in responses {
+            if catch_unwind(AssertUnwindSafe(|| callback(result))).is_err() {
+                tracing::error!("a response callback panicked");
+            }
+        }
+        if let Some(source) = source {
+            source.flush_responses();
+        }
+    }
+    QUEUED_RESPONSES.with_borrow_mut(|queue| queue.take().unwrap_or_default())
+}
+
+/// Passes `queue` to a new thread, or returns it if none can start.
+fn spawn_callback_thread(queue: VecDeque<QueuedResponses>) -> VecDeque<QueuedResponses> {
+    let (sender, receiver) = mpsc::channel();
+    let run_thread = move || (receiver.recv()).map(|queue| run_queued_callbacks(queue, usize::MAX));
+    let builder = std::thread::Builder::new().name("flux-callbacks".into());
+    if let Err(error) = builder.spawn(run_thread) {
+        tracing::error!(%error, "cannot start a thread for callbacks");
+    }
+    (sender.send(queue).err()).map_or_else(VecDeque::new, |error| error.0)
 }
 
 /// Makes `batch` durable, and returns the arguments with the time that this took.

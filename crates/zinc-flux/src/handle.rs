@@ -158,7 +158,8 @@ impl NodeHandle {
 
     /// Sends `request` to the node that serves it, and calls `callback` exactly once.
     ///
-    /// The callback may run on any thread that uses the node, and must not block.
+    /// The callback may run on any thread, and must not block. After the node has stopped, every
+    /// request fails at once, so a callback that retries should check [`is_stopped`](Self::is_stopped).
     pub fn submit_request(
         &self,
         request: Request,

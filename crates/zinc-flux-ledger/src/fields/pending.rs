@@ -56,7 +56,7 @@ impl MoveList {
 
     /// Returns the non-zero difference of each cell, in ascending order.
     fn sum_moves(&self, cell_count: usize) -> Vec<(u32, u64)> {
-        MERGE_BUFFERS.with_borrow_mut(|(sums, bitmap)| {
+        let sum_in_buffers = |(sums, bitmap): &mut (Vec<u64>, Vec<u64>)| {
             let word_count = cell_count.div_ceil(64);
             if bitmap.len() < word_count {
                 (*sums, *bitmap) = (vec![0; 64 * word_count], vec![0; word_count]);
@@ -79,7 +79,11 @@ impl MoveList {
                 }
             }
             differences
-        })
+        };
+        // The host may tick in a destructor that runs after this thread's storage is destroyed.
+        MERGE_BUFFERS
+            .try_with(|buffers| sum_in_buffers(&mut buffers.borrow_mut()))
+            .unwrap_or_else(|_| sum_in_buffers(&mut Default::default()))
     }
 
     /// Replaces the moves with one per changed cell. Returns whether the difference is small.

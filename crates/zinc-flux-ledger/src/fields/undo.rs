@@ -62,14 +62,15 @@ thread_local! {
 
 impl UndoLog {
     pub fn acquire() -> Self {
-        SPARE_LOG.take()
+        SPARE_LOG.try_with(Cell::take).unwrap_or_default()
     }
 
     pub fn release(mut self) {
         self.entries.clear();
         self.digits.clear();
         self.fluxes.clear();
-        SPARE_LOG.set(self);
+        // The host may tick in a destructor that runs after this thread's storage is destroyed.
+        let _ = SPARE_LOG.try_with(|spare_log| spare_log.set(self));
     }
 
     pub fn count_entries(&self) -> usize {

@@ -27,7 +27,7 @@ thread_local! {
 
 impl TickBuffers {
     pub fn acquire(leader: &mut RegionLeader) -> Box<Self> {
-        let mut buffers = SPARE_BUFFERS.take().unwrap_or_default();
+        let mut buffers = (SPARE_BUFFERS.try_with(Cell::take).ok().flatten()).unwrap_or_default();
         buffers.swap_record_buffer(leader);
         buffers
     }
@@ -37,7 +37,8 @@ impl TickBuffers {
         leader.record.shrink_to(IDLE_RECORD_BYTES);
         self.sends.clear();
         self.halo_quantities.clear();
-        SPARE_BUFFERS.set(Some(self));
+        // The host may tick in a destructor that runs after this thread's storage is destroyed.
+        let _ = SPARE_BUFFERS.try_with(|spare_buffers| spare_buffers.set(Some(self)));
     }
 
     fn swap_record_buffer(&mut self, leader: &mut RegionLeader) {

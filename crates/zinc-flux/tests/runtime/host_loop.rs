@@ -181,3 +181,63 @@ fn chained_callbacks_do_not_overflow_the_stack() {
     node.shut_down().unwrap();
     run_chain();
 }
+
+/// Repeats a request until `end` is set, and then reports to `completion`.
+fn repeat_request(node: &NodeHandle, end: Arc<OnceLock<()>>, completion: mpsc::Sender<()>) {
+    let handle = node.clone();
+    let request = Request::Region(RegionId(0), RegionRequest::GetStatus);
+    node.submit_request(request, move |_| match end.get() {
+        Some(()) => completion.send(()).unwrap(),
+        None => repeat_request(&handle, end, completion),
+    });
+}
+
+#[test]
+fn endless_callback_chain_releases_its_thread() {
+    let (node, _) = start_world();
+    let handle = node.get_handle();
+    // Every request to a stopped node completes at once.
+    node.shut_down().unwrap();
+    let (end, (sender, receiver)) = (Arc::new(OnceLock::new()), mpsc::channel());
+    std::thread::spawn(move || {
+        repeat_request(&handle, end.clone(), sender);
+        end.set(()).unwrap();
+    });
+    receiver.recv_timeout(TIMEOUT).unwrap();
+}
+
+/// Uses every thread-local buffer of a tick and of a callback.
+fn run_tick_and_request(node: &NodeHandle) {
+    let mut tick = node.begin_tick(RegionId(0)).unwrap();
+    for _ in 0..100 {
+        tick.apply_fluxes(ORE, &[FLUX]).unwrap();
+    }
+    tick.commit().unwrap();
+    let request = Request::Region(RegionId(0), RegionRequest::GetStatus);
+    node.execute_request(request).unwrap();
+}
+
+#[test]
+fn destructor_can_tick_after_the_storage_of_its_thread_is_destroyed() {
+    struct Server(NodeHandle, mpsc::Sender<bool>);
+
+    impl Drop for Server {
+        fn drop(&mut self) {
+            let call = std::panic::AssertUnwindSafe(|| run_tick_and_request(&self.0));
+            self.1.send(std::panic::catch_unwind(call).is_ok()).unwrap();
+        }
+    }
+
+    thread_local! {
+        static SERVER: std::cell::Cell<Option<Server>> = const { std::cell::Cell::new(None) };
+    }
+    let (node, _) = start_world();
+    let (handle, (sender, receiver)) = (node.get_handle(), mpsc::channel());
+    std::thread::spawn(move || {
+        // Values are destroyed in the reverse order of their first use.
+        SERVER.set(Some(Server(handle.clone(), sender)));
+        run_tick_and_request(&handle);
+    });
+    assert_eq!(receiver.recv_timeout(TIMEOUT), Ok(true));
+    check_conservation(&node);
+}
