@@ -301,6 +301,15 @@ impl Agent {
         for group in groups {
             let replica = summarize_replica(context, group);
             report.replica_count += u32::from(replica.is_some() && is_region_group(group));
+            let (region, route) = (RegionId(group.0), context.replication.get_route(group));
+            if route.is_some_and(|route| route.leader.is_none())
+                && let Some(status) = regions.get_status(region)
+                && status.step_version > 0
+            {
+                report
+                    .leaderless_regions
+                    .push((region, status.build_shape()));
+            }
             let demotion = replica.as_ref().and_then(|replica| replica.demotion);
             report
                 .demotions
@@ -314,7 +323,6 @@ impl Agent {
             }
             report.unreachable_nodes.extend(replica.unreachable_voters);
             if replica.is_leader {
-                let region = RegionId(group.0);
                 report.max_epoch = report.max_epoch.max(regions.get_epoch(region));
                 report.led_groups.push(GroupReport {
                     group,

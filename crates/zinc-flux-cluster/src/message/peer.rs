@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::world::RegionSet;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::world::{RegionSet, RegionShape};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId};
 
 use super::region_status::RegionStatus;
@@ -88,6 +89,9 @@ pub struct NodeReport {
     pub(crate) lagging_groups: Vec<GroupId>,
     /// In ascending order, the groups whose replica on this node votes, but is no healthy voter.
     pub(crate) unhealthy_groups: Vec<GroupId>,
+    /// The regions whose replica on this node has no leader and has executed a step of a topology
+    /// change. No other report would show that a lossy recovery has discarded their addition.
+    pub(crate) leaderless_regions: Vec<(RegionId, RegionShape)>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
     pub(crate) has_hung_disk: bool,
     /// The nodes with a voter of one of this node's groups to which it has no direct path.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::world::{BorderShape, RegionSet};
+use zinc_flux_ledger::world::{BorderShape, RegionSet, RegionShape};
 use zinc_flux_ledger::{AccountId, QuantityId, Refusal, RegionId, RegionPhase, TickRate};
 
 /// A region is fast if its tick period is at most this.
@@ -49,6 +49,16 @@ pub struct RegionStatus {
     pub undeliverable_accounts: Vec<AccountId>,
     /// Some regions that refuse this one's deliveries or do not answer.
     pub blocked_receivers: Vec<RegionId>,
+}
+
+impl RegionStatus {
+    /// Returns the shape of a region that has executed a step.
+    pub(crate) fn build_shape(&self) -> RegionShape {
+        RegionShape {
+            cell_count: self.cell_count,
+            borders: self.changed_borders.clone(),
+        }
+    }
 }
 
 /// A border whose transfers are limited or stopped.

@@ -19,6 +19,21 @@ impl TestCluster {
         self.run_audit(nodes[0], true);
     }
 
+    fn complete_move(&mut self, node: u32, region: RegionId, target_nodes: [u32; 3]) {
+        let nodes = target_nodes.map(NodeId).to_vec();
+        let request = ControlRequest::MoveRegion { region, nodes };
+        self.wait_until(20, |cluster| {
+            let response = cluster.execute_control(node, request.clone());
+            matches!(
+                response,
+                Ok(ControlResponse::Move {
+                    is_complete: true,
+                    ..
+                })
+            )
+        });
+    }
+
     fn expire_inherited_keys(&mut self, heir: RegionId) {
         // Only commands advance the clock of the keys.
         for _ in 0..13 {
@@ -64,18 +79,7 @@ impl TestCluster {
 fn start_world_with_separate_directory() -> TestCluster {
     let mut cluster = start_world(6, 2);
     for region in BORDER {
-        let nodes = REGION_1_NODES.map(NodeId).to_vec();
-        let request = ControlRequest::MoveRegion { region, nodes };
-        cluster.wait_until(20, |cluster| {
-            let response = cluster.execute_control(0, request.clone());
-            matches!(
-                response,
-                Ok(ControlResponse::Move {
-                    is_complete: true,
-                    ..
-                })
-            )
-        });
+        cluster.complete_move(0, region, REGION_1_NODES);
     }
     cluster
 }
@@ -359,4 +363,29 @@ fn directory_repairs_a_border_of_which_a_discarded_change_reached_one_end() {
         assert_eq!(get_borders(&mut cluster), [listed_border; 2]);
         cluster.assert_balanced(3);
     }
+}
+
+#[test]
+fn discarded_addition_without_a_quorum_blocks_backups_until_its_recovery() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        cluster.complete_move(3, DUNGEON, [1, 2, 3]);
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let response = cluster.execute_control(0, request);
+    assert!(response.is_err(), "{response:?}");
+    let request = ControlRequest::RecoverGroup {
+        group: GroupId(DUNGEON.0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: Vec::new(),
+        known_nodes: Vec::new(),
+    };
+    cluster.execute_control(0, request).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.take_backup().len(), 3);
 }

@@ -78,11 +78,9 @@ impl TopologyState {
                     .filter(|node| members.contains(node));
                 let nodes = Topology::new(&view.members)
                     .extend_set(ReplicaNodes::new(), voters.chain(&members));
-                let shape = RegionShape {
-                    cell_count: status.cell_count,
-                    borders: status.changed_borders.clone(),
-                };
-                changes.added_regions.insert(region, (shape, nodes));
+                changes
+                    .added_regions
+                    .insert(region, (status.build_shape(), nodes));
             }
             for inherited_region in status.inherited_regions.iter() {
                 // A sealed region's own heir may report the same inheritance.
@@ -96,6 +94,22 @@ impl TopologyState {
                     || view.removals.regions.contains(inherited_region))
                 {
                     changes.heirs.insert(inherited_region, region);
+                }
+            }
+        }
+        // A region that has lost its quorum must block cuts until it is recovered.
+        for node in &members {
+            let report = observations.get_live_report(*node);
+            for (region, shape) in report
+                .into_iter()
+                .flat_map(|report| &report.leaderless_regions)
+            {
+                if self.is_unused_id(*region) {
+                    changes.added_regions.entry(*region).or_insert_with(|| {
+                        let nodes = Topology::new(&view.members)
+                            .extend_set(ReplicaNodes::new(), [node].into_iter().chain(&members));
+                        (shape.clone(), nodes)
+                    });
                 }
             }
         }
