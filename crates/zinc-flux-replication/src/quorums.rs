@@ -34,6 +34,11 @@ impl Quorums {
         has_majorities(&self.voter_sets[0], |node| nodes.contains(node))
     }
 
+    /// Whether `node` is a voter, whichever configuration is in effect.
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        (self.voter_sets.iter()).all(|sets| sets.iter().any(|set| set.contains(&node)))
+    }
+
     /// Returns the node of the only voter from which the group is still growing, if any.
     pub fn find_first_voter(&self) -> Option<NodeId> {
         let oldest_set = self.voter_sets[1].last()?;

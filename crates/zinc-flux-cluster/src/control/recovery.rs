@@ -1,6 +1,6 @@
 //! Releases a group that has lost more replicas than the fault model allows, without the directory.
 //!
-//! Invariant: a recovery keeps the longest reachable log, and is refused while a quorum can vote.
+//! Invariant: a recovery keeps every commit of the reachable logs, and is refused while a quorum can vote.
 //! If the reachable replicas are a quorum that only waits to rejoin, no entry is discarded. Otherwise
 //! every silent node must be declared stopped: behind a partition, any of them may run the group.
 //! The survivor of two voters holds every commit, so it restarts the group without a loss.
@@ -178,14 +178,16 @@ fn plan_recovery(
             "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
         )));
     };
-    let (survivor, lost_nodes) = (survey.survivor, survey.lost_nodes.clone());
-    let (quorums, last_log_id) = (&survivor.replica.quorums, survivor.replica.last_log_id);
-    if quorums.can_elect_on(&survey.active_nodes) {
+    if (survey.survivor.replica.quorums).can_elect_on(&survey.active_nodes) {
         return Err(ControlError::Conflict(format!(
             "{name} has a quorum and needs no recovery"
         )));
     }
-    let (has_lost_quorum, unverified_nodes) = (survey.has_lost_quorum(), &survey.unverified_nodes);
+    let (has_quorum, required_voter) = (survey.has_quorum(), survey.find_required_voter());
+    let survivor = required_voter.unwrap_or(survey.survivor);
+    let (last_log_id, lost_nodes) = (survivor.replica.last_log_id, survey.lost_nodes.clone());
+    let has_lost_quorum = !has_quorum && required_voter.is_none();
+    let unverified_nodes = &survey.unverified_nodes;
     let is_lossless = !has_lost_quorum && unverified_nodes.is_empty();
     if options.requires_quorum && !is_lossless {
         let cause = if has_lost_quorum {
@@ -198,7 +200,6 @@ fn plan_recovery(
             "{name} {cause}; a recovery without them may discard commits, and needs --accept-data-loss"
         )));
     }
-    let has_quorum = survey.has_quorum();
     if !has_quorum || !is_lossless {
         require_stopped_nodes(options, broadcast)?;
     }

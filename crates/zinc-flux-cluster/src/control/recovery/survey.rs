@@ -133,6 +133,25 @@ impl<'a> Survey<'a> {
         (self.survivor.replica.quorums).can_commit_on(&self.lost_nodes)
     }
 
+    /// Returns a voter whose log holds every commit. Each lost node must rejoin through it, so its
+    /// restart ends the previous history. That of a learner would let the voters continue unaware.
+    pub fn find_required_voter(&self) -> Option<ReachableReplica<'a>> {
+        let get_log_id = |voter: &ReachableReplica| voter.replica.last_log_id;
+        let voter = (self.voters.iter().copied())
+            .filter(|voter| voter.replica.quorums.has_voter(voter.node))
+            .max_by_key(get_log_id)?;
+        let mut unread_nodes = Vec::from_iter(voter.replica.quorums.iter_nodes());
+        unread_nodes.retain(|&node| {
+            !(self.voters.iter())
+                .any(|other| other.node == node && get_log_id(other) <= get_log_id(&voter))
+        });
+        // Until a voter has rejoined, its shorter log may be from an old disk.
+        let may_lack_commits = self.has_lost_quorum()
+            || voter.replica.quorums.can_commit_on(&unread_nodes)
+            || (!voter.replica.can_vote && get_log_id(&voter) < get_log_id(&self.survivor));
+        (!may_lack_commits).then_some(voter)
+    }
+
     fn get_term(&self) -> u64 {
         self.survivor.replica.last_log_id.term
     }

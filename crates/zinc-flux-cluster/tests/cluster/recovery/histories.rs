@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::{ControlRequest, GroupState, TokenRecord};
+use zinc_flux_cluster::{RegionRequest, Request};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use super::operator::{
-    REGION_GROUP, assert_needs_accepted_loss, assert_one_history, read_balance, recover_all,
-    start_funded_world, stop_in_turn, swap_nodes,
+    REGION_GROUP, assert_needs_accepted_loss, assert_one_history, build_recovery, read_balance,
+    recover_all, start_funded_world, stop_in_turn, swap_nodes,
 };
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, mine_ore};
@@ -183,6 +184,81 @@ fn the_only_voter_of_a_recovery_needs_another_after_a_restart() {
         recover_all(&mut cluster, 0, accepts_loss).unwrap();
         assert_one_history(&mut cluster, 1);
     }
+}
+
+/// Demotes node 2, starts it again, and kills `crashed_node` `delay_ms` after it has found the leader.
+fn interrupt_return(cluster: &mut TestCluster, crashed_node: u32, delay_ms: u64) {
+    stop_in_turn(cluster, &[2]);
+    cluster.start_node(2);
+    cluster.wait_for(|cluster| (cluster.get_core(2).get_replication()).get_leader(REGION_GROUP));
+    cluster.run_for(Duration::from_millis(delay_ms));
+    stop_in_turn(cluster, &[crashed_node]);
+}
+
+#[test]
+fn a_recovery_in_every_step_of_a_return_erases_no_later_commit_of_the_voters() {
+    for (crashed_node, delay_ms) in (0..2).flat_map(|node| (0..16).map(move |ms| (node, ms))) {
+        println!("crashed_node {crashed_node}, delay_ms {delay_ms}");
+        let mut cluster = start_funded_world(3);
+        interrupt_return(&mut cluster, crashed_node, delay_ms);
+
+        // The demoted node is cut off after the probes, and so tells no voter of a restart.
+        let recovery = build_recovery(&cluster, REGION_GROUP, false);
+        let id = cluster.submit_request(2, Request::Control(recovery));
+        cluster.run_for(Duration::from_secs(1));
+        cluster.nodes[2].partition_index = 1;
+        drop(cluster.wait_for_response(id));
+        swap_nodes(&mut cluster, &[], &[crashed_node]);
+        let commands = vec![cluster.build_command(0, mine_ore(10))];
+        let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands));
+        let is_acknowledged = cluster.execute_request(0, request).is_ok();
+
+        cluster.nodes[2].partition_index = 0;
+        assert_one_history(&mut cluster, if is_acknowledged { 11 } else { 1 });
+    }
+}
+
+#[test]
+fn a_recovery_in_every_step_of_a_return_loses_nothing() {
+    for (crashed_node, delay_ms) in (0..2).flat_map(|node| (0..16).map(move |ms| (node, ms))) {
+        println!("crashed_node {crashed_node}, delay_ms {delay_ms}");
+        let mut cluster = start_funded_world(3);
+        interrupt_return(&mut cluster, crashed_node, delay_ms);
+        // A group that has a quorum refuses.
+        drop(recover_all(&mut cluster, 2, false));
+        assert_eq!(read_balance(&mut cluster, 2), Some(1));
+    }
+}
+
+#[test]
+fn a_recovery_keeps_the_commits_of_a_demoted_replica_that_an_old_voter_lacks() {
+    let mut cluster = start_funded_world(3);
+    let old_disk = cluster.nodes[1].disk.capture_image();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    interrupt_return(&mut cluster, 0, 3);
+    cluster.kill_process(1);
+    cluster.nodes[1].disk = SimulatedFileSystem::from_image(old_disk);
+    swap_nodes(&mut cluster, &[], &[1]);
+    assert_needs_accepted_loss(recover_all(&mut cluster, 2, false));
+    recover_all(&mut cluster, 2, true).unwrap();
+    assert_eq!(read_balance(&mut cluster, 2), Some(11));
+}
+
+/// Nodes 0 and 1 cannot tell this execution from a restart of both voters, after which they must serve.
+#[test]
+#[should_panic(expected = "the replaced history serves")]
+fn a_disk_from_before_a_recovery_does_not_serve_with_the_excluded_voter() {
+    let mut cluster = start_funded_world(5);
+    stop_in_turn(&mut cluster, &[2, 1]);
+    let old_disk = cluster.nodes[0].disk.capture_image();
+    recover_all(&mut cluster, 0, false).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.kill_process(0);
+    cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+    (3..5).for_each(|node| cluster.nodes[node].partition_index = 1);
+    swap_nodes(&mut cluster, &[], &[0, 1]);
+    let balance = read_balance(&mut cluster, 0);
+    assert_ne!(balance, Some(1), "the replaced history serves");
 }
 
 fn build_token_creation() -> ControlRequest {

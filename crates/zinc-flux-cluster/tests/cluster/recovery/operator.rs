@@ -37,7 +37,7 @@ pub fn swap_nodes(cluster: &mut TestCluster, stopped_nodes: &[u32], started_node
     cluster.run_for(Duration::from_secs(2));
 }
 
-fn build_recovery(cluster: &TestCluster, group: GroupId, accepts_loss: bool) -> ControlRequest {
+pub fn build_recovery(cluster: &TestCluster, group: GroupId, accepts_loss: bool) -> ControlRequest {
     let running_nodes = cluster.list_reachable_nodes();
     let nodes = (0..cluster.nodes.len() as u32).map(NodeId);
     ControlRequest::RecoverGroup {
