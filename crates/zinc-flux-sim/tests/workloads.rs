@@ -2,9 +2,18 @@
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use zinc_flux_cluster::Tuning;
 use zinc_flux_sim::simulate_workload;
-use zinc_flux_workload::{FaultSchedule, Plan, ReportBuilder, Workload};
+use zinc_flux_workload::{FaultSchedule, Plan, Report, ReportBuilder, Workload};
+
+fn simulate_plan(plan: Arc<Plan>) -> Report {
+    let mut builder = ReportBuilder::new(plan.clone());
+    simulate_workload(plan, Tuning::default(), |observation| {
+        builder.record(observation)
+    });
+    builder.finish()
+}
 
 #[test]
 fn only_nodes_that_restart_retain_their_disks() {
@@ -17,11 +26,17 @@ fn only_nodes_that_restart_retain_their_disks() {
     let plan = Arc::new(Plan::new(workload.unwrap()).unwrap());
     let restartable_nodes = FaultSchedule::new(plan.clone()).list_restartable_nodes();
     assert_eq!(restartable_nodes, [1, 4].into());
-    let mut builder = ReportBuilder::new(plan.clone());
-    simulate_workload(plan.clone(), Tuning::default(), |observation| {
-        builder.record(observation)
-    });
-    let report = builder.finish();
+    let report = simulate_plan(plan);
     assert_eq!(report.failures, [""; 0]);
     assert_eq!(report.faults.len(), 3);
+}
+
+#[test]
+fn escrow_drains_while_packing_moves_slow_regions() {
+    (1..=8).into_par_iter().for_each(|seed| {
+        let text = include_str!("packing_during_drain.toml");
+        let workload = Workload::parse(text, &[format!("run.seed={seed}")]).unwrap();
+        let report = simulate_plan(Arc::new(Plan::new(workload).unwrap()));
+        assert_eq!(report.failures, [""; 0], "seed {seed}");
+    });
 }
