@@ -21,7 +21,7 @@ today's callers working:
 | Compare the date of the acceptance's key | It dates the click, not the read of the terms |
 
 **Test.** `the_id_of_a_settled_offer_is_refused_in_any_region_after_a_failover` and `an_account_refuses_new_offers_instead_of_dropping_a_recent_id`.
-`an_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail.
+`an_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
 
-**Cost.** One account can sustain 27 offers per second. Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the
+**Cost.** With random IDs, one account can sustain 27 offers per second; increasing IDs have no limit (N127). Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the
 region's state bytes. Old IDs are dropped only by the account's next offer. Speed is unmeasured.

@@ -351,6 +351,8 @@ static void test_trade(const ZfNode* node) {
   const ZfAssets item = {.entries = &(ZfEntrySelector){.key = "item"}, .entry_count = 1};
   const ZfTrade gift = {.give = ore};
   const ZfTrade sale = {.offer = 9, .give = item, .take = ore, .timeout_s = 600};
+  const ZfTrade cancelled_sale = {.offer = 8, .give = item, .take = ore, .timeout_s = 600};
+  const ZfTrade* trades[] = {&gift, &cancelled_sale, &cancelled_sale, &sale, &sale};
   ZfOperation operations[] = {
       {.kind = ZF_OPERATION_PUT, .location = buyer, .key = "name"},
       {.kind = ZF_OPERATION_TRANSFER, .location = seller, .destination = buyer},
@@ -360,7 +362,7 @@ static void test_trade(const ZfNode* node) {
       {.kind = ZF_OPERATION_ACCEPT_OFFER, .location = buyer, .destination = seller},
       {.kind = ZF_OPERATION_CLOSE_ACCOUNT, .location = buyer}};
   for (size_t index = 1; index < 6; ++index) {
-    operations[index].value = (const uint8_t*)(index == 1 ? &gift : &sale);
+    operations[index].value = (const uint8_t*)trades[index - 1];
     operations[index].value_length = sizeof(ZfTrade);
   }
   ZfTick* tick = begin_tick(node, 1);

@@ -80,8 +80,8 @@ pub(crate) enum Effect {
     Notice(u64, Box<Notice>),
     /// Retains the ID of an offer that the account has made, with the Unix time of its settlement.
     RetainOfferId(AccountId, OfferId, u64),
-    /// Drops this many of the account's oldest retained IDs.
-    DropOfferIds(AccountId, usize),
+    /// Drops this many of the account's oldest retained IDs, and sets its greatest evicted ID.
+    DropOfferIds(AccountId, usize, Option<OfferId>),
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -227,7 +227,10 @@ impl RegionState {
             Effect::RetainOfferId(account, id, unix_time_ms) => {
                 self.accounts.retain_offer_id(account, id, unix_time_ms)?
             }
-            Effect::DropOfferIds(account, count) => self.accounts.drop_offer_ids(account, count)?,
+            Effect::DropOfferIds(account, count, max_evicted_id) => {
+                self.accounts
+                    .drop_offer_ids(account, count, max_evicted_id)?
+            }
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);
                 if !is_speculative {

@@ -1,7 +1,8 @@
 //! The IDs of an account's settled offers. It may not reuse them, because an acceptance names only
 //! an ID, and a late one would take the terms of the second offer.
 //!
-//! Invariant: `index` has exactly the IDs in `queue`, each of which occurs once.
+//! Invariant: `index` has exactly the IDs in `queue`, each of which occurs once. An ID that left `queue`
+//! before its time is at most `max_evicted_id`.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -14,22 +15,30 @@ use crate::limits::{MIN_SETTLED_OFFER_COUNT, SETTLED_OFFER_RETENTION_MS};
 type SettledOffer = (OfferId, u64);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(from = "Vec<SettledOffer>")]
+#[serde(from = "(Vec<SettledOffer>, Option<OfferId>)")]
 pub(crate) struct SettledOfferIds {
     /// Oldest first.
     queue: VecDeque<SettledOffer>,
     index: BTreeSet<OfferId>,
+    /// Evicted IDs are older than those in `queue`, so this is reset when one of those expires.
+    max_evicted_id: Option<OfferId>,
 }
+
+/// The offers that [`SettledOfferIds::drop_ids`] has removed, and the previous `max_evicted_id`.
+type DroppedIds = (Vec<SettledOffer>, Option<OfferId>);
 
 impl Serialize for SettledOfferIds {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.queue.serialize(serializer)
+        (&self.queue, self.max_evicted_id).serialize(serializer)
     }
 }
 
-impl From<Vec<SettledOffer>> for SettledOfferIds {
-    fn from(offers: Vec<SettledOffer>) -> Self {
-        let mut ids = Self::new();
+impl From<(Vec<SettledOffer>, Option<OfferId>)> for SettledOfferIds {
+    fn from((offers, max_evicted_id): (Vec<SettledOffer>, Option<OfferId>)) -> Self {
+        let mut ids = Self {
+            max_evicted_id,
+            ..Self::new()
+        };
         offers.into_iter().for_each(|offer| _ = ids.push_id(offer));
         ids
     }
@@ -40,6 +49,7 @@ impl SettledOfferIds {
         Self {
             queue: VecDeque::new(),
             index: BTreeSet::new(),
+            max_evicted_id: None,
         }
     }
 
@@ -60,6 +70,12 @@ impl SettledOfferIds {
             .count()
     }
 
+    /// Returns the greatest evicted ID, once `count` more of the oldest IDs are evicted.
+    pub fn find_max_evicted_id(&self, count: usize) -> Option<OfferId> {
+        let ids = self.queue.iter().take(count).map(|&(id, _)| id);
+        ids.max().max(self.max_evicted_id)
+    }
+
     /// Appends `offer`, and returns whether its ID is new.
     pub fn push_id(&mut self, offer: SettledOffer) -> bool {
         let is_new = self.index.insert(offer.0);
@@ -74,15 +90,19 @@ impl SettledOfferIds {
         }
     }
 
-    /// Removes and returns up to `count` of the oldest IDs.
-    pub fn drop_ids(&mut self, count: usize) -> Vec<SettledOffer> {
+    /// Removes up to `count` of the oldest IDs, and replaces `max_evicted_id`.
+    pub fn drop_ids(&mut self, count: usize, max_evicted_id: Option<OfferId>) -> DroppedIds {
         let offers = Vec::from_iter(self.queue.drain(..count.min(self.queue.len())));
         offers.iter().for_each(|(id, _)| _ = self.index.remove(id));
-        offers
+        (
+            offers,
+            std::mem::replace(&mut self.max_evicted_id, max_evicted_id),
+        )
     }
 
-    /// Reverts the [`drop_ids`](Self::drop_ids) that returned `offers`.
-    pub fn restore_ids(&mut self, offers: Vec<SettledOffer>) {
+    /// Reverts the [`drop_ids`](Self::drop_ids) that returned its argument.
+    pub fn restore_ids(&mut self, (offers, max_evicted_id): DroppedIds) {
+        self.max_evicted_id = max_evicted_id;
         for offer in offers.into_iter().rev() {
             self.index.insert(offer.0);
             self.queue.push_front(offer);
@@ -90,6 +110,7 @@ impl SettledOfferIds {
     }
 
     pub fn merge_ids(&mut self, other: &Self) {
+        self.max_evicted_id = self.max_evicted_id.max(other.max_evicted_id);
         (other.queue.iter()).for_each(|&offer| _ = self.push_id(offer));
     }
 }

@@ -77,23 +77,54 @@ fn build_cancelled_offer(id: usize) -> [Operation; 2] {
 #[test]
 fn an_account_refuses_new_offers_instead_of_dropping_a_recent_id() {
     let mut market = Market::new();
-    for id in 0..MAX_SETTLED_OFFER_COUNT {
+    for id in (1..=MAX_SETTLED_OFFER_COUNT).rev() {
         assert_eq!(market.settle_offer(id), None);
     }
     market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
-    let refusal = market.settle_offer(MAX_SETTLED_OFFER_COUNT);
+    let refusal = market.settle_offer(0);
     assert!(matches!(refusal, Some(Refusal::LimitExceeded { .. })));
     let snapshot = market.region.state.encode_snapshot();
     market.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
     market.region.fail_over();
-    assert!(market.is_id_refused(0));
+    assert!(market.is_id_refused(MAX_SETTLED_OFFER_COUNT));
 
     market.unix_time_ms += 1;
-    let offers = [MAX_SETTLED_OFFER_COUNT; 2].map(build_cancelled_offer);
+    let offers = [0; 2].map(build_cancelled_offer);
     assert!(market.execute_operations(offers.as_flattened()).is_some());
-    assert!(market.is_id_refused(0), "the refused command dropped IDs");
-    assert_eq!(market.settle_offer(MAX_SETTLED_OFFER_COUNT), None);
-    assert!(market.is_id_refused(MAX_SETTLED_OFFER_COUNT - MIN_SETTLED_OFFER_COUNT));
+    assert!(
+        market.is_id_refused(MAX_SETTLED_OFFER_COUNT),
+        "the refused command dropped IDs"
+    );
+    assert_eq!(market.settle_offer(0), None);
+    assert!(market.is_id_refused(MIN_SETTLED_OFFER_COUNT));
+}
+
+#[test]
+fn increasing_ids_have_no_limit_and_an_evicted_id_stays_refused() {
+    let mut market = Market::new();
+    let end_id = MAX_SETTLED_OFFER_COUNT + 100;
+    // Concurrent senders reorder IDs slightly.
+    for id in 0..end_id {
+        assert_eq!(market.settle_offer(id ^ 3), None, "id {id}");
+    }
+    let offers = [end_id; 2].map(build_cancelled_offer);
+    assert!(market.execute_operations(offers.as_flattened()).is_some());
+    assert!(market.is_id_refused(103), "the refused command evicted IDs");
+
+    let snapshot = market.region.state.encode_snapshot();
+    market.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
+    market.region.fail_over();
+    market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
+    // An open offer evicts an ID and retains none, so the account is below its limit.
+    let [creation, _] = build_cancelled_offer(end_id);
+    assert_eq!(market.execute_operations(&[creation]), None);
+    for id in 0..end_id {
+        assert!(market.settle_offer(id).is_some(), "id {id} was reused");
+    }
+
+    market.unix_time_ms += 1;
+    assert_eq!(market.settle_offer(0), None);
+    assert_eq!(market.settle_offer(1), None);
 }
 
 #[test]

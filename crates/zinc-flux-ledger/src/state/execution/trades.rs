@@ -76,6 +76,33 @@ impl Execution<'_> {
         Ok(account.offers.get_made())
     }
 
+    /// Drops the expired IDs of `account`, and evicts those beyond its limit. It refuses `new_offer` if that
+    /// may equal an evicted ID.
+    fn drop_settled_ids(&mut self, account: AccountId, new_offer: OfferId) -> Result<(), Refusal> {
+        let now_ms = self.get_earliest_time_ms();
+        let ids = (self.state.accounts.require_account(account)?.offers).get_settled_ids();
+        let expired_count = ids.count_expired_ids(now_ms);
+        if expired_count > 0 {
+            self.emit_effect(Effect::DropOfferIds(account, expired_count, None))?;
+        }
+        let ids = (self.state.accounts.require_account(account)?.offers).get_settled_ids();
+        let excess_count = (ids.count_ids() + 1).saturating_sub(MAX_SETTLED_OFFER_COUNT);
+        let max_evicted_id = ids.find_max_evicted_id(excess_count);
+        if let Some(max_id) = max_evicted_id.filter(|&max_id| new_offer <= max_id) {
+            return Err(Refusal::LimitExceeded {
+                parameter: format!(
+                    "unless the offer's ID is above {max_id}, the account's count of offers within 10 minutes"
+                ),
+                size: MAX_SETTLED_OFFER_COUNT + excess_count.max(1),
+                maximum: MAX_SETTLED_OFFER_COUNT,
+            });
+        }
+        if excess_count > 0 {
+            self.emit_effect(Effect::DropOfferIds(account, excess_count, max_evicted_id))?;
+        }
+        Ok(())
+    }
+
     pub(super) fn make_offer(
         &mut self,
         from_account: AccountId,
@@ -84,8 +111,8 @@ impl Execution<'_> {
         terms: &OfferTerms,
     ) -> Result<(), Refusal> {
         let offers = &self.state.accounts.require_account(from_account)?.offers;
-        let (made_offers, settled_ids) = (offers.get_made(), offers.get_settled_ids());
-        if made_offers.contains_key(&offer) || settled_ids.contains_id(offer) {
+        let made_offers = offers.get_made();
+        if made_offers.contains_key(&offer) || offers.get_settled_ids().contains_id(offer) {
             return Err(Refusal::OfferExists {
                 from_account,
                 offer,
@@ -96,15 +123,7 @@ impl Execution<'_> {
             made_offers.len() + 1,
             MAX_OFFER_COUNT,
         )?;
-        let expired_count = settled_ids.count_expired_ids(self.get_earliest_time_ms());
-        check_limit(
-            "the account's count of offers that were settled within 10 minutes",
-            settled_ids.count_ids() - expired_count + 1,
-            MAX_SETTLED_OFFER_COUNT,
-        )?;
-        if expired_count > 0 {
-            self.emit_effect(Effect::DropOfferIds(from_account, expired_count))?;
-        }
+        self.drop_settled_ids(from_account, offer)?;
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }
