@@ -3,7 +3,10 @@
 //! A leader that crashes cannot report it, so it announces each attempt to the other replicas
 //! before its first tick. An attempt that ends without a committed tick or a retraction counts as
 //! a crash. So does, with a lower score, a leader that fails within `PROBATION_DURATION` after
-//! that tick. Invariant: the history only delays ticks; commands, frames and audits continue.
+//! that tick. Its successor cannot tell that from a partition, so that score counts only once a
+//! restarted leader has found its own probation open.
+//!
+//! Invariant: the history only delays ticks; commands, frames and audits continue.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +29,9 @@ const HOST_LOSS_SCORE: u32 = 2;
 const PROBATION_CRASH_SCORE: u32 = 1;
 /// A host that runs for this long after its first tick has not crashed because of the region.
 const PROBATION_DURATION: Duration = Duration::from_secs(2);
+/// A replica that was absent may hold an outdated probation. It is obsolete once the region has committed
+/// the ticks of this many more probations.
+const OBSOLETE_PROBATION_COUNT: f64 = 5.0;
 /// The first pause is short, because unrelated crashes look alike. Later ones are longer.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DURATION: Duration = Duration::from_mins(10);
@@ -49,9 +55,15 @@ pub(super) struct FailureHistory {
     score: u32,
     hang_count: u32,
     has_open_attempt: bool,
-    /// The score of consecutive crashes after a committed tick. No tick makes it obsolete.
+    /// The score of consecutive crashes after a committed tick.
     probation_score: u32,
+    /// Whether the process of one of those leaders is known to have stopped.
+    has_confirmed_crash: bool,
     is_in_probation: bool,
+    /// The first tick of the latest probation.
+    probation_tick: u64,
+    /// Whether this node began the latest probation.
+    is_local_probation: bool,
     /// When the probation of this node's host ends, once it has run a tick.
     #[serde(skip)]
     probation_end_time: Option<Duration>,
@@ -60,7 +72,12 @@ pub(super) struct FailureHistory {
 impl FailureHistory {
     pub fn recover_all(node_values: &BTreeMap<u32, Bytes>) -> BTreeMap<RegionId, Self> {
         (node_values.range(..NODE_VALUE_KEY_LIMIT))
-            .filter_map(|(&key, value)| Some((RegionId(key), postcard::from_bytes(value).ok()?)))
+            .filter_map(|(&key, value)| {
+                let mut history: Self = postcard::from_bytes(value).ok()?;
+                history.has_confirmed_crash |=
+                    history.is_in_probation && history.is_local_probation;
+                Some((RegionId(key), history))
+            })
             .collect()
     }
 
@@ -76,6 +93,7 @@ impl FailureHistory {
         term: u64,
     ) -> Option<Duration> {
         self.discard_obsolete(state.get_tick());
+        self.discard_obsolete_probation(state);
         let was_in_probation = self.end_probation();
         if std::mem::take(&mut self.has_open_attempt) {
             self.score = self.score.saturating_add(HOST_LOSS_SCORE);
@@ -83,7 +101,8 @@ impl FailureHistory {
             self.probation_score = self.probation_score.saturating_add(PROBATION_CRASH_SCORE);
         }
         self.version = (term, 0);
-        self.compute_pause_deadline(context, state.get_id())
+        let confirmed_score = self.probation_score * u32::from(self.has_confirmed_crash);
+        self.compute_pause_deadline(context, state.get_id(), self.score.max(confirmed_score))
     }
 
     /// Announces that the host is about to run `tick`, its first.
@@ -91,6 +110,7 @@ impl FailureHistory {
         self.discard_obsolete(tick - 1);
         (self.tick, self.has_open_attempt) = (self.tick.max(tick), true);
         (self.is_in_probation, self.probation_end_time) = (true, None);
+        (self.probation_tick, self.is_local_probation) = (tick, true);
         self.publish_history(context, state.get_id());
     }
 
@@ -105,7 +125,7 @@ impl FailureHistory {
                     .get_or_insert(now + PROBATION_DURATION)
         {
             self.end_probation();
-            self.probation_score = 0;
+            self.reset_probation_score();
             self.publish_history(context, region);
         }
     }
@@ -124,7 +144,7 @@ impl FailureHistory {
     pub fn retract_attempt(&mut self, context: &mut Context, state: &RegionState) {
         self.discard_obsolete(state.get_tick());
         if self.probation_end_time.is_some() {
-            self.probation_score = 0;
+            self.reset_probation_score();
         }
         if std::mem::take(&mut self.has_open_attempt) | self.end_probation() {
             self.publish_history(context, state.get_id());
@@ -151,12 +171,12 @@ impl FailureHistory {
         self.hang_count = self.hang_count.saturating_add(hang_count);
         (self.tick, self.has_open_attempt) = (self.tick.max(tick), false);
         self.publish_history(context, region);
-        self.compute_pause_deadline(context, region)
+        self.compute_pause_deadline(context, region, self.score)
     }
 
     pub fn clear_failures(&mut self, context: &mut Context, region: RegionId) {
         self.discard_obsolete(self.tick);
-        self.probation_score = 0;
+        self.reset_probation_score();
         self.publish_history(context, region);
     }
 
@@ -164,14 +184,33 @@ impl FailureHistory {
     /// still show that a host has survived, if its successor took over before it arrived.
     pub fn merge_history(&mut self, context: &mut Context, region: RegionId, history: Self) {
         if history.version > self.version {
-            *self = history;
+            *self = Self {
+                has_confirmed_crash: history.has_confirmed_crash
+                    || (self.has_confirmed_crash && history.probation_score > 0),
+                is_local_probation: false,
+                ..history
+            };
             self.store_history(context, region);
         } else if history.probation_score == 0
             && !history.is_in_probation
             && self.probation_score > 0
         {
-            self.probation_score = 0;
+            self.reset_probation_score();
             self.store_history(context, region);
+        }
+    }
+
+    fn reset_probation_score(&mut self) {
+        (self.probation_score, self.has_confirmed_crash) = (0, false);
+    }
+
+    fn discard_obsolete_probation(&mut self, state: &RegionState) {
+        let probation_tick_count =
+            1.0 + state.get_tick_rate().get_hz() * PROBATION_DURATION.as_secs_f64();
+        let tick_count = state.get_tick().saturating_sub(self.probation_tick);
+        if tick_count as f64 > OBSOLETE_PROBATION_COUNT * probation_tick_count {
+            self.end_probation();
+            self.reset_probation_score();
         }
     }
 
@@ -186,11 +225,13 @@ impl FailureHistory {
         }
     }
 
-    fn compute_pause_deadline(&self, context: &Context, region: RegionId) -> Option<Duration> {
-        let excess_score = self
-            .score
-            .max(self.probation_score)
-            .checked_sub(PAUSE_SCORE)?;
+    fn compute_pause_deadline(
+        &self,
+        context: &Context,
+        region: RegionId,
+        score: u32,
+    ) -> Option<Duration> {
+        let excess_score = score.checked_sub(PAUSE_SCORE)?;
         let duration = if self.hang_count >= MAX_HANG_COUNT {
             MAX_PAUSE_DURATION
         } else {

@@ -13,6 +13,7 @@ mod handover;
 mod harness;
 mod healing;
 mod health;
+mod healthy_hosts;
 mod history;
 mod operator;
 mod outdated_views;

@@ -1,0 +1,15 @@
+# N125: an outdated failure history paused a healthy region
+
+**Found by** an independent model tester of the fix of K22, which caused it.
+
+**How it showed.** A node was down when a series of crashes ended. At a single failover 15 s later, it paused nine healthy regions for 4 s
+(`n125_stale_history_pauses_healthy_region.py`). After a longer series, the pause would last up to 10 minutes.
+
+**Cause.** A leader announces its survival once, and no tick made the score of the probations obsolete.
+
+**Fix.** A new leader discards that score if the region has since committed the ticks of five probations: 10 s, plus five ticks. A lower threshold would
+restart the count whenever a restarted node has missed a leader's announcement. A panic no longer consults that score.
+
+**Test.** `a_node_that_missed_the_end_of_the_crashes_pauses_no_region`.
+
+**Cost.** None. A failover within those ticks can still repeat the pause.
