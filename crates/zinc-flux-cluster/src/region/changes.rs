@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use zinc_flux_ledger::limits::MAX_FEED_BYTES;
 use zinc_flux_ledger::{AccountId, QuantityId, RegionState};
 
 use super::cell_reads::select_quantities;
@@ -35,6 +36,10 @@ const LARGE_SET_VALUES_PER_S: u32 = 1 << 22;
 const MAX_NEW_VALUE_COUNT: usize = 1 << 18;
 /// A reader whose large set has not been built by then gets `Overloaded`, before its request times out.
 const MAX_DEFERRAL: Duration = Duration::from_secs(4);
+/// A reader with more unread commands does not wait for the rate, because the feed could evict them.
+const MAX_DEFERRED_FEED_BYTES: usize = MAX_FEED_BYTES / 8;
+/// A scan builds no further large set for such readers once their sets hold this many values.
+const MAX_URGENT_VALUE_COUNT: usize = 1 << 20;
 
 struct Reader {
     reply_to: ReplyTo,
@@ -72,6 +77,8 @@ pub(super) struct ChangeTracker {
     next_scan_time: Duration,
     /// When the large sets built so far would be complete at exactly the permitted rate.
     large_set_time: Duration,
+    /// A reader whose cursor is before this command does not wait for `large_set_time`.
+    urgent_sequence: Option<u64>,
     next_timeout: Duration,
 }
 
@@ -85,6 +92,7 @@ impl ChangeTracker {
             evicted_index: 0,
             next_scan_time: context.now.monotonic,
             large_set_time: context.now.monotonic,
+            urgent_sequence: None,
             next_timeout: context.now.monotonic,
         }
     }
@@ -132,9 +140,12 @@ impl ChangeTracker {
             log_index: state.get_applied_index(),
             feed_sequence: state.get_command_count(),
         };
+        let urgent_sequence = state.find_feed_sequence_at_offset(MAX_DEFERRED_FEED_BYTES);
         if now >= self.next_scan_time {
+            self.urgent_sequence = urgent_sequence;
             self.run_scan(context, state, latest);
         }
+        self.urgent_sequence = urgent_sequence;
         let due_time = (self.readers.iter())
             .map(|reader| self.get_due_time(reader, latest))
             .min();
@@ -145,13 +156,17 @@ impl ChangeTracker {
     }
 
     fn get_due_time(&self, reader: &Reader, latest: ChangeCursor) -> Duration {
-        if reader.is_deferred {
+        if reader.is_deferred && !self.is_reader_urgent(reader) {
             (self.get_next_large_set_time()).min(reader.request_time + MAX_DEFERRAL)
         } else if reader.cursor == Some(latest) {
             reader.request_time + READER_TIMEOUT
         } else {
             reader.request_time
         }
+    }
+
+    fn is_reader_urgent(&self, reader: &Reader) -> bool {
+        (reader.cursor).is_some_and(|cursor| Some(cursor.feed_sequence) < self.urgent_sequence)
     }
 
     /// One scan may use the rate of a whole scan interval.
@@ -162,13 +177,15 @@ impl ChangeTracker {
     fn run_scan(&mut self, context: &mut Context, state: &RegionState, latest: ChangeCursor) {
         let now = context.now.monotonic;
         let (mut command_count, mut scanned_quantities) = (0, BTreeSet::new());
+        let mut urgent_value_count = 0;
         while command_count < MAX_SCAN_COMMAND_COUNT
             && let Some(index) =
                 (self.readers.iter()).position(|reader| self.get_due_time(reader, latest) <= now)
         {
             self.next_scan_time = now + SCAN_INTERVAL;
             let mut reader = self.readers.remove(index);
-            let permits_large_set = self.get_next_large_set_time() <= now;
+            let is_urgent = self.is_reader_urgent(&reader);
+            let permits_large_set = is_urgent || self.get_next_large_set_time() <= now;
             let selection = if reader.is_deferred && !permits_large_set {
                 Err(RequestError::Overloaded)
             } else {
@@ -195,7 +212,11 @@ impl ChangeTracker {
             let changes = self.build_change_set(state, reader.cursor, &quantities, latest);
             command_count += changes.commands.entries.len();
             let value_count: usize = changes.cells.iter().map(|(_, cells)| cells.len()).sum();
-            if value_count > MAX_SMALL_SET_VALUE_COUNT {
+            let is_large = value_count > MAX_SMALL_SET_VALUE_COUNT;
+            if is_large && is_urgent {
+                urgent_value_count += value_count;
+                (self.urgent_sequence).take_if(|_| urgent_value_count >= MAX_URGENT_VALUE_COUNT);
+            } else if is_large {
                 let duration = Duration::from_secs(value_count as u64) / LARGE_SET_VALUES_PER_S;
                 self.large_set_time = self.large_set_time.max(now) + duration;
             }

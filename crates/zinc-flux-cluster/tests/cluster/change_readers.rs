@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, Request, RequestError};
-use zinc_flux_ledger::QuantityId;
+use zinc_flux_cluster::{
+    ChangeCursor, RegionRequest, RegionResponse, Request, RequestError, Response,
+};
+use zinc_flux_ledger::{Operation, QuantityId};
 
 use crate::harness::TestCluster;
 use crate::operator::{build_sized_plan, build_snapshots};
@@ -65,4 +67,45 @@ fn snapshots_beyond_the_rate_are_refused_before_their_requests_time_out() {
         "{results:?}"
     );
     assert_eq!(results[19].0, Some(RequestError::Overloaded));
+}
+
+#[test]
+fn readers_that_wait_for_snapshots_lose_no_command() {
+    let mut cluster = TestCluster::new(3, |_| {});
+    let plan = build_sized_plan(3, 1, 0.1, 1 << 20);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    let leader = cluster.wait_for_leader(REGION_0);
+    // The cursor of an earlier leadership.
+    let request = RegionRequest::ReadChanges {
+        cursor: Some(ChangeCursor {
+            tracker_id: 0,
+            log_index: 0,
+            feed_sequence: 0,
+        }),
+        quantities: None,
+    };
+    let request_ids = Vec::from_iter(
+        (0..14).map(|_| cluster.submit_request(leader, Request::Region(REGION_0, request.clone()))),
+    );
+    // The feed evicts the first of these before the rate permits the last snapshot.
+    for key_bits in 0..48 {
+        let put = Operation::Put {
+            account: None,
+            key: "chunk".to_owned(),
+            value: vec![0; 64 << 10].into(),
+            expected_version: None,
+        };
+        let command = cluster.build_command(key_bits, put);
+        cluster.execute_command(REGION_0, &command);
+        cluster.run_for(Duration::from_millis(40));
+    }
+    for id in request_ids {
+        let Ok(Response::Region(RegionResponse::Changes(changes))) = cluster.wait_for_response(id)
+        else {
+            panic!("request {id:?} got no change set");
+        };
+        assert!(changes.is_snapshot);
+        let first_entry = changes.commands.entries.first();
+        assert_eq!(first_entry.map_or(1, |entry| entry.sequence), 1);
+    }
 }

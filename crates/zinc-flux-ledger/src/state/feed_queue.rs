@@ -59,6 +59,8 @@ struct Chunk {
     /// The offset of the first retained entry.
     start_offset: usize,
     last_sequence: u64,
+    /// The measured size of the entries that were pushed, evicted ones included.
+    byte_count: usize,
 }
 
 impl Chunk {
@@ -89,6 +91,16 @@ impl EntryQueue {
         Some(self.chunks.back()?.last_sequence)
     }
 
+    /// Returns the last sequence number of the chunk in which the latest `byte_count` bytes begin.
+    pub fn find_sequence_at_offset(&self, byte_count: usize) -> Option<u64> {
+        let mut total_bytes = 0;
+        let chunk = self.chunks.iter().rfind(|chunk| {
+            total_bytes += chunk.byte_count;
+            total_bytes >= byte_count
+        });
+        Some(chunk?.last_sequence)
+    }
+
     pub fn push_entry(&mut self, entry: EncodedEntry) {
         let required_bytes = MAX_HEADER_BYTES + entry.bytes.len();
         let has_capacity = |chunk: &Chunk| chunk.bytes.len() + required_bytes <= CHUNK_BYTES;
@@ -97,11 +109,13 @@ impl EntryQueue {
                 bytes: Arc::new(Vec::with_capacity(CHUNK_BYTES.max(required_bytes))),
                 start_offset: 0,
                 last_sequence: 0,
+                byte_count: 0,
             });
         }
         let chunk = self.chunks.back_mut().expect("chunks is not empty");
         entry.write_to_chunk(Arc::make_mut(&mut chunk.bytes));
         chunk.last_sequence = entry.sequence;
+        chunk.byte_count += entry.measure_bytes();
         self.entry_count += 1;
         self.byte_count += entry.measure_bytes();
     }
