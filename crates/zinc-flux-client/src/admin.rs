@@ -169,20 +169,38 @@ impl Client {
         self.transport.fetch_bytes(request).await.map(drop)
     }
 
+    async fn request_recovery(
+        &self,
+        path: String,
+        request: RecoveryRequest,
+    ) -> Result<RecoveryReport, ClientError> {
+        let mut unknown_key = None;
+        // Silent nodes do not matter to a group whose survivors are a quorum.
+        if !request.accept_data_loss && request.stopped_nodes.is_empty() {
+            match self.request_repair(path.clone(), &request).await {
+                Ok(report) => return Ok(report),
+                Err(ClientError::OutcomeUnknown { key, .. }) => unknown_key = Some(key),
+                Err(_) => {}
+            }
+        }
+        let result = self.request_checked_recovery(path, request).await;
+        // No later error shows that the first request had no effect.
+        result.map_err(|error| match (error, unknown_key) {
+            (error @ ClientError::OutcomeUnknown { .. }, _) | (error, None) => error,
+            (error, Some(key)) => ClientError::OutcomeUnknown {
+                key,
+                cause: error.into(),
+            },
+        })
+    }
+
     /// Before a recovery from one replica, checks `stopped_nodes` by contacting the nodes,
     /// and adds those that refuse connections.
-    async fn request_recovery(
+    async fn request_checked_recovery(
         &self,
         path: String,
         mut request: RecoveryRequest,
     ) -> Result<RecoveryReport, ClientError> {
-        // Silent nodes do not matter to a group whose survivors are a quorum.
-        if !request.accept_data_loss
-            && request.stopped_nodes.is_empty()
-            && let Ok(report) = self.request_repair(path.clone(), &request).await
-        {
-            return Ok(report);
-        }
         let status = self.get_status().await?;
         for (node, reachability) in self.probe_silent_nodes(&status).await {
             match reachability {

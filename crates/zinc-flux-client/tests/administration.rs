@@ -92,3 +92,12 @@ async fn failed_read_or_audit_stays_retryable() {
     assert!(client.list_tokens().await.unwrap_err().is_retryable());
     assert!(client.run_audit(true).await.unwrap_err().is_retryable());
 }
+
+#[tokio::test]
+async fn recovery_keeps_the_unknown_outcome_of_its_first_request() {
+    for (status, is_unknown) in [(0, true), (503, true), (409, false)] {
+        let client = create_client(&[status]).await;
+        let error = (client.recover_region(0, Default::default()).await).unwrap_err();
+        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+    }
+}
