@@ -32,3 +32,5 @@ waits 6 s for lost nodes instead of 3 s. Other times are unmeasured.
 **A wrong first test.** It abandoned the request with a client timeout, and failed 1 of 64 runs. That client closes its socket in a background
 task, which the test's thread blocked while it started the other nodes. The caller was thus still connected, and the revocation was right. Blocking
 for 2 s more failed 16 of 16 runs. The test now closes the socket itself and waits for the node's end of it, and passed 400 of 400 runs under load.
+A review found that this version also passed if the server ignored the end of the connection, because it then waited for the 503. The test now
+requires an attempt that ends without an answer. With `half_close(true)` in the server it failed 3 of 3 runs, and the first version 1 of 3.

@@ -80,12 +80,16 @@ async fn abandoned_attempt_without_a_key_is_not_submitted() {
     let client = cluster.client.clone();
     client.create_token("shop", &[Scope::Read]).await.unwrap();
     cluster.nodes.truncate(1);
-    let mut stream = send_head(&cluster, "DELETE /v1/tokens?name=shop", "Host: node").await;
-    tokio::time::sleep(Duration::from_millis(300)).await;
-    // The attempt is abandoned only once the node has seen the end of the connection.
-    stream.shutdown().await.unwrap();
-    let status = read_status(&mut stream).await;
-    assert!(matches!(status, None | Some(503)), "{status:?}");
+    // An attempt is abandoned only if the node sees the end of the connection before it answers.
+    poll_until(async || {
+        let mut stream = send_head(&cluster, "DELETE /v1/tokens?name=shop", "Host: node").await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        stream.shutdown().await.unwrap();
+        let status = read_status(&mut stream).await;
+        assert!(matches!(status, None | Some(503)), "{status:?}");
+        status.is_none()
+    })
+    .await;
     for config in &cluster.configs[1..] {
         cluster.nodes.push(Node::start(config.clone()).unwrap());
     }
