@@ -315,10 +315,12 @@ impl Transport {
                 body => return body,
             };
             let status = error.get_status();
-            may_have_executed |= status.is_none_or(|status| status == 410 || status >= 500);
+            let code = error.as_problem().map(|problem| problem.code.as_str());
+            may_have_executed |= status.is_none_or(|status| status == 410 || status >= 500)
+                && code != Some("region_removed");
             // Only these refusals are stored under the key, and so cover the earlier attempts.
-            let is_final = matches!(status, Some(400 | 404 | 409 | 422))
-                && (error.as_problem()).is_none_or(|problem| problem.code != "key_in_future");
+            let is_final =
+                matches!(status, Some(400 | 404 | 409 | 422)) && code != Some("key_in_future");
             match backoff.wait_for_retry(error).await {
                 Err(error) if may_have_executed && !is_final => {
                     return Err(request.create_unknown_outcome(error));

@@ -8,6 +8,8 @@ use tokio::net::{TcpListener, TcpStream};
 use zinc_flux_client::api::{NodeState, Scope};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
+const REMOVED_REGION: u32 = 7;
+
 /// Answers with the next of `statuses` and a problem document, or with nothing for status 0.
 async fn serve_request(
     socket: TcpStream,
@@ -25,7 +27,12 @@ async fn serve_request(
     let Some(status @ 1..) = statuses.next() else {
         return Ok(());
     };
-    let body = json!({"status": status, "type": "", "title": "", "code": "test", "detail": ""});
+    let code = if status == 410 && head.contains(&format!("/regions/{REMOVED_REGION}/")) {
+        "region_removed"
+    } else {
+        "test"
+    };
+    let body = json!({"status": status, "type": "", "title": "", "code": code, "detail": ""});
     let response = format!("HTTP/1.1 {status} Test\r\nConnection: close\r\n\r\n{body}");
     socket.write_all(response.as_bytes()).await
 }
@@ -98,6 +105,15 @@ async fn recovery_keeps_the_unknown_outcome_of_its_first_request() {
     for (status, is_unknown) in [(0, true), (503, true), (409, false)] {
         let client = create_client(&[status]).await;
         let error = (client.recover_region(0, Default::default()).await).unwrap_err();
+        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn change_of_a_removed_region_is_refused_unless_an_earlier_attempt_may_have_executed() {
+    for (statuses, is_unknown) in [(&[410][..], false), (&[503, 410], true)] {
+        let client = create_client(statuses).await;
+        let error = client.set_tick_rate(REMOVED_REGION, 1.0).await.unwrap_err();
         assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
     }
 }
