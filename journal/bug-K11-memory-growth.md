@@ -9,7 +9,7 @@
 | Largest node, MiB | 167 | 181 | 222 | 254 | 252 | 247 | 262 |
 | All nodes, GiB | 13.2 | 14.6 | 15.7 | 17.5 | 17.5 | 17.6 | 18.0 |
 
-The largest node stays between 244 and 267 MiB after 15 minutes. Key tables fill for their 10 minutes of retention, so the first run had ended too early to show that.
+The largest node stays between 242 and 267 MiB after 15 minutes. Key tables fill for their 10 minutes of retention, so the first run had ended too early to show that.
 
 **It remains open.** The sum still grew by 3% in the second half. The machine was overloaded: 57% of the ticks were on time, 3,557 regions failed over, and the
 run failed because the generator could not send all of its commands. No unit was lost or duplicated. Failovers put replicas on idle nodes,
