@@ -17,7 +17,16 @@ TIMEOUT_S = 240
 JOB_COUNT = 4
 # The shell stays as process 1, so its exit ends every process of the script.
 NAMESPACE_COMMAND = [
-    *"unshare --map-root-user --net --pid --kill-child --mount-proc sh -c".split(),
+    *[
+        "unshare",
+        "--map-root-user",
+        "--net",
+        "--pid",
+        "--kill-child",
+        "--mount-proc",
+        "sh",
+        "-c",
+    ],
     'ip link set lo up || exit 2; "$@"; exit $((100 + $?))',
     "sh",
 ]

@@ -1,4 +1,4 @@
-# Account creations starve while each node is isolated in turn
+# N92: account creations starve while each node is isolated in turn
 
 **Found by** a model tester of failure detection: 6 and 12 of about 2,800 commands waited up to 19 s, without any failover.
 
