@@ -9,6 +9,6 @@
 **Fix.** They check a weak reference to the node's handle, and fail with `NOT_LEADER`. `is_stopped` would take the node's lock on
 every call. [N113](bug-N113-c-reply-outlives-node.md) does the same for replies.
 
-**Test.** The end of `main` in `api.c`.
+**Test.** The end of `main` in `api.c`. It fails without the check of reads, and without that of writes.
 
 **Cost.** One atomic load per call; not measured.

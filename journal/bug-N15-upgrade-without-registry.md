@@ -10,6 +10,7 @@
 Creating it on three nodes beside a silent one was rejected, because that one could hold an earlier replica. `status` reports a
 registry without shards.
 
-**Test.** `format_fixtures::lost_node::registry_starts_on_two_nodes_and_gains_the_third`.
+**Test.** `format_fixtures::lost_node::registry_starts_on_two_nodes_and_gains_the_third`. It times out without the placement on two nodes,
+and without the later move.
 
 **Cost.** Such a shard has two replicas until a third node runs, like the world's other groups.

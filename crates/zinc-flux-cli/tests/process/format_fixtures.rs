@@ -331,6 +331,31 @@ fn duplicate_accounts_of_format_1_open_whole_and_merge() {
 }
 
 #[test]
+fn duplicate_accounts_merge_after_a_removal_and_across_a_closed_border() {
+    let _lock = lock_peer_ports();
+    let workspace = Workspace::new();
+    let archive_path = get_archive_path("format-1-duplicate-accounts", 1);
+    run_tar(&workspace, "-xJf", &archive_path, &[]);
+    let cluster = start_nodes(workspace, 1);
+    let (api, workspace) = (cluster.connect_api(), &cluster.workspace);
+    wait_until("status names account 2", || {
+        (workspace.run_command("status")).contains("`zinc-flux account merge 2`")
+    });
+    // Afterwards the ID of region 8 exceeds every index of a region.
+    workspace.run_command("region remove 2 --into 5");
+    workspace.run_command("border close 0 1");
+    wait_until("status shows the closed border", || {
+        workspace.run_json_command("status")["regions"][0]["closed_neighbors"] == json!([1])
+    });
+    workspace.run_command("account merge 2 --into 1");
+    let (_, merged) = api.get_resource("/v1/accounts/2");
+    assert_eq!(
+        (&merged["region"], &merged["balances"]),
+        (&json!(1), &json!({ "gold": "106" }))
+    );
+}
+
+#[test]
 #[ignore = "writes the archives of a new format version into the source tree"]
 fn write_fixtures() {
     let _lock = lock_peer_ports();
