@@ -193,27 +193,39 @@ fn build_cut_topology(states: &[RegionState], topology: &WorldTopology) -> World
 
 /// Starts a new cluster from `states`, which come from a world of `initial_region_count` regions.
 fn restore_world(
-    mut states: Vec<RegionState>,
+    states: Vec<RegionState>,
     topology: WorldTopology,
     node_count: u32,
     initial_region_count: u32,
 ) -> TestCluster {
-    let topology = Arc::new(topology);
     let mut cluster = TestCluster::new(node_count, |_| {});
-    let request = ControlRequest::BeginRestore(
-        build_plan(node_count, initial_region_count, 60.0),
-        topology.clone(),
-    );
-    cluster.wait_until(20, |cluster| {
-        cluster.execute_control(0, request.clone()).is_ok()
-    });
-    for state in &mut states {
-        state.reset_for_restore();
-        state.restore_topology(&topology);
-        cluster.create_region(state.get_id().0, &Bytes::from(state.encode_snapshot()));
-    }
-    cluster.wait_until(10, |cluster| cluster.commit_times.len() == states.len());
+    cluster.restore_regions(states, topology, initial_region_count);
     cluster
+}
+
+impl TestCluster {
+    /// Like [`restore_world`], in this cluster, which must have no world.
+    fn restore_regions(
+        &mut self,
+        mut states: Vec<RegionState>,
+        topology: WorldTopology,
+        initial_region_count: u32,
+    ) {
+        let topology = Arc::new(topology);
+        let request = ControlRequest::BeginRestore(
+            build_plan(self.nodes.len() as u32, initial_region_count, 60.0),
+            topology.clone(),
+        );
+        self.wait_until(20, |cluster| {
+            cluster.execute_control(0, request.clone()).is_ok()
+        });
+        for state in &mut states {
+            state.reset_for_restore();
+            state.restore_topology(&topology);
+            self.create_region(state.get_id().0, &Bytes::from(state.encode_snapshot()));
+        }
+        self.wait_until(10, |cluster| cluster.commit_times.len() == states.len());
+    }
 }
 
 #[test]
