@@ -10,3 +10,4 @@ copy of the disk has the same effect.
 
 **Open: an old copy of the whole directory.** It is bit for bit the directory of a node that was stopped when the copy was made,
 and that node must start. Only state outside the directory could tell them apart, and a one-node world has none.
+`a_one_node_world_with_an_old_disk_omits_no_acknowledged_command` is expected to fail.

@@ -12,7 +12,8 @@ Three consecutive leaders that fail during it pause the region like other physic
 The first version paused regions in the handover tests with 5% packet loss, because a lost retraction looked like a crash. A former leader now repeats
 its history when it loses the leadership, and a late copy still resets the count. Counting only closed connections was rejected: a core dump keeps them open.
 
-**Test.** `crashes_after_committed_ticks_pause_the_region_until_a_host_survives`.
+**Test.** `crashes_after_committed_ticks_pause_the_region_until_a_host_survives`. For later crashes,
+`crashes_after_the_probation_pause_the_region` is expected to fail.
 
 **Cost.** Three unrelated crashes, each within 2 s of a takeover, pause a region's ticks. A host that crashes later than that still looks like a machine failure; a
 longer probation would pause more healthy regions. Each leadership sends four more small messages and stores one more value. The upgrade discards stored failure histories.

@@ -16,3 +16,4 @@ sealed. A cut lists every region that reports unsealed.
 audits stay incomplete, as in 0.2.0, and topology changes get 503.
 
 **Open.** A further lossy recovery of the directory deletes such a region.
+`region_that_format_2_added_again_survives_a_further_recovery` is expected to fail. It calls the planner, because the cluster harness cannot write format 2.

@@ -13,7 +13,8 @@ of at most four per node. Commands without gets are never blocked by gets; gets 
 are unavailable. A window per region in the node would have removed the bound on a stream's results, and a cap per region in the
 client fails when several regions are unavailable.
 
-**Test.** `gets_of_a_silent_region_block_no_other_region`, in Rust and in Python.
+**Test.** `gets_of_a_silent_region_block_no_other_region`, in Rust and in Python. In Rust, `gets_of_three_silent_regions_block_no_other_get`
+passes, and `gets_of_four_silent_regions_block_no_other_get` is expected to fail.
 
 **Cost.** Up to four more connections per client and node, while many gets are unanswered. In one run each, 4,000 gets of 65 KB
 took 13.7 s before and 13.1 s after.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use zinc_flux_client::api::limits::MAX_BATCH_GET_COUNT;
 use zinc_flux_client::api::{Command, Operation};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
@@ -176,4 +176,48 @@ async fn gets_of_a_silent_region_block_no_other_region() {
     for _ in 0..2 {
         assert_eq!(tasks.join_next().await.unwrap().unwrap().unwrap().tick, 1);
     }
+}
+
+/// Blocks one overflow stream for each of `silent_region_count` regions, and starts a get in the
+/// healthy region 0.
+async fn start_get_beside_silent_regions(silent_region_count: u32) -> JoinHandle<u64> {
+    let get_status = |command: &Command| (command.region == 0).then_some(200);
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, get_status).await;
+    (config.retry_timeout, config.command_attempt_timeout) =
+        (Duration::ZERO, Duration::from_secs(60));
+    let client = Client::new(config).unwrap();
+    let get: Operation = serde_json::from_value(json!({"type": "get", "key": "map"})).unwrap();
+    let start_command = |region, get_count| {
+        let (client, operations) = (client.clone(), vec![get.clone(); get_count]);
+        tokio::spawn(async move {
+            let result = client.execute_operations(region, operations).await;
+            result.map_or(0, |applied| applied.tick)
+        })
+    };
+    for region in 1..=silent_region_count {
+        for _ in 0..100 {
+            start_command(region, 16);
+        }
+    }
+    let get_task = start_command(0, 16);
+    assert_eq!(start_command(0, 0).await.unwrap(), 1);
+    get_task
+}
+
+#[tokio::test]
+async fn gets_of_three_silent_regions_block_no_other_get() {
+    assert_eq!(start_get_beside_silent_regions(3).await.await.unwrap(), 1);
+}
+
+/// An open bug: the silent regions own all overflow streams. The mock node never reads the get, so
+/// the result is the same for every timeout.
+#[tokio::test]
+#[should_panic(expected = "the get of the healthy region is blocked")]
+async fn gets_of_four_silent_regions_block_no_other_get() {
+    let get_task = start_get_beside_silent_regions(4).await;
+    let result = tokio::time::timeout(Duration::from_secs(2), get_task).await;
+    assert!(
+        matches!(result, Ok(Ok(1))),
+        "the get of the healthy region is blocked: {result:?}"
+    );
 }

@@ -10,7 +10,7 @@ use zinc_flux_storage::SimulatedFileSystem;
 use crate::audit::take_backup;
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, start_world};
-use crate::player::{REGION_0, expect_variant};
+use crate::player::{REGION_0, expect_variant, mine_ore};
 
 /// One acknowledged write.
 struct Write {
@@ -145,4 +145,23 @@ fn a_one_node_world_with_an_old_disk_reuses_no_version() {
     cluster.nodes[0].disk = SimulatedFileSystem::from_image(image);
     cluster.start_node(0);
     check_versions(&mut cluster, &discarded);
+}
+
+/// An open bug: no state outside the disk shows that the disk is old.
+#[test]
+#[should_panic(expected = "the node serves without an acknowledged command")]
+fn a_one_node_world_with_an_old_disk_omits_no_acknowledged_command() {
+    let mut cluster = start_world(1, 1);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    let image = cluster.nodes[0].disk.capture_image();
+    cluster.execute_operation(REGION_0, mine_ore(7));
+    assert_eq!(cluster.read_player_balance(REGION_0), 12);
+    cluster.kill_process(0);
+    cluster.nodes[0].disk = SimulatedFileSystem::from_image(image);
+    cluster.start_node(0);
+    assert_eq!(
+        cluster.read_player_balance(REGION_0),
+        12,
+        "the node serves without an acknowledged command"
+    );
 }

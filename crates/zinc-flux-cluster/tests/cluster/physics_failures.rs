@@ -219,6 +219,22 @@ fn crashes_after_committed_ticks_pause_the_region_until_a_host_survives() {
     }
 }
 
+/// An open bug: a crash after the probation of 2 s counts as a machine failure.
+#[test]
+#[should_panic(expected = "20 consecutive crashes have not paused the region")]
+fn crashes_after_the_probation_pause_the_region() {
+    const CRASH_COUNT: usize = 20;
+    let mut cluster = TestCluster::with_world(3, 1, 60.0);
+    let is_paused = (0..CRASH_COUNT).any(|_| {
+        crash_after_ticks(&mut cluster, Duration::from_millis(2500));
+        cluster.read_status(REGION_0).is_paused
+    });
+    assert!(
+        is_paused,
+        "{CRASH_COUNT} consecutive crashes have not paused the region"
+    );
+}
+
 #[test]
 fn fast_region_that_does_not_tick_releases_its_parcels() {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);

@@ -334,4 +334,15 @@ mod tests {
         assert!(records_removal(true, Some(RegionPhase::Sealed)));
         assert!(records_removal(false, None));
     }
+
+    /// An open bug. After a further lossy recovery, the second addition precedes the latest recovery,
+    /// so `has_later_change` is false.
+    #[test]
+    #[should_panic(expected = "the directory removes a serving region")]
+    fn region_that_format_2_added_again_survives_a_further_recovery() {
+        assert!(
+            !records_removal(false, Some(RegionPhase::Active)),
+            "the directory removes a serving region"
+        );
+    }
 }
