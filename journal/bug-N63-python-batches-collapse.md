@@ -14,3 +14,5 @@ a queued batch could start after its `retry_timeout`. It still opens one connect
 
 **Cost.** Without a stream, two slow batches delay their region's later commands, which can then leave after `retry_timeout_s`.
 An outage of hundreds of busy regions still opens hundreds of connections. Throughput was not measured.
+
+**Later.** [N151](bug-N151-python-batches-wait-behind-lost-ones.md) limits how long a command waits for those two batches.

@@ -261,7 +261,10 @@ def test_gets_of_a_silent_region_block_no_other_region(monkeypatch: pytest.Monke
         assert client.submit_command(0, gets, key=key).result(TIMEOUT_S).tick == 1
 
 
-def test_an_unanswered_region_occupies_few_batch_connections() -> None:
+def test_an_unanswered_region_occupies_few_batch_connections(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("zinc_flux._connection._INITIAL_FLUSH_DELAY_S", TIMEOUT_S)
     release, blocked_keys = threading.Event(), []
     commands = [zf.Command(0, OPERATIONS) for _ in range(12)]
     keys = {str(command.key) for command in commands}
@@ -283,3 +286,28 @@ def test_an_unanswered_region_occupies_few_batch_connections() -> None:
         release.set()
         assert [future.result(TIMEOUT_S).tick for future in futures] == [1] * len(commands)
     assert batch_count <= 2
+
+
+@pytest.mark.parametrize("later_command_count", [1, 600])
+def test_unanswered_batches_do_not_block_the_later_commands_of_their_region(
+    monkeypatch: pytest.MonkeyPatch, later_command_count: int
+) -> None:
+    monkeypatch.setattr("zinc_flux._worker.ATTEMPT_TIMEOUT_S", 10 * TIMEOUT_S)
+    release, arrivals = threading.Event(), threading.Semaphore(0)
+
+    def get_status(_: str) -> int:
+        arrivals.release()
+        release.wait()
+        return 200
+
+    with start_mock_node(get_status, has_stream=False) as url, zf.Client(url, "token") as client:
+        futures = []
+        try:
+            for command_count in [1, 1, later_command_count]:
+                futures += [client.submit_command(0, [zf.Get("map")]) for _ in range(command_count)]
+                # A batch holds at most 256 gets, and blocks at its first.
+                for _ in range(0, command_count, 256):
+                    assert arrivals.acquire(timeout=TIMEOUT_S)
+        finally:
+            release.set()
+        assert {future.result(TIMEOUT_S).tick for future in futures} == {1}

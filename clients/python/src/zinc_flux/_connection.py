@@ -8,8 +8,8 @@ import asyncio
 import itertools
 import ssl
 import time
-from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterable
 from typing import Generic, Protocol, TypeVar
 
 import httpcore
@@ -32,7 +32,9 @@ _MAX_BATCH_GET_COUNT = 256
 # Further regions share the overflow connections of a node.
 _MAX_OVERFLOW_CONNECTION_COUNT = 4
 # Each unanswered batch occupies a connection, and the pool's work is quadratic in their number.
-_MAX_REGION_BATCH_COUNT = 2
+# With this many unanswered flushes, a region's next one waits. The delay doubles with each further.
+_UNDELAYED_FLUSH_COUNT = 2
+_INITIAL_FLUSH_DELAY_S = 0.5
 _BATCH_INTERVAL_S = 0.005
 _CANCELLATION_INTERVAL_S = 0.5
 _UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
@@ -248,13 +250,25 @@ class Connection(Generic[Item]):
         self._listener.finish_attempts(self.url, table.take_answered(indexes), outcome)
 
     async def _post_batches(self, table: _CommandTable[Item]) -> None:
-        queues: dict[int, deque[tuple[int, Item]]] = defaultdict(deque)
-        sender_counts = Counter[int]()
+        """A flush posts all queued commands of one region, in as many batches as they need."""
+        queues: dict[int, deque[tuple[int, Item]]] = {}
+        # The start time of each unanswered flush, by region.
+        start_times: dict[int, dict[asyncio.Task[None], float]] = defaultdict(dict)
 
-        async def post_queue(region: int) -> None:
-            while queues[region] and table is self._table:
-                await self._post_batch(table, _take_batch(queues[region]))
-            sender_counts[region] -= 1
+        async def post_queue(queue: deque[tuple[int, Item]]) -> None:
+            batches = []
+            while queue and table is self._table:
+                batches.append(tasks.create_task(self._post_batch(table, _take_batch(queue))))
+            for batch in batches:
+                await asyncio.wait([batch])
+
+        async def flush_queue(region: int) -> None:
+            flushes = start_times[region]
+            while (delay_s := _compute_flush_delay_s(flushes.values())) > 0:
+                await asyncio.wait(flushes, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+            flush = tasks.create_task(post_queue(queues.pop(region)))
+            flushes[flush] = time.monotonic()
+            flush.add_done_callback(flushes.pop)
 
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -263,10 +277,10 @@ class Connection(Generic[Item]):
                     self._record_reply()
                 # A batch holds one region's commands, so an unavailable region delays no other.
                 for index, command in commands.items():
+                    if command.region not in queues:
+                        queues[command.region] = deque()
+                        tasks.create_task(flush_queue(command.region))
                     queues[command.region].append((index, command))
-                    if sender_counts[command.region] < _MAX_REGION_BATCH_COUNT:
-                        sender_counts[command.region] += 1
-                        tasks.create_task(post_queue(command.region))
                 await asyncio.sleep(_BATCH_INTERVAL_S)
 
     async def _post_batch(self, table: _CommandTable[Item], lines: dict[int, bytes]) -> None:
@@ -291,6 +305,14 @@ async def _check_upgrade_response(response: httpx.Response) -> None:
         except ValidationError:
             if response.status_code != httpx.codes.FORBIDDEN:
                 raise
+
+
+def _compute_flush_delay_s(start_times: Collection[float]) -> float:
+    """Returns how long a region's next flush waits, given the start times of unanswered ones."""
+    excess_count = len(start_times) - _UNDELAYED_FLUSH_COUNT
+    if excess_count < 0:
+        return 0
+    return max(start_times) + _INITIAL_FLUSH_DELAY_S * (1 << excess_count) - time.monotonic()
 
 
 def _take_batch(queue: deque[tuple[int, Item]]) -> dict[int, bytes]:
