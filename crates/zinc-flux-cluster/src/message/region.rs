@@ -324,6 +324,9 @@ pub enum RegionResponse {
     Occupancy(Occupancy, Option<Removal>),
     /// The region's revision, which differs from that of a `Conditional` request.
     Revision(LogId),
+    /// The heir has not inherited the region, and ignores `Inherit` at this position.
+    #[doc(hidden)]
+    InheritanceExcluded,
 }
 
 /// The committed values of consecutive cells.

@@ -356,6 +356,7 @@ fn execute_step(
             Ok(RegionResponse::LinkSequences(leader.list_link_sequences()))
         }
         Ok(accounts) => Ok(RegionResponse::SkippedAccounts(accounts)),
+        Err(StepError::InheritanceExcluded(_)) => Ok(RegionResponse::InheritanceExcluded),
         Err(StepError::AbandonedAttempt) => Err(RequestError::NotLeader),
         Err(error) => Err(RequestError::from_invalid(error)),
     }

@@ -61,7 +61,7 @@ pub enum StepAction {
     Seal { heir: RegionId },
     /// Takes over a sealed region, the regions that it has inherited, and their feeds.
     Inherit(Box<MergePayload>, RegionSet, FrozenFeeds),
-    /// Makes the region ignore every earlier step, unless it has inherited this region.
+    /// Makes the region ignore every step up to this position, unless it has inherited this region.
     ExcludeInheritance(RegionId),
 }
 
@@ -79,6 +79,8 @@ pub enum StepError {
     CellsFull(QuantityId),
     #[error("the heir is at topology version {version}, and has not inherited region {region}")]
     NotInherited { region: RegionId, version: u64 },
+    #[error("the heir has excluded this attempt to inherit region {0}")]
+    InheritanceExcluded(RegionId),
     #[error("it has inherited region {0}")]
     AlreadyInherited(RegionId),
     #[error(transparent)]
@@ -211,9 +213,10 @@ impl RegionLeader {
             StepAction::Inherit(payload, ..)
                 if topology.last_inherited_region != Some(payload.get_region()) =>
             {
-                Err(StepError::NotInherited {
-                    region: payload.get_region(),
-                    version: topology.position.version,
+                let (region, version) = (payload.get_region(), topology.position.version);
+                Err(match step.position == topology.position {
+                    true => StepError::InheritanceExcluded(region),
+                    false => StepError::NotInherited { region, version },
                 })
             }
             _ if step.position == topology.position => Ok(topology.skipped_accounts.clone()),

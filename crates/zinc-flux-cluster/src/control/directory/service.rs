@@ -199,10 +199,10 @@ impl DirectoryLeader {
             (Ok(_), Some(Err(error))) => Err(error),
             (
                 Ok(DirectoryCommand::Topology(TopologyCommand::Accept { key, change })),
-                Some(Ok(Some(version))),
+                Some(Ok(Some(position))),
             ) => Ok(DirectoryCommand::Topology(
                 TopologyCommand::ReplaceRemoval {
-                    version,
+                    position,
                     key,
                     change,
                 },
@@ -247,9 +247,9 @@ impl DirectoryLeader {
         state: &DirectoryState,
         region: RegionId,
         heir: RegionId,
-    ) -> Result<Option<Removal>, TopologyError> {
+    ) -> Result<Option<(Removal, u32)>, TopologyError> {
         let blocked_removal = (state.changes.find_sealing_removal(region))
-            .filter(|removal| self.topology.is_blocked(removal.version));
+            .filter(|(removal, _)| self.topology.is_blocked(removal.version));
         if blocked_removal.is_none() {
             state.changes.topology.get_region(region)?;
         }

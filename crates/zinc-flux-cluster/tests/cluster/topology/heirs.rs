@@ -68,6 +68,81 @@ fn blocked_removal_takes_another_heir_and_excludes_the_first() {
     );
 }
 
+/// Returns a blocked removal whose heir has released the region for a replacement that was refused.
+fn refuse_replacement(cluster: &mut TestCluster) -> u64 {
+    let version = begin_blocked_removal(cluster);
+    // The replacement's heir is removed while the first heir releases the region.
+    let removal_id = cluster.begin_change(build_removal(REGION_0, REGION_1));
+    let replacement_id = cluster.begin_change(build_removal(DUNGEON, REGION_0));
+    cluster.wait_for_response(replacement_id).unwrap_err();
+    assert_eq!(cluster.wait_for_progress(removal_id).pending_work, None);
+    assert_eq!(
+        cluster.get_leader_state(SMALL_HEIR).get_step_version(),
+        version
+    );
+    version
+}
+
+fn free_capacity(cluster: &mut TestCluster) {
+    // The physics of the harness would overflow the heir's full cells.
+    cluster.is_ticking = false;
+    let sink = Operation::Sink {
+        from: zinc_flux_ledger::Location::Cell(0),
+        quantity: ORE,
+        amount: 1,
+        reason: "decay".to_owned(),
+    };
+    cluster.execute_operation(SMALL_HEIR, sink);
+}
+
+fn assert_single_inheritance(cluster: &mut TestCluster, heir: RegionId) {
+    for region in [REGION_1, SMALL_HEIR] {
+        let inherited_regions = cluster.get_leader_state(region).list_inherited_regions();
+        assert_eq!(inherited_regions.contains(DUNGEON), region == heir);
+    }
+    let result = cluster.run_audit(0, false).result;
+    assert_eq!(result.verdict, AuditVerdict::Balanced);
+}
+
+#[test]
+fn removal_completes_after_its_replacement_is_refused() {
+    let mut cluster = start_world_with_small_heir(0);
+    let version = refuse_replacement(&mut cluster);
+    free_capacity(&mut cluster);
+    cluster.wait_for_version(version);
+    assert_single_inheritance(&mut cluster, SMALL_HEIR);
+}
+
+#[test]
+fn renewed_removal_can_be_replaced() {
+    let mut cluster = start_world_with_small_heir(0);
+    refuse_replacement(&mut cluster);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.apply_change(build_removal(DUNGEON, REGION_1));
+    free_capacity(&mut cluster);
+    cluster.run_for(Duration::from_secs(1));
+    assert_single_inheritance(&mut cluster, REGION_1);
+}
+
+#[test]
+fn replacement_races_with_the_first_heir() {
+    for step_count in (0..240).step_by(8) {
+        let mut cluster = start_world_with_small_heir(0);
+        let version = refuse_replacement(&mut cluster);
+        free_capacity(&mut cluster);
+        (0..step_count).for_each(|_| cluster.run_step());
+        let id = cluster.begin_change(build_removal(DUNGEON, REGION_1));
+        let heir = match cluster.wait_for_response(id) {
+            Ok(_) => REGION_1,
+            Err(_) => {
+                cluster.wait_for_version(version);
+                SMALL_HEIR
+            }
+        };
+        assert_single_inheritance(&mut cluster, heir);
+    }
+}
+
 const PAYLOAD_BYTES: usize = 1_200_000;
 
 /// Begins to remove region 8, with a payload of `PAYLOAD_BYTES`, into region 4. Each byte takes

@@ -79,6 +79,11 @@ impl TopologyCoordinator {
                 replicated_regions: std::mem::take(&mut run.replicated_regions),
                 ..Run::new(now)
             };
+        } else if let TopologyCommand::RenewInheritance(position) = command
+            && let Some(run) = self.runs.get_mut(&position.version)
+        {
+            // The obstacle remains, so the removal can still be replaced.
+            run.next_round_time = Some(now);
         }
     }
 

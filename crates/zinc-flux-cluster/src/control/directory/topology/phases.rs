@@ -105,6 +105,10 @@ impl PendingChange {
             TopologyChange::RemoveBorder(_) => &[Drain, RetireLinks],
         };
         let index = self.phase_index as usize;
+        if self.get_removed_region().is_some() {
+            // Each further index is another attempt of `Inherit`.
+            return phases.get(index).or(phases.last()).copied();
+        }
         phases.get(index).copied().or_else(|| {
             let batch_index = index - phases.len();
             self.find_account_batch(batch_index)

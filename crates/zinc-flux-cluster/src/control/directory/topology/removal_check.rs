@@ -1,8 +1,9 @@
 //! Examines the regions of a removal before the directory accepts it.
 //!
 //! Invariant: a sealed region gets another heir only after the previous one has committed that it
-//! has not inherited the region and never will. The check of the sizes is only advisory: it omits
-//! an unreachable region, and both regions keep changing.
+//! has not inherited the region and ignores every attempt so far. The directory logs either the
+//! replacement or another attempt. The check of the sizes is only advisory: it omits an unreachable
+//! region, and both regions keep changing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,8 +22,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Further removals are refused until some checks have ended.
 const MAX_CHECK_COUNT: usize = 1024;
 
-/// The version of the pending removal that the checked one replaces, or why that is refused.
-pub(in super::super) type CheckResult = Result<Option<u64>, ControlError>;
+/// The position of the pending removal that the checked one replaces, or why that is refused.
+pub(in super::super) type CheckResult = Result<Option<StepPosition>, ControlError>;
 
 struct Check<T> {
     caller: T,
@@ -46,13 +47,13 @@ impl<T> Default for RemovalChecks<T> {
 }
 
 impl<T> RemovalChecks<T> {
-    /// Begins to check the removal of `region` into `heir`, which replaces `blocked_removal`.
+    /// Begins to check the removal of `region` into `heir`, which replaces `blocked_removal` at its step index.
     pub fn begin_check(
         &mut self,
         context: &mut Context,
         caller: T,
         [region, heir]: [RegionId; 2],
-        blocked_removal: Option<Removal>,
+        blocked_removal: Option<(Removal, u32)>,
     ) -> Result<(), ControlError> {
         if self.0.len() >= MAX_CHECK_COUNT {
             return Err(ControlError::Unavailable(format!(
@@ -65,8 +66,11 @@ impl<T> RemovalChecks<T> {
             heir,
             pending_requests: BTreeMap::new(),
             occupancies: Some(BTreeMap::new()),
-            previous_removals: Vec::from_iter(blocked_removal),
-            result: Ok(blocked_removal.map(|removal| removal.version)),
+            previous_removals: Vec::from_iter(blocked_removal.map(|(removal, _)| removal)),
+            result: Ok(blocked_removal.map(|(removal, step_index)| StepPosition {
+                version: removal.version,
+                step_index,
+            })),
         };
         for addressee in [region, heir] {
             check.send_request(context, addressee, RegionPeerRequest::ReadOccupancy);
@@ -133,6 +137,7 @@ impl<T> Check<T> {
 
     fn record_response(&mut self, view_version: LogId, addressee: RegionId, result: RequestResult) {
         let region = self.region;
+        let has_recovered = LogId::count_lossy_recoveries(view_version.term) > 0;
         let message = match (&mut self.occupancies, result) {
             (
                 Some(occupancies),
@@ -140,12 +145,12 @@ impl<T> Check<T> {
             ) => {
                 occupancies.insert(addressee, occupancy);
                 let is_new = |removal: &Removal| !self.previous_removals.contains(removal);
-                let removal = removal.filter(|removal| addressee == region && is_new(removal));
+                // Without a lossy recovery, the directory has every removal, and this one may be in progress.
+                let removal = removal
+                    .filter(|removal| has_recovered && addressee == region && is_new(removal));
                 return self.previous_removals.extend(removal);
             }
-            (Some(_), Err(error))
-                if addressee == region && LogId::count_lossy_recoveries(view_version.term) > 0 =>
-            {
+            (Some(_), Err(error)) if addressee == region && has_recovered => {
                 format!(
                     "a lossy recovery of the directory may have discarded a removal of region {region}, which has not answered: {error}"
                 )
@@ -182,10 +187,19 @@ impl<T> Check<T> {
                 continue;
             }
             // No other change has this version, and the heir's earlier ones are complete.
+            let step_index = match self.result {
+                Ok(Some(position))
+                    if LogId::count_lossy_recoveries(input.view.version.term) == 0 =>
+                {
+                    position.step_index
+                }
+                // A lossy recovery may have discarded any number of attempts.
+                _ => u32::MAX,
+            };
             let step = TopologyStep {
                 position: StepPosition {
                     version,
-                    step_index: u32::MAX,
+                    step_index,
                 },
                 marker: input.marker,
                 registry: input.view.list_registry(),

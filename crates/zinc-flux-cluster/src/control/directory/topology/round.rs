@@ -10,6 +10,7 @@ use zinc_flux_ledger::{
     AccountId, AccountPointer, CutMarker, RegionId, RegionPhase, StepAction, StepPosition,
     TopologyStep,
 };
+use zinc_flux_replication::LogId;
 
 use super::phases::{Attempt, PendingChange, Phase};
 use super::staging::{build_state, choose_nodes, complete_nodes, continue_history, is_usable};
@@ -56,6 +57,8 @@ pub(super) struct Round {
     /// What the account registry is told once the heir has the accounts.
     pointers: Vec<(AccountId, AccountPointer)>,
     skipped_accounts: Vec<AccountId>,
+    /// Whether `Inherit` needs a later position.
+    renews_inheritance: bool,
 }
 
 impl Round {
@@ -340,6 +343,12 @@ impl Round {
                     StepAction::Inherit(payload, regions, feeds),
                 );
             }
+            (RegionResponse::InheritanceExcluded, _) => {
+                // A lossy recovery may have discarded a replacement whose heir has the region.
+                self.renews_inheritance =
+                    LogId::count_lossy_recoveries(input.view.version.term) == 0;
+                return Err("it has released the region for another heir".to_owned());
+            }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
             (RegionResponse::LinkSequences(sequences), _) => {
                 self.sequences.extend(
@@ -396,6 +405,9 @@ impl Round {
                 version,
                 attempts: self.attempts,
             });
+        }
+        if self.renews_inheritance {
+            return Ok(TopologyCommand::RenewInheritance(self.position));
         }
         if let Some(obstacle) = self.obstacle {
             return Err(obstacle);

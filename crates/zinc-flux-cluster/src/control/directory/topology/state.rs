@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
-use zinc_flux_ledger::{AccountId, CommandKey, RegionId, Removal};
+use zinc_flux_ledger::{AccountId, CommandKey, RegionId, Removal, StepPosition};
 use zinc_flux_replication::LogId;
 
 use super::phases::{Attempt, ChangeKey, PendingChange, Phase};
@@ -52,12 +52,15 @@ pub(in super::super) enum TopologyCommand {
     /// Raises the topology's version to at least this one.
     SkipVersions(u64),
     Recover(DiscardedChanges),
-    /// Accepts a removal instead of the one with `version`, whose heir has excluded the inheritance.
+    /// Accepts a removal instead of the one whose heir has excluded the inheritance at `position`.
     ReplaceRemoval {
-        version: u64,
+        position: StepPosition,
         key: u128,
         change: Arc<TopologyChange>,
     },
+    /// Gives a later position to the inheritance that its heir has excluded at this one, unless a
+    /// replacement was accepted first.
+    RenewInheritance(StepPosition),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -107,14 +110,14 @@ impl TopologyState {
         (self.pending_changes.iter()).map(|(&version, pending)| (version, &*pending.change))
     }
 
-    /// Returns the pending removal of `region`, if it has sealed that.
-    pub fn find_sealing_removal(&self, region: RegionId) -> Option<Removal> {
+    /// Returns the pending removal of `region`, if it has sealed that, and the step index of its `Inherit`.
+    pub fn find_sealing_removal(&self, region: RegionId) -> Option<(Removal, u32)> {
         self.pending_changes.iter().find_map(|(&version, pending)| {
             match (pending.get_phase(), &*pending.change) {
                 (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region: id, heir })
                     if id == region =>
                 {
-                    Some(Removal { version, heir })
+                    Some((Removal { version, heir }, pending.phase_index))
                 }
                 _ => None,
             }
@@ -198,10 +201,17 @@ impl TopologyState {
                 topology.version = topology.version.max(min_version);
             }
             TopologyCommand::ReplaceRemoval {
-                version,
+                position,
                 key,
                 change,
-            } => self.replace_removal(view, log_id, version, key, change)?,
+            } => self.replace_removal(view, log_id, position, key, change)?,
+            TopologyCommand::RenewInheritance(position) => {
+                if let Some(pending) = self.pending_changes.get_mut(&position.version)
+                    && pending.phase_index == position.step_index
+                {
+                    pending.phase_index += 1;
+                }
+            }
             TopologyCommand::Recover(changes) => self.recover_changes(view, log_id, changes),
             TopologyCommand::DropHeirs(regions) => {
                 view.removals.drop_heirs(&regions);
@@ -259,16 +269,22 @@ impl TopologyState {
         &mut self,
         view: &ClusterView,
         log_id: LogId,
-        version: u64,
+        position: StepPosition,
         key: u128,
         change: Arc<TopologyChange>,
     ) -> Result<(), ControlError> {
+        let version = position.version;
         let (TopologyChange::RemoveRegion { heir, .. }, Entry::Occupied(entry)) =
             (&*change, self.pending_changes.entry(version))
         else {
             return self.accept_change(view, log_id, key, change);
         };
         self.topology.get_region(*heir)?;
+        if entry.get().phase_index != position.step_index {
+            return Err(ControlError::Unavailable(format!(
+                "topology change {version} has begun another attempt since its heir released the region"
+            )));
+        }
         let replaced = entry.remove();
         let mut pending = PendingChange::new(key, change, Vec::new());
         while pending.get_phase() != Some(Phase::Seal) {
@@ -334,6 +350,7 @@ impl TopologyState {
                 view.removals.retained_regions.insert(region);
                 view.removals.record_heir(region, heir);
                 view.mark_changed(PageKey::Removals, log_id);
+                return self.record_result(version, pending, None);
             }
             _ => {}
         }
