@@ -269,6 +269,43 @@ fn directory_records_discarded_changes_of_borders_again() {
     assert_eq!(cluster.take_backup().len(), 2);
 }
 
+/// Discards the end of an addition from each of its phases on, and the removal of `removed_region`.
+fn check_rewound_addition(removed_region: RegionId) {
+    let sibling = RegionId(DUNGEON.0 + 1);
+    for step_count in (0..).step_by(4) {
+        let mut cluster = start_world_with_separate_directory();
+        let regions = [DUNGEON, sibling].map(build_region).into();
+        let id = cluster.begin_change(build_addition(regions, &[[REGION_1, DUNGEON]]));
+        while cluster.get_topology().version == 0 {}
+        (0..step_count).for_each(|_| cluster.run_step());
+        if cluster.responses.contains_key(&id) {
+            return assert!(step_count > 12, "{step_count}");
+        }
+        cluster.kill_process(2);
+        cluster.recover_without_changes([2, 1, 0], |cluster| {
+            cluster.wait_for_version(1);
+            cluster.apply_change(build_removal(removed_region, REGION_0));
+            cluster.run_for(Duration::from_secs(2));
+        });
+        cluster.wait_for_full_replication(2, 40);
+        cluster.wait_for_version(1);
+        let result = cluster.run_audit(3, true).result;
+        assert_eq!(result.verdict, AuditVerdict::Balanced);
+        let ore = &result.quantities[0];
+        assert_eq!(ore.cell_total + ore.escrow_total, 4 * REGION_TOTAL);
+    }
+}
+
+#[test]
+fn rewound_addition_completes_without_its_removed_region() {
+    check_rewound_addition(DUNGEON);
+}
+
+#[test]
+fn rewound_addition_completes_without_its_removed_neighbor() {
+    check_rewound_addition(REGION_1);
+}
+
 #[test]
 fn rewound_addition_keeps_the_region_that_has_served() {
     let mut cluster = start_world_with_separate_directory();

@@ -75,16 +75,25 @@ impl Round {
             version,
             step_index: pending.phase_index,
         };
+        // Only a lossy recovery rewinds a change to before the removal of one of its regions. That
+        // removal began after the change was complete.
+        let is_removed = |region| input.view.removals.regions.contains(region);
         match (pending.get_phase(), &*pending.change) {
             (Some(Phase::Stage), TopologyChange::Add { regions, .. }) => {
                 let has_served = |region: &NewRegion| {
-                    (input
-                        .observations
-                        .get_region_status(get_group_id(region.id)))
-                    .is_some_and(|status| !matches!(status.phase, RegionPhase::Staged { .. }))
+                    is_removed(region.id)
+                        || (input
+                            .observations
+                            .get_region_status(get_group_id(region.id)))
+                        .is_some_and(|status| !matches!(status.phase, RegionPhase::Staged { .. }))
                 };
                 if regions.iter().any(has_served) {
-                    self.adopt_attempts(input, pending, regions);
+                    let regions = regions.iter().map(|region| region.id);
+                    self.adopt_attempts(
+                        input,
+                        pending,
+                        regions.filter(|&region| !is_removed(region)),
+                    );
                 } else if input.needs_recovery {
                     self.obstacle = Some(
                         "the directory's lossy recovery may have discarded its progress".to_owned(),
@@ -103,7 +112,9 @@ impl Round {
             }
             (Some(phase), _) => {
                 for (region, action) in pending.list_steps(phase) {
-                    self.send_step(context, input, region, action);
+                    if !is_removed(region) {
+                        self.send_step(context, input, region, action);
+                    }
                 }
             }
             (None, _) => {}
@@ -157,9 +168,9 @@ impl Round {
         &mut self,
         input: RoundInput,
         pending: &PendingChange,
-        regions: &[NewRegion],
+        regions: impl Iterator<Item = RegionId>,
     ) {
-        for region in regions.iter().map(|region| region.id) {
+        for region in regions {
             let report = input.observations.get_group_report(get_group_id(region));
             let Some((report, status)) =
                 report.and_then(|report| Some((report, report.status.as_ref()?)))

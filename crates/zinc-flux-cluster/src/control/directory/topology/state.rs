@@ -323,6 +323,8 @@ impl TopologyState {
             .expect("the change is pending");
         match (pending.get_phase(), &*pending.change) {
             (Some(Phase::Stage), _) => {
+                // A lossy recovery can rewind the addition of a region that has been removed since.
+                (pending.attempts).retain(|&region, _| !view.removals.regions.contains(region));
                 for (&region, attempt) in &pending.attempts {
                     view.regions.entry(region).or_default().nodes = attempt.nodes.clone();
                     if attempt.number > 1 {
