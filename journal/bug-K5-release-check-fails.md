@@ -7,7 +7,8 @@
 command against upgraded nodes, which the upgrade step excludes. The command's refusal was correct.
 
 **Fix.** The check waits for the old command's runs to end, upgrades the nodes, and only then starts runs of the new one. Its HTTP clients
-continue throughout. No assertion changed.
+continue throughout. No assertion changed. A review found that the upgrade then interrupted no cut, so the check audits over HTTP
+during it.
 
 **Test.** The two upgrade runs of `.ci/release-promises`. The race has no directed test.
 

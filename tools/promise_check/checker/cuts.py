@@ -75,6 +75,9 @@ def parse_totals(link: JsonObject) -> Counter[str]:
 
 def check_audits(history: History, report: Report) -> None:
     """Checks that each audit is balanced with exit code 0, or incomplete with exit code 3."""
+    for event in history.select_events("http_audit"):
+        verdict = event["body"]["verdict"]
+        report.check_condition("audits", verdict in ("balanced", "incomplete"), event)
     latest_epoch = 0
     for event in history.select_events("cli"):
         if event["arguments"][0] != "audit":

@@ -8,6 +8,7 @@ import itertools
 import json
 import random
 import signal
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -70,11 +71,34 @@ class FaultInjector:
 
     def upgrade_nodes(self, binary: str, signal_number: signal.Signals) -> None:
         """Follows the upgrade step, and waits until the cluster has healed."""
-        with self._session.replace_binary(binary):
+        with self._session.replace_binary(binary), self._take_cuts():
             start = time.monotonic()
             self._cluster.upgrade_nodes(binary, signal_number)
         self._session.history.append_event("fault", start=start, name="upgrade")
         self._wait_for_health(has_disk_fault=False)
+
+    @contextmanager
+    def _take_cuts(self) -> Iterator[None]:
+        """Audits over HTTP throughout the body, so that it interrupts a cut."""
+        session, has_audited, stop_event = self._session, threading.Event(), threading.Event()
+
+        def run_audits() -> None:
+            while not stop_event.is_set():
+                start, response = time.monotonic(), session.send_request("/v1/audits", {})
+                if response.status == 200:
+                    session.history.append_event("http_audit", start=start, body=response.body)
+                    has_audited.set()
+                else:
+                    stop_event.wait(0.05)
+
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(run_audits)
+            try:
+                wait_until(has_audited.is_set, "an audit over HTTP")
+                yield
+            finally:
+                stop_event.set()
+            future.result()
 
     def _wait_for_health(self, has_disk_fault: bool) -> None:
         time.sleep(STATUS_LAG_S)
