@@ -91,6 +91,11 @@ impl<'a> Survey<'a> {
             }
             (stranded, other) => other.or(stranded)?,
         };
+        if survey.survivor.replica.is_stranded && survey.count_lossy_recoveries() > 0 {
+            // Each other only voter may have continued the history that a lossy recovery gave up.
+            let voter_nodes = stranded_voters.map(|voter| voter.node);
+            nodes.extend(voter_nodes.filter(|&node| node != survey.survivor.node));
+        }
         if survey.active_nodes.is_empty() {
             survey.unverified_nodes = nodes;
         }

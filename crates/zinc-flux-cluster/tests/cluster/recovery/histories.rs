@@ -134,6 +134,27 @@ fn an_abandoned_voter_does_not_discard_what_was_committed_before_its_demotion() 
 }
 
 #[test]
+fn an_abandoned_voter_does_not_discard_the_log_of_another_only_voter() {
+    let mut cluster = start_funded_world(3);
+    swap_nodes(&mut cluster, &[1, 2], &[]);
+    recover_all(&mut cluster, 0, true).unwrap();
+    swap_nodes(&mut cluster, &[0], &[1, 2]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.run_for(Duration::from_secs(3));
+    stop_in_turn(&mut cluster, &[2]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+
+    swap_nodes(&mut cluster, &[1], &[0, 1]);
+    assert_needs_accepted_loss(recover_all(&mut cluster, 0, false));
+    swap_nodes(&mut cluster, &[0], &[2]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    cluster.start_node(0);
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
 fn a_disk_from_the_time_of_a_recovery_catches_up() {
     let mut cluster = start_recovered_world(3);
     let old_disk = cluster.nodes[0].disk.capture_image();
