@@ -10,7 +10,7 @@ use crate::disk::Disk;
 use crate::lazy::LazyScheduler;
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::peers::Peers;
-use crate::sync_meter::SlowSync;
+use crate::sync_meter::{HUNG_SYNC_DURATION, SlowSync};
 use crate::{GroupEvent, GroupId, NodeId, ReplicaId, ReplicationConfig, ReplicationCounters};
 
 pub(crate) struct Context {
@@ -36,6 +36,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Whether the disk of `node` hangs while this node's does not.
+    pub fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.slow_sync_start.is_none()
+            && self.peers.get_response_time(self.now, node) >= HUNG_SYNC_DURATION
+    }
+
     /// Whether `node` has been unreachable for long enough that its voters are demoted.
     pub fn has_peer_failed(&self, node: NodeId) -> bool {
         self.config.demotion_delays.is_some_and(|delays| {

@@ -357,8 +357,13 @@ impl Agent {
         if let Err(error) = self.cache.view.require_running() {
             return vec![error.to_string()];
         }
-        self.required_groups
-            .check_replicas(context, &self.cache.assigned_groups)
+        let mut blockers =
+            (self.required_groups).check_replicas(context, &self.cache.assigned_groups);
+        // No replica shows this once the directory has replaced them all.
+        if context.replication.is_disk_hung() {
+            blockers.insert(0, "a sync of the node's disk hangs".to_owned());
+        }
+        blockers
     }
 
     pub fn probe_replica(&self, context: &Context, group: GroupId) -> ReplicaProbe {

@@ -145,6 +145,11 @@ impl Observations {
         (self.get_live_report(node)).is_some_and(|report| report.has_hung_disk)
     }
 
+    /// Returns whether a new replica on `node` could catch up.
+    pub fn can_store_replicas(&self, node: NodeId) -> bool {
+        (self.get_live_report(node)).is_some_and(|report| !report.has_hung_disk)
+    }
+
     /// Returns whether the voter of `group` on `node` is live and counts towards a quorum, however slowly.
     pub fn can_vote(&self, group: GroupId, node: NodeId) -> bool {
         // A node with an empty disk has no view, so it cannot list the replicas that it lacks.

@@ -11,7 +11,6 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member};
 use crate::message::{Readiness, ReplicaMessage};
-use crate::sync_meter::HUNG_SYNC_DURATION;
 
 /// A demotion that the leader's own observations justify.
 pub(super) struct Demotion {
@@ -62,7 +61,8 @@ pub(super) fn find_demotion(
             let is_unusable = followers.is_below(&failed_voter, Readiness::Probing)
                 || (followers.get_probing_start_time(&failed_voter))
                     .is_some_and(|start_time| context.now >= start_time + max_probing_duration)
-                || has_hung_disk(context, followers, &failed_voter);
+                || (followers.is_below(&failed_voter, Readiness::Following)
+                    && context.has_hung_disk(failed_voter.node));
             let is_due = (is_unusable || context.has_peer_failed(failed_voter.node))
                 && followers.is_replicating(
                     context,
@@ -75,11 +75,4 @@ pub(super) fn find_demotion(
                 confirming_voter: (!is_unusable).then_some(remaining_voter),
             })
         })
-}
-
-/// Whether the disk of `voter` hangs while the leader's does not.
-fn has_hung_disk(context: &Context, followers: &Followers, voter: &Member) -> bool {
-    context.slow_sync_start.is_none()
-        && followers.is_below(voter, Readiness::Following)
-        && context.peers.get_response_time(context.now, voter.node) >= HUNG_SYNC_DURATION
 }

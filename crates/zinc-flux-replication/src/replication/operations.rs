@@ -226,14 +226,14 @@ impl Replication {
         self.context.peers.get_silence(now, node)
     }
 
-    /// Whether `node`, which shares a group with this one, has been unreachable for long enough that
-    /// its voters are demoted.
+    /// Whether `node`, which shares a group with this one, has been unreachable or its disk has hung
+    /// for long enough that its voters are demoted.
     pub fn has_peer_failed(&self, node: NodeId) -> bool {
         self.context
             .peers
             .iter_monitored_nodes()
             .any(|other| other == node)
-            && self.context.has_peer_failed(node)
+            && (self.context.has_peer_failed(node) || self.context.has_hung_disk(node))
     }
 
     /// Ends this node's leadership of `group` at once, if it has it. It may be elected again.

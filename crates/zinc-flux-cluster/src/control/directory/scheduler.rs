@@ -233,11 +233,11 @@ impl Scheduler {
             .max(self.observation_start_time);
         if view.members[&node].state != MemberState::Active
             || observations.now >= silence_start_time + REPLACEMENT_TIMEOUT
-            // A node accepts leadership as long as the disks of its partners hang too.
+            // A node accepts leadership if it has no partners, or their disks hang too.
             || (observations.has_hung_disk(node) && !accepts_leadership(observations, node))
         {
             Availability::Evacuating
-        } else if accepts_leadership(observations, node) {
+        } else if accepts_leadership(observations, node) && observations.can_store_replicas(node) {
             Availability::Eligible
         } else {
             Availability::Suspect

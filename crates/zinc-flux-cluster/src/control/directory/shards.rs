@@ -10,17 +10,14 @@ use std::collections::BTreeSet;
 
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::topology::is_usable;
 use crate::control::observations::Observations;
 use crate::control::placement::Topology;
 use crate::message::peer::{Directive, ShardPlan};
-use crate::message::{ClusterView, MemberState, ReplicaNodes, ShardId};
-
-fn is_usable(view: &ClusterView, observations: &Observations, node: NodeId) -> bool {
-    view.members[&node].state == MemberState::Active && observations.get_live_report(node).is_some()
-}
+use crate::message::{ClusterView, ReplicaNodes, ShardId};
 
 /// Returns each distinct replica set of the regions in which at most `max_unusable_count` nodes are
-/// not live and active.
+/// not usable.
 fn list_usable_sets<'a>(
     view: &'a ClusterView,
     observations: &Observations,

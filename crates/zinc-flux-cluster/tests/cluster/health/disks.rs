@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
-use zinc_flux_cluster::control::GroupState;
+use zinc_flux_cluster::control::{ControlRequest, GroupState};
+use zinc_flux_ledger::RegionId;
 
 use super::{is_ready, list_groups, permits_restart};
 use crate::failover::assert_nothing_rewound;
 use crate::harness::TestCluster;
 use crate::operator::start_world;
 use crate::player::{REGION_0, mine_ore};
+use crate::topology::{build_addition, build_region};
 
 fn start_settled_world(node_count: u32, is_ticking: bool) -> TestCluster {
     let mut cluster = start_world(node_count, node_count);
@@ -145,5 +147,51 @@ fn a_leader_whose_disk_hangs_hands_over_its_deferred_flow() {
         let leader =
             cluster.wait_for(|cluster| cluster.find_leader(REGION_0).filter(|&node| node != 0));
         assert_nothing_rewound(&mut cluster, leader);
+    }
+}
+
+#[test]
+fn a_hung_disk_is_not_ready_after_its_replicas_are_replaced() {
+    let mut cluster = start_settled_world(4, true);
+    cluster.nodes[2].is_disk_stalled = true;
+    cluster.run_for(Duration::from_secs(20));
+    let node = cluster.get_status(0).nodes[2].clone();
+    assert_eq!((node.replica_count, node.is_ready), (0, false));
+    let blockers = cluster.list_blockers(2, ControlRequest::CheckReadiness);
+    assert!(blockers[0].contains("disk"), "{blockers:?}");
+    cluster.nodes[2].is_disk_stalled = false;
+    cluster.run_for(Duration::from_secs(5));
+    assert!(is_ready(&mut cluster, 2));
+}
+
+#[test]
+fn a_region_is_added_beside_a_hung_disk() {
+    for (node_count, hung_node, delay_s) in [(3, 0, 0), (3, 1, 3), (3, 2, 15), (4, 2, 1)] {
+        let mut cluster = start_settled_world(node_count, true);
+        cluster.nodes[hung_node].is_disk_stalled = true;
+        cluster.run_for(Duration::from_secs(delay_s));
+        let regions = [1000, 1001, 1002].map(RegionId);
+        cluster.begin_change(build_addition(regions.map(build_region).to_vec(), &[]));
+        cluster.run_for(Duration::from_secs(25));
+        for region in regions {
+            assert!(cluster.find_leader(region).is_some(), "{region}");
+        }
+        cluster.wait_for_version(1);
+        cluster.nodes[hung_node].is_disk_stalled = false;
+        cluster.wait_for_full_replication(0, 20);
+        cluster.assert_balanced(0);
+    }
+}
+
+#[test]
+fn balancing_returns_no_region_to_a_hung_disk() {
+    let mut cluster = start_settled_world(4, true);
+    cluster.nodes[3].is_disk_stalled = true;
+    cluster.run_for(Duration::from_secs(15));
+    for _ in 0..250 {
+        for group in list_groups(&mut cluster, 0) {
+            assert!(!group.target_nodes.contains(&NodeId(3)), "{group:?}");
+        }
+        cluster.run_for(Duration::from_millis(200));
     }
 }

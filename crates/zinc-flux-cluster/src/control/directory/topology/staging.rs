@@ -109,7 +109,7 @@ pub(in super::super) fn is_usable(
     observations: &Observations,
     node: NodeId,
 ) -> bool {
-    view.members[&node].state == MemberState::Active && observations.get_live_report(node).is_some()
+    view.members[&node].state == MemberState::Active && observations.can_store_replicas(node)
 }
 
 /// Returns the nodes of a new region, or `None` if no quorum is usable. It takes those of an existing
