@@ -13,4 +13,4 @@ recovered. A first attempt reported lagging and unhealthy replicas instead, but 
 **Test.** `discarded_addition_without_a_quorum_blocks_backups_until_its_recovery`.
 
 **Cost.** During a failover, a node's report has the borders of its leaderless regions that have taken part in a topology change; unmeasured.
-A region that has no running replica stays unknown.
+A region that has no running replica stays unknown; `discarded_addition_without_a_running_replica_blocks_backups` is expected to fail.

@@ -20,3 +20,15 @@ issue it again.
 
 A one-node world cannot tell a restart from an old disk. It skips versions at every restart, which costs nothing. Skipping feed
 positions too would make every released reader report a gap at each restart, so that remains a documented limit.
+
+## Testing a restored world
+
+The simulator audited a restore's snapshots but never ran them. `workload_matches_the_clients_model_through_restores` continues one random workload through two
+restores, half of its seeds after a lossy recovery of the directory. It compares totals, balances, locations and versions with the clients' model.
+
+| Disabled fix | Failure |
+|---|---|
+| [L7](bug-L7-removal-after-restore.md), with the version skip of a restore, which would mask it | Seed 1: the world's total lacks a region |
+| [L14](bug-L14-versions-recur.md), for added regions | Seed 0: a version is used twice |
+
+It cannot see L13, whose mistake was in the command line. Its first version had no account in transit at any cut, so it delays packets and asserts that coverage.

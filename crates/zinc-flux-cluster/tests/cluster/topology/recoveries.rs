@@ -1,5 +1,8 @@
 //! Lossy recoveries that discard changes of the topology or of the quantities.
 
+mod known_limits;
+mod restored_workload;
+
 use zinc_flux_cluster::{NodeId, ShardId};
 use zinc_flux_ledger::QuantityId;
 use zinc_flux_ledger::audit::Violation;
@@ -58,11 +61,11 @@ impl TestCluster {
                 group,
                 is_dry_run: false,
                 requires_quorum: false,
-                stopped_nodes: (0..6)
+                stopped_nodes: (0..self.nodes.len() as u32)
                     .filter(|node| !self.list_reachable_nodes().contains(node))
                     .map(NodeId)
                     .collect(),
-                known_nodes: (0..6).map(NodeId).collect(),
+                known_nodes: (0..self.nodes.len() as u32).map(NodeId).collect(),
             };
             self.submit_request(survivor, Request::Control(request))
         });

@@ -1,0 +1,67 @@
+//! Open bugs of the directory's lossy recovery. Each expected failure asserts the promise.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the backup omits the added region")]
+fn discarded_addition_without_a_running_replica_blocks_backups() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        // Nodes 1 and 2 lose their disks, so node 3 keeps the only replica.
+        cluster.complete_move(3, DUNGEON, [1, 2, 3]);
+        cluster.kill_process(3);
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    if let Ok(ControlResponse::Audit(record)) = cluster.execute_control(0, request) {
+        assert!(
+            record.result.verdict != AuditVerdict::Balanced || record.result.region_count == 3,
+            "the backup omits the added region: {record:?}"
+        );
+    }
+}
+
+/// Asserts that a rewound addition completes, and keeps a source that its region has acknowledged.
+/// The region's nodes restart `downtime` after the directory's recovery.
+fn check_addition_after_downtime(downtime: Duration) {
+    let mut cluster = start_world_with_separate_directory();
+    let region_nodes = [(); 3].map(|()| cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    while cluster.get_topology().version == 0 {}
+    cluster.kill_process(2);
+    cluster.recover_without_changes([2, 1, 0], |cluster| {
+        cluster.wait_for_version(1);
+        cluster.complete_move(3, DUNGEON, region_nodes);
+        cluster.execute_operation(DUNGEON, build_source(ORE, 5));
+        for node in region_nodes {
+            cluster.kill_process(node);
+        }
+    });
+    cluster.run_for(downtime);
+    for node in region_nodes {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(60));
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(
+        (result.verdict, result.quantities[0].source_total),
+        (AuditVerdict::Balanced, REGION_TOTAL + 5),
+        "the world lacks the region that has served"
+    );
+    cluster.wait_for_version(1);
+}
+
+#[test]
+fn rewound_addition_keeps_a_region_that_reports_during_the_recovery() {
+    check_addition_after_downtime(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the world lacks the region that has served")]
+fn rewound_addition_keeps_a_region_that_is_silent_during_the_recovery() {
+    check_addition_after_downtime(Duration::from_secs(20));
+}
