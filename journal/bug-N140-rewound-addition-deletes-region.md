@@ -1,6 +1,7 @@
-# N140: a rewound addition deletes every replica of a silent region (open)
+# N140: a rewound addition deletes every replica of a silent region
 
-**Found by** a model developer, while writing the test of the last limit of [N17](bug-N17-repeated-removal-duplicates-region.md). Seen only in the cluster harness.
+**Found by** a model developer, while writing the test of the last limit of [N17](bug-N17-repeated-removal-duplicates-region.md). An independent model tester
+repeated it with processes (`rewound_addition_deletes_silent_region.py`).
 
 **Symptom.** A lossy recovery of the directory rewinds an addition whose region has served. That region's three nodes keep their disks, but return 3 s or more
 after the recovery (1 s is harmless). A minute later no disk holds the region. The addition never completes, audits stay incomplete, and `region recover` advises a restore.
@@ -8,7 +9,10 @@ after the recovery (1 s is harmless). A minute later no disk holds the region. T
 **Cause.** The directory does not know the region's nodes, so it stages the region again. From reading the code, the second attempt's first term marks the
 original replicas as abandoned. Why the new replicas are deleted too was not traced.
 
-**Fix.** None was attempted.
+**Fix.** An addition that precedes a lossy recovery probes every member before it stages a region, and keeps each group that it finds. A group
+without a leader for 10 s has lost its quorum. It is listed for `region recover` if a replica reports that it was activated, and staged again otherwise.
 
-**Test.** `rewound_addition_keeps_a_region_that_is_silent_during_the_recovery` is expected to fail. It passes without the downtime, as
-`rewound_addition_keeps_a_region_that_reports_during_the_recovery`.
+**Test.** `rewound_addition_keeps_a_region_that_is_silent_during_the_recovery` failed without the fix.
+`rewound_addition_stages_regions_again_that_have_lost_their_quorum_before_serving` covers the timeout. The listing of an activated group without a quorum has no test.
+
+**Cost.** Such an addition waits until every silent node has returned or is removed.

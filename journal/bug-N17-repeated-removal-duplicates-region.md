@@ -30,8 +30,7 @@ Filtering the reports first hid every inheritance: a node kept the removals of i
 page for them. The directory now creates that page.
 
 **Limits.** An heir that loses the inheritance in a lossy recovery of its own has lost the region, as has any group without a replica;
-only a restore helps. Of inheritances in 0.2.0, an heir knows only the recent ones. A region of a rewound addition that is silent until
-all known regions have reported can still be staged again, which deletes it: see [N140](bug-N140-rewound-addition-deletes-region.md).
+only a restore helps. Of inheritances in 0.2.0, an heir knows only the recent ones. For a rewound addition whose region is silent, see [N140](bug-N140-rewound-addition-deletes-region.md).
 
 **Cost.** Up to 8 bytes per inheritance in the heir, permanently. A region that has executed any step lists its borders in each report.
 After a lossy recovery of the directory, a removal gets 503 while its region is unreachable.

@@ -37,6 +37,7 @@ struct Run {
     next_round_time: Option<Duration>,
     round: Option<Round>,
     replicated_regions: BTreeSet<RegionId>,
+    election_deadline: Option<Duration>,
     obstacle: Option<String>,
 }
 
@@ -124,7 +125,8 @@ impl TopologyCoordinator {
                 );
                 return None;
             }
-            run.advance(context, input, (version, pending))
+            let may_be_rewound = state.may_be_rewound(input.view, version);
+            run.advance(context, input, (version, pending), may_be_rewound)
         })
         .collect()
     }
@@ -218,6 +220,7 @@ impl Run {
         context: &mut Context,
         input: RoundInput,
         change @ (_, pending): (u64, &PendingChange),
+        may_be_rewound: bool,
     ) -> Option<TopologyCommand> {
         let now = context.now.monotonic;
         if self.next_round_time.take_if(|time| *time <= now).is_some() {
@@ -237,6 +240,7 @@ impl Run {
             }
             let round = self.round.insert(Round::default());
             round.replicated_regions = std::mem::take(&mut self.replicated_regions);
+            round.election_deadline = self.election_deadline;
             let attempt_count = pending
                 .attempts
                 .values()
@@ -249,12 +253,13 @@ impl Run {
             );
             let renews_attempts =
                 now >= self.start_time + timeout + 4 * context.get_commit_allowance();
-            round.send_requests(context, input, change, renews_attempts);
+            round.send_requests(context, input, change, renews_attempts, may_be_rewound);
         }
         let mut round = self
             .round
             .take_if(|round| round.pending_requests.is_empty())?;
         self.replicated_regions = std::mem::take(&mut round.replicated_regions);
+        self.election_deadline = round.election_deadline;
         round
             .finish(pending)
             .map_err(|obstacle| self.schedule_round(now, obstacle))

@@ -10,7 +10,7 @@ use zinc_flux_ledger::{
     AccountId, AccountPointer, CutMarker, RegionId, RegionPhase, StepAction, StepPosition,
     TopologyStep,
 };
-use zinc_flux_replication::LogId;
+use zinc_flux_replication::{LogId, NodeId};
 
 use super::phases::{Attempt, PendingChange, Phase};
 use super::staging::{build_state, choose_nodes, complete_nodes, continue_history, is_usable};
@@ -27,6 +27,8 @@ use crate::message::{
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a request that carries a whole region.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A group has lost its quorum if it has no leader for this long while every node answers.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of regions of one change that are replicated at a time.
 const MAX_STAGED_REGION_COUNT: usize = 8;
 
@@ -59,6 +61,18 @@ pub(super) struct Round {
     skipped_accounts: Vec<AccountId>,
     /// Whether `Inherit` needs a later position.
     renews_inheritance: bool,
+    search: Option<ReplicaSearch>,
+    /// Set while consecutive searches find a group without a leader.
+    pub election_deadline: Option<Duration>,
+}
+
+/// The probes of all members for the groups of an addition that may be rewound.
+struct ReplicaSearch {
+    /// By region, the highest term of a replica whose group has grown, and so may have served.
+    terms: BTreeMap<RegionId, Option<u64>>,
+    /// That of the previous round.
+    election_deadline: Option<Duration>,
+    renews_attempts: bool,
 }
 
 impl Round {
@@ -70,6 +84,7 @@ impl Round {
         input: RoundInput,
         (version, pending): (u64, &PendingChange),
         renews_attempts: bool,
+        may_be_rewound: bool,
     ) {
         self.position = StepPosition {
             version,
@@ -98,7 +113,10 @@ impl Round {
                     self.obstacle = Some(
                         "the directory's lossy recovery may have discarded its progress".to_owned(),
                     );
+                } else if may_be_rewound {
+                    self.begin_search(context, input, regions, renews_attempts);
                 } else {
+                    let regions = regions.iter().map(|region| region.id);
                     self.probe_creators(context, input, pending, regions, renews_attempts);
                 }
             }
@@ -162,6 +180,92 @@ impl Round {
         self.pending_requests.insert(id, region);
     }
 
+    fn begin_search(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        regions: &[NewRegion],
+        renews_attempts: bool,
+    ) {
+        let election_deadline = self.election_deadline.take();
+        let members = Vec::from_iter(input.view.iter_members().map(|(node, _)| node));
+        let is_silent = |node: &&NodeId| input.observations.get_live_report(**node).is_none();
+        if let Some(node) = members.iter().find(is_silent) {
+            self.obstacle = Some(format!(
+                "node {node} may hold a region whose staging the directory's lossy recovery has discarded; start or remove that node"
+            ));
+            return;
+        }
+        let terms = BTreeMap::from_iter(
+            (regions.iter().map(|region| region.id))
+                .filter(|region| !self.replicated_regions.contains(region))
+                .take(MAX_STAGED_REGION_COUNT)
+                .map(|region| (region, None)),
+        );
+        for &region in terms.keys() {
+            for &node in &members {
+                let request = PeerRequest::ProbeReplica(get_group_id(region));
+                let id =
+                    context.send_control_request(Destination::Node(node), request, STEP_TIMEOUT);
+                self.pending_requests.insert(id, region);
+            }
+        }
+        self.search = Some(ReplicaSearch {
+            terms,
+            election_deadline,
+            renews_attempts,
+        });
+    }
+
+    /// Once every member has answered, keeps the groups that exist, and creates only the others.
+    fn finish_search(&mut self, context: &mut Context, input: RoundInput, pending: &PendingChange) {
+        let is_complete = self.pending_requests.is_empty() && self.obstacle.is_none();
+        let (Some(search), TopologyChange::Add { regions, .. }) =
+            (self.search.take_if(|_| is_complete), &*pending.change)
+        else {
+            return;
+        };
+        let mut absent_regions = Vec::new();
+        for (&region, &term) in &search.terms {
+            let report = input.observations.get_group_report(get_group_id(region));
+            match term {
+                None => absent_regions.push(region),
+                Some(term) if report.is_some_and(|report| report.term >= term) => {
+                    self.adopt_attempts(input, pending, [region].into_iter())
+                }
+                Some(_) => {
+                    let now = context.now.monotonic;
+                    let deadline = search.election_deadline.unwrap_or(now + ELECTION_TIMEOUT);
+                    self.election_deadline = Some(deadline);
+                    if now < deadline {
+                        self.obstacle =
+                            Some(format!("region {region} has replicas, but no leader"));
+                    } else if let Some(node) = find_served_replica(input, region) {
+                        // Only a region of the view can be recovered.
+                        self.adopt_group(input, pending, region, None, &[node]);
+                    } else {
+                        absent_regions.push(region);
+                    }
+                }
+            }
+        }
+        let regions = regions.iter().map(|region| region.id);
+        if let Some(region) = regions
+            .filter(|region| !search.terms.contains_key(region))
+            .find(|region| !self.replicated_regions.contains(region))
+        {
+            self.obstacle
+                .get_or_insert(format!("region {region} awaits the replication of others"));
+        }
+        self.probe_creators(
+            context,
+            input,
+            pending,
+            absent_regions.into_iter(),
+            search.renews_attempts,
+        );
+    }
+
     /// Keeps the groups of `regions`, whose staging a lossy recovery has discarded. A new attempt
     /// would replace a region that has served.
     fn adopt_attempts(
@@ -180,22 +284,37 @@ impl Round {
                 ));
                 continue;
             };
-            let logged_number = pending.attempts.get(&region).map(|attempt| attempt.number);
             let number = match status.phase {
-                RegionPhase::Staged { attempt } => attempt,
-                _ => logged_number.unwrap_or(1),
+                RegionPhase::Staged { attempt } => Some(attempt),
+                _ => None,
             };
-            if logged_number != Some(number) {
-                let nodes = complete_nodes(input.view, &report.voter_nodes);
-                self.attempts.push((
-                    region,
-                    Attempt {
-                        number,
-                        boot_id: 0,
-                        nodes,
-                    },
-                ));
-            }
+            self.adopt_group(input, pending, region, number, &report.voter_nodes);
+        }
+    }
+
+    /// Keeps the group of `region`. `number` is its attempt, unless it has been activated.
+    fn adopt_group(
+        &mut self,
+        input: RoundInput,
+        pending: &PendingChange,
+        region: RegionId,
+        number: Option<u32>,
+        voter_nodes: &[NodeId],
+    ) {
+        let logged_number = pending.attempts.get(&region).map(|attempt| attempt.number);
+        let number = number.or(logged_number).unwrap_or(1);
+        if logged_number == Some(number) {
+            self.replicated_regions.insert(region);
+        } else {
+            let nodes = complete_nodes(input.view, voter_nodes);
+            self.attempts.push((
+                region,
+                Attempt {
+                    number,
+                    boot_id: 0,
+                    nodes,
+                },
+            ));
         }
     }
 
@@ -204,13 +323,12 @@ impl Round {
         context: &mut Context,
         input: RoundInput,
         pending: &PendingChange,
-        regions: &[NewRegion],
+        regions: impl Iterator<Item = RegionId>,
         renews_attempts: bool,
     ) {
         let RoundInput {
             view, observations, ..
         } = input;
-        let regions = regions.iter().map(|region| region.id);
         for region in regions.filter(|region| !self.replicated_regions.contains(region)) {
             if self.pending_requests.len() == MAX_STAGED_REGION_COUNT {
                 self.obstacle = Some(format!("region {region} awaits the replication of others"));
@@ -252,6 +370,18 @@ impl Round {
         region: RegionId,
         probe: ReplicaProbe,
     ) -> Result<(), String> {
+        if let Some(search) = &mut self.search {
+            // Replicas from before the logged attempt were abandoned.
+            let first_term = pending
+                .attempts
+                .get(&region)
+                .map_or(0, Attempt::get_first_term);
+            let replica = (probe.replica)
+                .filter(|replica| replica.voter_nodes.len() > 1 && replica.term >= first_term);
+            let term = search.terms.entry(region).or_default();
+            *term = replica.map(|replica| replica.term).max(*term);
+            return Ok(());
+        }
         let latest_attempt = pending.attempts.get(&region);
         let restarted_attempt = latest_attempt.filter(|attempt| attempt.boot_id != probe.boot_id);
         if let Some(nodes) = self
@@ -331,6 +461,7 @@ impl Round {
             self.obstacle
                 .get_or_insert(format!("region {region}: {cause}"));
         }
+        self.finish_search(context, input, pending);
     }
 
     fn handle_region_response(
@@ -444,4 +575,17 @@ impl Round {
             skipped_accounts: self.skipped_accounts,
         })
     }
+}
+
+/// Returns a node whose replica of `region` has no leader and has been activated.
+fn find_served_replica(input: RoundInput, region: RegionId) -> Option<NodeId> {
+    let mut nodes = input.view.iter_members().map(|(node, _)| node);
+    nodes.find(|&node| {
+        (input.observations.get_live_report(node)).is_some_and(|report| {
+            report
+                .leaderless_regions
+                .iter()
+                .any(|(id, _)| *id == region)
+        })
+    })
 }

@@ -124,6 +124,14 @@ impl TopologyState {
         })
     }
 
+    /// Returns whether the pending change with `version` precedes a lossy recovery, which may have
+    /// discarded its progress.
+    pub(super) fn may_be_rewound(&self, view: &ClusterView, version: u64) -> bool {
+        let recovery_count = LogId::count_lossy_recoveries(view.version.term);
+        recovery_count != self.recovery_count
+            || (recovery_count > 0 && self.topology.version - version >= RECOVERY_VERSION_INCREMENT)
+    }
+
     /// Returns the version to skip to before `Accept`, if a region may have executed a step of the next one.
     pub fn plan_version_skip(&self, view: &ClusterView, recovery_count: u64) -> Option<u64> {
         // `Accept` adds one increment. Each earlier recovery may have added one that was discarded.

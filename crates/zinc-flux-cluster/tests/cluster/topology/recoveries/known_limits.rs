@@ -1,4 +1,4 @@
-//! Open bugs of the directory's lossy recovery. Each expected failure asserts the promise.
+//! Lossy recoveries of the directory while regions are silent. Each expected failure asserts the promise.
 
 use super::*;
 
@@ -61,7 +61,37 @@ fn rewound_addition_keeps_a_region_that_reports_during_the_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the world lacks the region that has served")]
 fn rewound_addition_keeps_a_region_that_is_silent_during_the_recovery() {
     check_addition_after_downtime(Duration::from_secs(20));
+}
+
+#[test]
+fn rewound_addition_stages_regions_again_that_have_lost_their_quorum_before_serving() {
+    for step_count in (0..=12).step_by(3) {
+        let mut cluster = start_world_with_separate_directory();
+        // The regions are then staged on the directory's nodes, in two batches.
+        for node in REGION_1_NODES {
+            cluster.kill_process(node);
+        }
+        cluster.run_for(Duration::from_secs(5));
+        let regions = (0..10).map(|index| build_region(RegionId(DUNGEON.0 + index)));
+        cluster.begin_change(build_addition(regions.collect(), &[]));
+        while cluster.get_topology().version == 0 {}
+        (0..step_count).for_each(|_| cluster.run_step());
+        for node in DIRECTORY_NODES {
+            cluster.kill_process(node);
+        }
+        for node in REGION_1_NODES {
+            cluster.start_node(node);
+        }
+        cluster.recover_without_changes(DIRECTORY_NODES, |_| {});
+        cluster.run_for(Duration::from_secs(30));
+        cluster.wait_for_version(1);
+        let result = cluster.run_audit(3, false).result;
+        assert_eq!(
+            (result.verdict, result.quantities[0].source_total),
+            (AuditVerdict::Balanced, 10 * REGION_TOTAL),
+            "step_count {step_count}"
+        );
+    }
 }
