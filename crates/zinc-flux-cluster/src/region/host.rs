@@ -390,19 +390,23 @@ impl RegionHost {
             if let Some(replica) = self.find_leader(checkout) {
                 replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
                 self.replicas.mark_dirty(checkout.region);
-                // The tick holds the state that commands need, and any new term has its own.
-                let group = get_group_id(checkout.region);
-                let status = context.replication.get_group_status(group);
-                if status.is_some_and(|status| status.route.voters.len() > 1)
-                    && !has_successor(context, checkout.region, None)
-                {
-                    context.replication.step_down(group);
-                }
             }
             for region in self.get_region_ids() {
                 if region != checkout.region {
                     self.begin_handover(context, region, None);
                 }
+            }
+        }
+        // A hung tick holds the state that commands need, and any new term has its own. This check
+        // repeats, because a successor can fail before the transfer to it begins.
+        for checkout in self.checkouts.list_hung_ticks() {
+            let group = get_group_id(checkout.region);
+            if self.find_leader(checkout).is_some()
+                && (context.replication.get_group_status(group))
+                    .is_some_and(|status| status.route.voters.len() > 1)
+                && !has_successor(context, checkout.region, None)
+            {
+                context.replication.step_down(group);
             }
         }
         self.set_condition(NodeCondition {

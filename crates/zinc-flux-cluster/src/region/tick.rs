@@ -3,7 +3,7 @@
 //! Invariant: a tick is proposed only in the term in which it began, so a leader that stalls in
 //! a tick and is replaced cannot write afterwards.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -151,7 +151,7 @@ pub(super) struct Checkouts {
     last_region: RegionId,
     /// Ordered by ID, and therefore by start time.
     open: VecDeque<Checkout>,
-    hung_ids: BTreeSet<u64>,
+    hung: BTreeMap<u64, Checkout>,
 }
 
 impl Checkouts {
@@ -177,7 +177,7 @@ impl Checkouts {
         if let Ok(index) = self.open.binary_search_by_key(&checkout.id, |open| open.id) {
             self.open.remove(index);
         } else {
-            self.hung_ids.remove(&checkout.id);
+            self.hung.remove(&checkout.id);
         }
     }
 
@@ -186,12 +186,16 @@ impl Checkouts {
         let checkout = self.open.pop_front_if(|checkout| {
             context.now.monotonic - checkout.start.time >= context.config.open_tick_timeout
         })?;
-        self.hung_ids.insert(checkout.id);
+        self.hung.insert(checkout.id, checkout);
         Some(checkout)
     }
 
+    pub fn list_hung_ticks(&self) -> Vec<Checkout> {
+        self.hung.values().copied().collect()
+    }
+
     pub fn has_hung_tick(&self) -> bool {
-        !self.hung_ids.is_empty()
+        !self.hung.is_empty()
     }
 
     pub fn has_open_tick(&self) -> bool {

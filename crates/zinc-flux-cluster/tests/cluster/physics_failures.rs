@@ -280,3 +280,19 @@ fn commands_and_audits_continue_after_every_replica_has_hung() {
         AuditVerdict::Balanced
     );
 }
+
+#[test]
+fn commands_continue_if_the_last_successor_fails_as_a_tick_times_out() {
+    // One of these delays makes the failure's detection coincide with the tick's timeout.
+    for delay in (0..450).step_by(5).map(Duration::from_millis) {
+        let mut cluster = TestCluster::with_world(3, 1, 60.0);
+        cluster.is_ticking = false;
+        let (first_leader, _first_tick) = begin_tick_on_leader(&mut cluster, None);
+        cluster.run_for(Duration::from_secs(6) + delay);
+        let (second_leader, _second_tick) = begin_tick_on_leader(&mut cluster, Some(first_leader));
+        cluster.run_for(Duration::from_secs(5) - delay);
+        cluster.kill_node(3 - first_leader - second_leader);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.execute_operation(REGION_0, mine_ore(5));
+    }
+}
