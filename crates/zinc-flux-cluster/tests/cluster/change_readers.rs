@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::{
-    ChangeCursor, RegionRequest, RegionResponse, Request, RequestError, Response,
+    ChangeCursor, ChangeSet, RegionRequest, RegionResponse, Request, RequestError, RequestId,
+    Response,
 };
 use zinc_flux_ledger::{Operation, QuantityId};
 
@@ -69,9 +70,12 @@ fn snapshots_beyond_the_rate_are_refused_before_their_requests_time_out() {
     assert_eq!(results[19].0, Some(RequestError::Overloaded));
 }
 
-#[test]
-fn readers_that_wait_for_snapshots_lose_no_command() {
-    let mut cluster = TestCluster::new(3, |_| {});
+/// Executes 3 MiB of commands, `command_interval` apart, while 14 readers wait for their snapshots.
+/// Returns the cursor of the last snapshot.
+fn check_waiting_readers(
+    cluster: &mut TestCluster,
+    command_interval: Duration,
+) -> Option<ChangeCursor> {
     let plan = build_sized_plan(3, 1, 0.1, 1 << 20);
     cluster.create_world(&plan, &build_snapshots(&plan));
     let leader = cluster.wait_for_leader(REGION_0);
@@ -97,15 +101,47 @@ fn readers_that_wait_for_snapshots_lose_no_command() {
         };
         let command = cluster.build_command(key_bits, put);
         cluster.execute_command(REGION_0, &command);
-        cluster.run_for(Duration::from_millis(40));
+        cluster.run_for(command_interval);
     }
+    let mut cursor = None;
     for id in request_ids {
-        let Ok(Response::Region(RegionResponse::Changes(changes))) = cluster.wait_for_response(id)
-        else {
-            panic!("request {id:?} got no change set");
-        };
+        let changes = wait_for_changes(cluster, id);
         assert!(changes.is_snapshot);
         let first_entry = changes.commands.entries.first();
         assert_eq!(first_entry.map_or(1, |entry| entry.sequence), 1);
+        cursor = Some(changes.cursor);
+    }
+    cursor
+}
+
+fn wait_for_changes(cluster: &mut TestCluster, id: RequestId) -> Box<ChangeSet> {
+    let Ok(Response::Region(RegionResponse::Changes(changes))) = cluster.wait_for_response(id)
+    else {
+        panic!("request {id:?} got no change set");
+    };
+    changes
+}
+
+#[test]
+fn readers_that_wait_for_snapshots_lose_no_command() {
+    check_waiting_readers(&mut TestCluster::new(3, |_| {}), Duration::from_millis(40));
+}
+
+#[test]
+fn readers_lose_no_command_that_the_feed_evicts_before_their_scan() {
+    let mut cluster = TestCluster::new(3, |_| {});
+    let mut cursor = check_waiting_readers(&mut cluster, Duration::ZERO);
+    let leader = cluster.wait_for_leader(REGION_0);
+    // The last reader also gets the commands that exceed the size limit of its first page.
+    while let Some(previous) = cursor.filter(|cursor| cursor.feed_sequence < 48) {
+        let request = RegionRequest::ReadChanges {
+            cursor,
+            quantities: None,
+        };
+        let id = cluster.submit_request(leader, Request::Region(REGION_0, request));
+        let changes = wait_for_changes(&mut cluster, id);
+        let sequence = changes.commands.entries[0].sequence;
+        assert_eq!(sequence, previous.feed_sequence + 1);
+        cursor = Some(changes.cursor);
     }
 }

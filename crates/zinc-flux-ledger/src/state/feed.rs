@@ -19,6 +19,17 @@ pub(crate) struct Feed {
     recent: EntryQueue,
 }
 
+/// A region's feed at one time. It shares its entries with the feed, and retains them after their eviction.
+#[derive(Debug)]
+pub struct FeedCopy(pub(super) Feed);
+
+impl FeedCopy {
+    /// Returns the sequence number of the copy's latest entry, or 0.
+    pub fn get_last_sequence(&self) -> u64 {
+        self.0.get_last_sequence()
+    }
+}
+
 impl Feed {
     /// Appends the [`FeedEntry`] that is encoded as `bytes`.
     pub fn push(&mut self, sequence: u64, has_source_or_sink: bool, bytes: &[u8]) {

@@ -51,6 +51,7 @@ pub(crate) use deliveries::{Delivery, Payload};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
 pub use dispatch::{DeliveryBatch, DeliveryReceipt};
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
+pub use feed::FeedCopy;
 pub(crate) use format_1_account::Format1Parcel;
 pub use frozen_feeds::FrozenFeeds;
 pub use held_messages::MessageScan;
@@ -240,6 +241,19 @@ impl RegionState {
             max_entry_count,
             &self.history.skipped_ranges,
         )
+    }
+
+    /// Returns a copy of the feed, without copying its entries.
+    pub fn copy_feed(&self) -> FeedCopy {
+        FeedCopy(self.feed.clone())
+    }
+
+    /// Returns a page of the commands above `after_sequence` in an earlier `copy` of the region's feed.
+    pub fn read_feed_copy(&self, copy: &FeedCopy, after_sequence: u64) -> FeedPage {
+        FeedPage {
+            last_sequence: self.get_command_count(),
+            ..(copy.0).read_page(after_sequence, usize::MAX, &self.history.skipped_ranges)
+        }
     }
 
     /// Returns the first and the last date of the next range of expired keys that ends at or after
