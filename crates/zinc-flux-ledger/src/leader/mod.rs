@@ -178,6 +178,8 @@ impl RegionLeader {
     /// Seals and returns the open record, unless it is empty.
     pub fn take_record(&mut self) -> Option<Bytes> {
         let record = (self.get_open_record_bytes() > 0).then(|| self.seal_record());
+        // An empty record is not sealed, but its commands may have failed after a carry.
+        self.record.refused_carry_bytes = 0;
         self.record.shrink_to(IDLE_RECORD_BYTES);
         record
     }

@@ -202,3 +202,24 @@ fn refused_carries_of_a_large_account_defer_later_carries_of_their_record() {
         (region.get_leader()).execute_batch(&commands[executed_count..], UNIX_TIME_MS, false);
     assert!(results[0].is_ok());
 }
+
+#[test]
+fn refused_carries_that_log_nothing_defer_no_later_batch() {
+    let region = &mut World::create_pair().regions[0];
+    let value = [0; MAX_STATE_VALUE_BYTES];
+    (region.commit_command(&[put_entry("map", &value, None)])).unwrap();
+    let account = AccountId(999);
+    let operations = [carry_player(1), Operation::CloseAccount { account }];
+    let commands = Vec::from_iter((1..1024).map(|key| build_command(key, &operations)));
+    let leader = region.get_leader();
+    let results = leader.execute_batch(&commands, UNIX_TIME_MS, false);
+    assert_eq!(results[0], Err(CommandError::AccountUnresolved { account }));
+    assert!(matches!(
+        results[1022],
+        Err(CommandError::Unavailable { .. })
+    ));
+    assert_eq!(leader.take_record(), None);
+    let carry = build_command(1024, &[carry_player(1)]);
+    let results = leader.execute_batch(&[carry], UNIX_TIME_MS, false);
+    assert!(results[0].is_ok(), "the carry was deferred");
+}
