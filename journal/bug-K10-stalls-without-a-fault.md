@@ -4,7 +4,8 @@
 
 **The border.** The longest wait was 0.75 to 1.6 s in six runs on an idle machine, and 1.9 s in virtual time, always during packing. In a smaller
 world without faults, 119 sends waited over 200 ms, each beside a move of its sender or receiver. The cause was that of [N23](bug-N23-moving-region-unreachable.md): routes
-named the targets of a move before they held the region. With its fix, none of those sends waits. The test is that of [K9](bug-K9-escrow-remains-after-drain.md).
+named the targets of a move before they held the region. With its fix, none of those sends waits, and the longest wait
+of three real runs is 14 to 20 ms, against 15, 1,740 and 1,947 ms in alternating runs of `5a29039`. The test is that of [K9](bug-K9-escrow-remains-after-drain.md).
 
 The report can still show one period of a slow region. The benchmark's own loop waits for the next due frame after a handover, so a handover
 at that frame skips a tick, which counts as late until the next. The library's scheduler ticks in the next frame instead.

@@ -13,4 +13,4 @@ the file opens, because earlier formats have none. Losing both that file and the
 
 **Tests.** `acknowledged_end.rs` (storage). `power_loss_after_any_file_operation_loses_no_synced_batch` now covers the file too.
 
-**Cost.** Two syncs in sequence per batch instead of one, in one-node worlds only; the latency was not measured. One new file.
+**Cost.** Two syncs in sequence per batch instead of one, in one-node worlds only; the command p99 of a one-node `three_failures.toml` without faults was 35.7 ms against 35.4 ms (medians of three runs on a disk with fast syncs). One new file.

@@ -13,6 +13,6 @@ the error of the following status read.
 **Open.** If the link returns within the timeout, the retry gets 409 "has a quorum and needs no recovery", which the call returns as a
 refusal. The message is true, but the report is lost. A recovery has no quorum that could store a key.
 
-**Test.** `recovery_keeps_the_unknown_outcome_of_its_first_request`.
+**Test.** `recovery_keeps_the_unknown_outcome_of_its_first_request`. `.ci/known-bugs N122` shows the open case.
 
 **Cost.** None.

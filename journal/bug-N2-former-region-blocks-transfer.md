@@ -22,4 +22,5 @@ transfer that it has received, for an unbounded time.
 `a_snapshot_has_the_arrivals_that_a_new_leader_must_report` covers snapshots. `a_transfer_in_the_outbox_to_a_failed_region_follows_its_recipient` is expected to fail.
 
 **Cost.** A price or refund between regions takes one more search and commit. Reports have up to twice the pointers, and a replica keeps about 17 bytes
-per carried account, of which up to 14 are in each snapshot. All are unmeasured.
+per carried account, of which up to 14 are in each snapshot. In three alternating runs of `zirconia_trades.toml` (10+10 s), all fixes up to `78daa01` together raised the syncs
+from 4,940 to 6,040 per second, and the cores from 5.5 (5.1-6.6) to 5.9 (5.8-7.7). The p99 of a carry between distant regions fell from 9.7 s to 37 ms.

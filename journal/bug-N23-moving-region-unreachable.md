@@ -24,4 +24,5 @@ Three replacements of one node each, of which none progresses, are still not rec
 
 ## Cost
 
-Format 3 gains a page of the view, a field of the directory's snapshot and two log entries. Each such move changes that page twice, which every node stores. Unmeasured.
+Format 3 gains a page of the view, a field of the directory's snapshot and two log entries. Each such move changes that page twice, which every node stores. 
+In `zirconia.toml`, all fixes up to `78daa01` together took 3.19 (3.16-3.59) cores against 2.83 (2.54-3.51) at `5a29039`, in three alternating runs.
