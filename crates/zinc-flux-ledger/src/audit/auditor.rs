@@ -100,6 +100,12 @@ impl CutAuditor {
         (self.expected_initial_totals, self.previous_result) = (initial_totals, previous_result);
     }
 
+    /// Requires a report from each of `regions`, whose removal had not begun before the cut, even if an
+    /// heir names its ID. Call it before the first report.
+    pub fn require_regions(&mut self, regions: impl Iterator<Item = RegionId>) {
+        self.unsealed_regions.extend(regions);
+    }
+
     /// Checks the report of one region; call it at most once per region. Cumulative counters must
     /// not have decreased since `previous`, the region's report in an earlier cut.
     pub fn add_report(&mut self, report: CutReport, previous: Option<&CutReport>) {
@@ -122,6 +128,7 @@ impl CutAuditor {
         self.inherited_regions
             .extend(report.topology.last_inherited_region);
         if report.topology.is_sealed {
+            self.unsealed_regions.remove(&region);
             self.sealed_reports.push(report);
         } else {
             self.unsealed_regions.insert(region);

@@ -186,3 +186,30 @@ fn cut_includes_an_unsealed_region_with_an_inherited_id() {
     assert_eq!(auditor.list_regions().count(), 2);
     assert_eq!(auditor.finish().region_count, 2);
 }
+
+#[test]
+fn cut_is_incomplete_without_a_required_region_with_an_inherited_id() {
+    let mut heir = create_region(0, 1);
+    commit_step(&mut heir, build_inheritance(1, &create_region(1, 1))).unwrap();
+    let regions = || (0..2).map(RegionId);
+    let mut auditor = audit::CutAuditor::for_regions(0, regions());
+    auditor.require_regions(regions());
+    auditor.add_report(heir.state.build_cut_report(), None);
+    assert_eq!(auditor.finish().missing_regions, [RegionId(1)]);
+}
+
+/// An open bug. A report does not tell the two regions with that ID apart.
+#[test]
+#[should_panic(expected = "the cut omits a region that no heir holds")]
+fn cut_includes_a_sealed_region_with_an_inherited_id() {
+    let (mut heir, mut region) = (create_region(0, 1), create_region(1, 1));
+    commit_step(&mut heir, build_inheritance(1, &create_region(1, 1))).unwrap();
+    let seal = StepAction::Seal { heir: RegionId(2) };
+    commit_step(&mut region, build_step(2, seal)).unwrap();
+    let mut auditor = audit::CutAuditor::for_regions(0, (0..2).map(RegionId));
+    for region in [heir, region] {
+        auditor.add_report(region.state.build_cut_report(), None);
+    }
+    let region_count = auditor.finish().region_count;
+    assert_eq!(region_count, 2, "the cut omits a region that no heir holds");
+}

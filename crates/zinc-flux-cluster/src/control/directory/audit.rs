@@ -280,6 +280,10 @@ impl AuditCoordinator {
             state.find_initial_totals(),
             state.iter_complete_audits().next_back().cloned(),
         );
+        // During a recovery, the topology may list regions whose removal was discarded.
+        if !needs_recovery(state) {
+            auditor.require_regions(state.changes.topology.regions.keys().copied());
+        }
         self.collection = Some(Collection {
             epoch,
             start_time: context.now,
