@@ -269,7 +269,9 @@ impl DirectoryLeader {
         match request.clone() {
             ControlRequest::ChangeTopology { key, change } => {
                 self.check_change(view, &change)?;
-                if view.is_running() && state.quantity_recovery_count != self.recovery_count {
+                if (view.is_running() && state.quantity_recovery_count != self.recovery_count)
+                    || !state.changes.unverified_regions.is_empty()
+                {
                     return Err(ControlError::Unavailable(
                         "after its lossy recovery, the directory has not heard from every region yet".to_owned(),
                     ));

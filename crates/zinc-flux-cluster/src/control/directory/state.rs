@@ -147,6 +147,7 @@ impl DirectoryState {
                 &self.initial_totals,
                 self.quantity_recovery_count,
                 &view.move_sources,
+                &self.changes.unverified_regions,
             ),
         ))
     }
@@ -164,6 +165,7 @@ impl DirectoryState {
                     state.initial_totals,
                     state.quantity_recovery_count,
                     view.move_sources,
+                    state.changes.unverified_regions,
                 ) = postcard::from_bytes(remainder)?;
             }
         } else if let Some(plan) = &state.plan {

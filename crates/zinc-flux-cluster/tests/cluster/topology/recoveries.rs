@@ -429,3 +429,37 @@ fn discarded_addition_without_a_quorum_blocks_backups_until_its_recovery() {
     cluster.run_for(Duration::from_secs(10));
     assert_eq!(cluster.take_backup().len(), 3);
 }
+
+#[test]
+fn outdated_replica_of_a_discarded_addition_hides_no_border() {
+    let mut cluster = start_world(9, 2);
+    for region in BORDER {
+        cluster.complete_move(0, region, [1, 2, 4]);
+    }
+    cluster.recover_without_changes([0, 3, 6], |cluster| {
+        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        cluster.complete_move(3, DUNGEON, [5, 7, 8]);
+        cluster.kill_process(8);
+        let id = cluster.begin_change(build_addition(Vec::new(), &[[REGION_0, DUNGEON]]));
+        cluster.wait_for_progress(id);
+        cluster.run_for(Duration::from_millis(500));
+        cluster.kill_process(5);
+        cluster.kill_process(7);
+    });
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.get_status(0).regions.len(), 2);
+    cluster.start_node(8);
+    cluster.run_for(Duration::from_secs(5));
+    // This removal would leave the unknown border at the other end.
+    let id = cluster.begin_change(build_removal(REGION_0, REGION_1));
+    let response = cluster.wait_for_response(id);
+    cluster.start_node(5);
+    cluster.start_node(7);
+    cluster.wait_for_full_replication(0, 60);
+    // The directory reads the leader's report in its next round.
+    cluster.run_for(Duration::from_secs(2));
+    cluster.apply_change(build_removal(DUNGEON, REGION_1));
+    let result = cluster.run_audit(0, false).result;
+    assert_eq!(result.verdict, AuditVerdict::Balanced, "{result:?}");
+    assert!(response.is_err(), "{response:?}");
+}

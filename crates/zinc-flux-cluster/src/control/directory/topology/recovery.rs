@@ -3,7 +3,7 @@
 //! Invariant: the regions have executed these changes, so recording them moves no unit. Otherwise cuts
 //! would omit a region that serves, and a repeated removal would give one region to an heir twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::message::{ClusterView, ReplicaNodes, TopologyChange, get_group_id};
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(in super::super) struct DiscardedChanges {
     added_regions: BTreeMap<RegionId, (RegionShape, ReplicaNodes)>,
+    /// Those of `added_regions` that only a replica without a leader has reported.
+    leaderless_regions: BTreeSet<RegionId>,
     /// By removed region.
     heirs: BTreeMap<RegionId, RegionId>,
     /// By its regions, the two ends of each border that differs from the directory's.
@@ -46,6 +48,7 @@ impl TopologyState {
         let status = observations.get_region_status(get_group_id(region));
         self.recovery_count == LogId::count_lossy_recoveries(view.version.term)
             && self.topology.regions.contains_key(&region)
+            && !self.unverified_regions.contains(&region)
             && status.is_none_or(|status| status.phase != RegionPhase::Sealed)
     }
 
@@ -71,7 +74,7 @@ impl TopologyState {
             {
                 continue;
             }
-            if self.is_unused_id(region) {
+            if self.is_unused_id(region) || self.unverified_regions.contains(&region) {
                 let voters = report
                     .voter_nodes
                     .iter()
@@ -86,8 +89,10 @@ impl TopologyState {
                 // A sealed region's own heir may report the same inheritance.
                 let is_superseded = status.phase == RegionPhase::Sealed
                     && changes.heirs.contains_key(&inherited_region);
-                let is_pending =
-                    is_recovered && self.find_sealing_removal(inherited_region).is_some();
+                // In any phase, because the report may name an earlier region with that ID.
+                let is_pending = is_recovered
+                    && (self.pending_changes.values())
+                        .any(|pending| pending.get_removed_region() == Some(inherited_region));
                 if !(is_superseded
                     || is_pending
                     || self.may_be_added_again(view, observations, inherited_region)
@@ -97,7 +102,8 @@ impl TopologyState {
                 }
             }
         }
-        // A region that has lost its quorum must block cuts until it is recovered.
+        // A region that has lost its quorum must block cuts until it is recovered. Its replica may
+        // be outdated, so its borders are left to its leader's report.
         for node in &members {
             let report = observations.get_live_report(*node);
             for (region, shape) in report
@@ -108,7 +114,9 @@ impl TopologyState {
                     changes.added_regions.entry(*region).or_insert_with(|| {
                         let nodes = Topology::new(&view.members)
                             .extend_set(ReplicaNodes::new(), [node].into_iter().chain(&members));
-                        (shape.clone(), nodes)
+                        changes.leaderless_regions.insert(*region);
+                        let borders = BTreeMap::new();
+                        (RegionShape { borders, ..*shape }, nodes)
                     });
                 }
             }
@@ -163,9 +171,13 @@ impl TopologyState {
         log_id: LogId,
         mut changes: DiscardedChanges,
     ) {
-        changes
-            .added_regions
-            .retain(|&region, _| self.is_unused_id(region));
+        changes.added_regions.retain(|&region, _| {
+            if changes.leaderless_regions.contains(&region) {
+                self.is_unused_id(region) && self.unverified_regions.insert(region)
+            } else {
+                self.unverified_regions.remove(&region) || self.is_unused_id(region)
+            }
+        });
         let topology = Arc::make_mut(&mut self.topology);
         for (&region, (shape, nodes)) in &changes.added_regions {
             topology.regions.entry(region).or_default().cell_count = shape.cell_count;
@@ -201,6 +213,7 @@ impl TopologyState {
         if view.removals.regions.contains(region) {
             return;
         }
+        self.unverified_regions.remove(&region);
         let topology = Arc::make_mut(&mut self.topology);
         let shape = topology.regions.remove(&region).unwrap_or_default();
         for &peer in shape.borders.keys() {
@@ -301,8 +314,11 @@ mod tests {
         }
     }
 
-    /// Returns whether a directory that lists `REGION` records its removal after one lossy recovery.
-    fn records_removal(has_later_change: bool, reported_phase: Option<RegionPhase>) -> bool {
+    /// Returns a directory that lists `REGION` after one lossy recovery, while `HEIR` reports its ID.
+    fn build_directory(
+        has_later_change: bool,
+        reported_phase: Option<RegionPhase>,
+    ) -> (TopologyState, ClusterView, Observations) {
         let mut view = ClusterView::default();
         view.version.term = LogId::FORCED_TERM_INCREMENT + 1;
         let descriptor = NodeDescriptor {
@@ -324,7 +340,33 @@ mod tests {
         (report.led_groups).extend(reported_phase.map(|phase| build_report(REGION, phase)));
         let mut observations = Observations::default();
         observations.record_report(NodeId(0), report);
+        (changes, view, observations)
+    }
+
+    /// Returns whether that directory records the removal of `REGION`.
+    fn records_removal(has_later_change: bool, reported_phase: Option<RegionPhase>) -> bool {
+        let (changes, view, observations) = build_directory(has_later_change, reported_phase);
         changes.plan_recovery(&view, &observations, false).is_some()
+    }
+
+    #[test]
+    fn inheritance_removes_a_region_that_only_an_outdated_replica_has_reported() {
+        let (mut changes, view, observations) = build_directory(true, None);
+        changes.unverified_regions.insert(REGION);
+        assert!(changes.plan_recovery(&view, &observations, true).is_some());
+    }
+
+    #[test]
+    fn earlier_inheritance_of_an_id_completes_no_pending_removal() {
+        let (mut changes, view, observations) = build_directory(true, Some(RegionPhase::Active));
+        (Arc::make_mut(&mut changes.topology).remove_region(REGION, HEIR)).unwrap();
+        let removal = TopologyChange::RemoveRegion {
+            region: REGION,
+            heir: HEIR,
+        };
+        let pending = PendingChange::new(0, removal.into(), Vec::new());
+        changes.enqueue_change(view.version, pending);
+        assert!(changes.plan_recovery(&view, &observations, true).is_none());
     }
 
     #[test]

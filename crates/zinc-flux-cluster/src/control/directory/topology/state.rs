@@ -4,7 +4,7 @@
 //! result. The view, and with it each cut, has a region from its staging until its inheritance.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +72,9 @@ pub(in super::super) struct TopologyState {
     complete_changes: VecDeque<(ChangeKey, ChangeProgress)>,
     /// The number of lossy recoveries before the latest accepted change.
     pub(super) recovery_count: u64,
+    /// The regions of discarded additions whose borders are unknown until their leaders report.
+    #[serde(skip)]
+    pub unverified_regions: BTreeSet<RegionId>,
 }
 
 impl TopologyState {
