@@ -39,6 +39,11 @@ impl Quorums {
         (self.voter_sets.iter()).all(|sets| sets.iter().any(|set| set.contains(&node)))
     }
 
+    /// Whether either configuration is a joint one.
+    pub fn is_joint(&self) -> bool {
+        self.voter_sets.iter().any(|sets| sets.len() > 1)
+    }
+
     /// Returns the node of the only voter from which the group is still growing, if any.
     pub fn find_first_voter(&self) -> Option<NodeId> {
         let oldest_set = self.voter_sets[1].last()?;

@@ -200,7 +200,7 @@ fn plan_recovery(
             "{name} {cause}; a recovery without them may discard commits, and needs --accept-data-loss"
         )));
     }
-    if !has_quorum || !is_lossless {
+    if !has_quorum || !is_lossless || survey.may_have_missed_restart() {
         require_stopped_nodes(options, broadcast)?;
     }
     let voter_nodes = Vec::from_iter(survey.voters.iter().map(|voter| voter.node));

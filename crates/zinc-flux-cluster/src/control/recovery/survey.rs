@@ -2,7 +2,8 @@
 //!
 //! An earlier recovery needs only one replica and any second node, so the other replicas need not
 //! know of it. Invariant: `unverified_nodes` is empty only if a voter has run since it read all
-//! other voters, or if the nodes that are silent or have lost their voter are on one machine.
+//! other voters and no configuration is joint, or if the nodes that are silent or have lost their
+//! voter are on one machine.
 
 use std::collections::BTreeSet;
 
@@ -96,7 +97,7 @@ impl<'a> Survey<'a> {
             let voter_nodes = stranded_voters.map(|voter| voter.node);
             nodes.extend(voter_nodes.filter(|&node| node != survey.survivor.node));
         }
-        if survey.active_nodes.is_empty() {
+        if survey.active_nodes.is_empty() || survey.may_have_missed_restart() {
             survey.unverified_nodes = nodes;
         }
         Some(survey)
@@ -131,6 +132,13 @@ impl<'a> Survey<'a> {
     pub fn has_quorum(&self) -> bool {
         let replica = self.survivor.replica;
         !replica.is_stranded && replica.quorums.can_commit_without(&self.lost_nodes)
+    }
+
+    /// Whether a lossless recovery may have restarted a lost voter while a reachable one kept running.
+    /// Only in a joint configuration are two running voters no quorum.
+    pub fn may_have_missed_restart(&self) -> bool {
+        !self.lost_nodes.is_empty()
+            && (self.voters.iter()).any(|voter| voter.replica.quorums.is_joint())
     }
 
     /// Whether the lost voters may have committed without the reachable ones.

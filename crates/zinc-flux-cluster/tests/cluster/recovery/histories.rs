@@ -240,6 +240,34 @@ fn a_recovery_in_every_step_of_a_return_erases_no_later_commit_of_the_voters() {
 }
 
 #[test]
+fn a_second_recovery_releases_no_history_that_a_running_node_has_replaced() {
+    for (crashed_node, delay_ms) in (0..2).flat_map(|node| (0..16).map(move |ms| (node, ms))) {
+        println!("crashed_node {crashed_node}, delay_ms {delay_ms}");
+        let mut cluster = start_funded_world(3);
+        interrupt_return(&mut cluster, crashed_node, delay_ms);
+        let recovery = build_recovery(&cluster, REGION_GROUP, false);
+        let id = cluster.submit_request(2, Request::Control(recovery));
+        cluster.run_for(Duration::from_secs(1));
+        cluster.nodes[2].partition_index = 1;
+        drop(cluster.wait_for_response(id));
+        swap_nodes(&mut cluster, &[], &[crashed_node]);
+
+        // Every node runs, so none is declared stopped.
+        let mut recovery = build_recovery(&cluster, REGION_GROUP, false);
+        if let ControlRequest::RecoverGroup { stopped_nodes, .. } = &mut recovery {
+            stopped_nodes.clear();
+        }
+        drop(cluster.execute_request(0, Request::Control(recovery)));
+        let commands = vec![cluster.build_command(0, mine_ore(10))];
+        let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands));
+        let is_acknowledged = cluster.execute_request(0, request).is_ok();
+
+        cluster.nodes[2].partition_index = 0;
+        assert_one_history(&mut cluster, if is_acknowledged { 11 } else { 1 });
+    }
+}
+
+#[test]
 fn a_recovery_in_every_step_of_a_return_loses_nothing() {
     for (crashed_node, delay_ms) in (0..2).flat_map(|node| (0..16).map(move |ms| (node, ms))) {
         println!("crashed_node {crashed_node}, delay_ms {delay_ms}");
