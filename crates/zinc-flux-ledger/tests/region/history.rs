@@ -76,6 +76,20 @@ fn restores_of_one_backup_never_share_a_number_whatever_the_clock() {
 }
 
 #[test]
+fn a_clock_that_is_centuries_ahead_keeps_numbers_below_2_to_the_53() {
+    for unix_time_us in [(1 << 53) - 1, 1 << 53, u64::MAX] {
+        let context = HistoryContext {
+            unix_time: Duration::from_micros(unix_time_us),
+            ..CONTEXT
+        };
+        let numbers = write_entries(&mut continue_from(&create_backup(), true, context), 1..3);
+        for number in numbers.concat() {
+            assert!((1 << 32..1 << 53).contains(&number), "number {number}");
+        }
+    }
+}
+
+#[test]
 fn the_feed_names_the_skipped_range_and_known_keys_stay_known() {
     let mut region = continue_from(&create_backup(), true, CONTEXT);
     region = continue_from(&region.state, true, CONTEXT);
