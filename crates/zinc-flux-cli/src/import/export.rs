@@ -3,7 +3,7 @@
 //! Invariant: each `expected_total` comes from the cut's audit, not from the written records, and
 //! the export fails unless the two agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
 use zinc_flux::audit::audit_cut;
@@ -55,7 +55,9 @@ pub fn write_export(
         writer.write_region(state, contents)?;
     }
     writer.write_borders(backup, &states)?;
-    cut.list_messages()
+    let messages = cut.list_messages();
+    check_offer_ids(&messages)?;
+    messages
         .into_iter()
         .try_for_each(|message| writer.write_message(message))?;
     ensure!(
@@ -63,6 +65,19 @@ pub fn write_export(
         "the export has the totals {:?}, but the audit has {expected_totals:?}",
         writer.totals
     );
+    Ok(())
+}
+
+/// Refuses two unsettled offers of one account with one ID, which a lossy recovery or a merge can leave.
+fn check_offer_ids(messages: &[Message]) -> Result<()> {
+    let mut offer_ids = BTreeSet::new();
+    for (account, offer, _) in messages.iter().filter_map(Message::find_made_offer) {
+        ensure!(
+            offer_ids.insert((account, offer)),
+            "account {account} has two offers with id {}; export again once one has been accepted or has expired",
+            offer.0
+        );
+    }
     Ok(())
 }
 

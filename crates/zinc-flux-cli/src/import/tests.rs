@@ -224,3 +224,48 @@ fn export_may_exceed_the_limits_of_commands_as_arrivals_and_merges_do() {
         entry_count + 1
     );
 }
+
+#[test]
+fn export_refuses_two_offers_of_one_account_with_one_id() {
+    use crate::backup_file::{Backup, BackupHeader};
+
+    let export_offers = |second_id| {
+        let offer = r#"{"offer": {"id": 1, "account": 42, "to_account": 2, "expiry_unix_ms": 0}}"#;
+        let mut world = read_import(format!("{EXAMPLE}{offer}").as_bytes()).unwrap();
+        let messages = world.messages.values_mut().next().unwrap();
+        let mut message = messages[0].clone();
+        if let zinc_flux::MessageKind::Offer { offer, .. } = &mut message.kind {
+            (offer.0, message.to_account) = (second_id, AccountId(3));
+        }
+        messages.push(message);
+        let encode_region = |&region| {
+            let snapshot = world.build_region(region).unwrap().encode_snapshot();
+            (region, snapshot.into())
+        };
+        let backup = Backup {
+            header: BackupHeader {
+                world_id: "1".to_owned(),
+                epoch: 0,
+                unix_time_ms: 0,
+                definition: world.stored_definition.clone(),
+                topology_version: 0,
+                regions: None,
+                removed_regions: Default::default(),
+            },
+            snapshots: world.region_indexes.keys().map(encode_region).collect(),
+            topology: world.topology.clone(),
+        };
+        let mut text = Vec::new();
+        let result = write_export(&backup, &mut |line| {
+            text.extend_from_slice(line);
+            Ok(())
+        });
+        result.map(|()| text)
+    };
+    read_import(&export_offers(2).unwrap()[..]).unwrap();
+    let message = export_offers(1).map(drop).unwrap_err().to_string();
+    assert!(
+        message.contains("account 42 has two offers with id 1"),
+        "{message}"
+    );
+}
