@@ -152,6 +152,55 @@ fn resumes_after_the_creator_of_a_group_loses_its_disk_in_any_step() {
 }
 
 #[test]
+fn a_disk_from_the_creation_does_not_regrow_a_region_on_emptied_nodes() {
+    let mut cluster = TestCluster::new(6, |_| {});
+    let plan = build_plan(6, 1, 10.0);
+    let snapshots = build_snapshots(&plan);
+    let upload = ControlRequest::CreateRegion {
+        region: REGION_0,
+        snapshot: snapshots[0].clone(),
+    };
+    cluster.begin_world(&plan);
+    cluster.wait_for(|cluster| {
+        if cluster.time.as_millis().is_multiple_of(200) {
+            cluster.submit_request(0, Request::Control(upload.clone()));
+        }
+        (cluster.get_core(0).get_replication()).get_leader(GroupId(0))
+    });
+    let old_disk = cluster.nodes[0].disk.capture_image();
+    cluster.create_world(&plan, &snapshots);
+    let (region, nodes) = (REGION_0, Vec::from_iter((3..6).map(NodeId)));
+    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    for node in [1, 2] {
+        cluster.wipe_node(node);
+        cluster.start_node(node);
+        cluster.run_for(Duration::from_secs(5));
+    }
+
+    cluster.kill_process(0);
+    cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+    cluster.start_node(0);
+    assert!(
+        (cluster.get_core(0).get_replication())
+            .get_group_status(GroupId(0))
+            .is_some()
+    );
+    for _ in 0..5000 {
+        cluster.run_for(Duration::from_millis(1));
+        let has_regrown = [1, 2].into_iter().any(|node| {
+            (cluster.get_core(node).get_replication())
+                .get_group_status(GroupId(0))
+                .is_some()
+        });
+        assert!(!has_regrown, "the initial state has a second replica");
+    }
+    assert_eq!(cluster.find_leader(REGION_0), Some(3));
+    cluster.wait_for_full_replication(0, 10);
+}
+
+#[test]
 fn repeating_the_creation_on_an_emptied_node_changes_nothing() {
     let mut cluster = start_world(3, 3);
     cluster.run_for(Duration::from_secs(10));

@@ -143,6 +143,9 @@ impl Replication {
             (GroupMessage::Replica { to, message, .. }, _) => {
                 self.reject_message(node, group, to, &message)
             }
+            // An empty reply would tell a first voter that this node has never joined the group.
+            (GroupMessage::Probe { .. }, None)
+                if (self.has_grown)(group) && !self.context.tombstones.contains_key(&group) => {}
             (GroupMessage::Probe { round }, replica) => {
                 let report = replica.and_then(|replica| replica.answer_probe(&mut self.context));
                 let reports = report

@@ -88,6 +88,15 @@ impl Replication {
         self.is_deleted = Box::new(is_deleted);
     }
 
+    /// Selects the groups that are known to have grown beyond their first voter. A node that has lost
+    /// its records of one ignores its rejoin probes, so that an old disk cannot grow it again.
+    pub fn set_grown_groups(
+        &mut self,
+        has_grown: impl Fn(GroupId) -> bool + Send + Sync + 'static,
+    ) {
+        self.has_grown = Box::new(has_grown);
+    }
+
     fn delete_groups(&mut self, is_deleted: impl Fn(GroupId, u64) -> bool) {
         let context = &mut self.context;
         let tombstone_terms = context
