@@ -131,3 +131,22 @@ fn resent_batch_executes_no_command_after_a_later_one() {
     );
     assert!(!cluster.execute_command(REGION_0, &commands[1]).is_duplicate);
 }
+
+#[test]
+fn delayed_first_copy_executes_no_command_after_a_later_one() {
+    let mut cluster = TestCluster::with_world(5, 1, 1.0);
+    let creation = build_put(Some(PLAYER), "name", b"");
+    cluster.execute_operation(REGION_0, creation.clone());
+    let node = find_forwarding_node(&mut cluster);
+    // The retransmission leaves the creation without a result, because the ID has no claim.
+    let closure = Operation::CloseAccount { account: PLAYER };
+    let commands = build_batch(&cluster, [closure, creation, build_put(None, "owner", b"")]);
+    (cluster.nodes[node as usize].peer_delays).insert(0, Duration::from_secs(2));
+    let id = submit_batch(&mut cluster, node, commands.clone());
+    cluster.run_for(Duration::from_millis(50));
+    cluster.nodes[node as usize].peer_delays.clear();
+    let results = wait_for_results(&mut cluster, id);
+    assert!(results[1].is_err() && results[2].is_ok(), "{results:?}");
+    cluster.run_for(Duration::from_secs(4));
+    assert!(!cluster.execute_command(REGION_0, &commands[1]).is_duplicate);
+}

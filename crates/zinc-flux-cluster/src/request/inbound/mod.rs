@@ -7,7 +7,7 @@ mod protocol;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zinc_flux_replication::{GroupId, NodeId};
 
 use crate::message::{
@@ -20,6 +20,8 @@ const MAX_IN_PROGRESS_COUNT: usize = 65_536;
 /// The oldest cached response is evicted beyond this count.
 const MAX_CACHED_RESPONSE_COUNT: usize = 1024;
 const MAX_CACHED_RESPONSE_BYTES: usize = 1024;
+/// The oldest of `partial_batches` is evicted beyond this count.
+const MAX_PARTIAL_BATCH_COUNT: usize = 1024;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +47,10 @@ pub(crate) struct InboundRequests {
     in_progress: FxHashMap<ReplyTo, bool>,
     cached_responses: FxHashMap<ReplyTo, RequestResult>,
     cache_order: VecDeque<ReplyTo>,
+    /// The resent batches in which a command failed and a later one ran. Their first copy, which has
+    /// no flag, may still arrive.
+    partial_batches: FxHashSet<ReplyTo>,
+    partial_batch_order: VecDeque<ReplyTo>,
     /// The requests that got a merge payload, each with the time until which that may be in transit.
     /// A retransmission would build and send the whole region again, so it is ignored until then.
     payload_deadlines: FxHashMap<ReplyTo, Duration>,
@@ -69,6 +75,24 @@ impl InboundRequests {
         self.queue.pop_front_if(|inbound| {
             matches!(&inbound.request, AnyRequest::Region(_, request) if request.estimate_command_bytes() > 0)
         })
+    }
+
+    /// Removes the request from those in progress, and records it if it is a partial batch.
+    fn finish_request(&mut self, reply_to: ReplyTo, result: &RequestResult) {
+        if self.in_progress.remove(&reply_to) == Some(true)
+            && let Ok(Response::Region(RegionResponse::Commands(results))) = result
+            && results
+                .windows(2)
+                .any(|pair| matches!(pair, [Err(_), Ok(_)]))
+            && self.partial_batches.insert(reply_to)
+        {
+            if self.partial_batch_order.len() == MAX_PARTIAL_BATCH_COUNT
+                && let Some(oldest) = self.partial_batch_order.pop_front()
+            {
+                self.partial_batches.remove(&oldest);
+            }
+            self.partial_batch_order.push_back(reply_to);
+        }
     }
 
     fn cache_response(&mut self, reply_to: ReplyTo, result: RequestResult) {

@@ -12,7 +12,7 @@ use crate::request::{RequestMessage, estimate_slow_transfer_duration};
 impl Context {
     /// Completes an inbound request. `Err(NotLeader)` makes its origin retry.
     pub(crate) fn respond(&mut self, reply_to: ReplyTo, result: RequestResult) {
-        self.inbound_requests.in_progress.remove(&reply_to);
+        self.inbound_requests.finish_request(reply_to, &result);
         self.metrics.overloaded_request_count +=
             u64::from(matches!(result, Err(RequestError::Overloaded)));
         if reply_to.node == self.config.node_id {
@@ -58,7 +58,7 @@ impl Context {
         if let Some(result) = requests.cached_responses.get(&inbound.reply_to).cloned() {
             self.send_response(inbound.reply_to, &result);
         } else if let Entry::Vacant(entry) = requests.in_progress.entry(inbound.reply_to) {
-            entry.insert(is_resent);
+            entry.insert(is_resent || requests.partial_batches.contains(&inbound.reply_to));
             if requests.in_progress.len() > MAX_IN_PROGRESS_COUNT {
                 self.respond(inbound.reply_to, Err(RequestError::Overloaded));
             } else {
