@@ -11,6 +11,9 @@ partition (`disk_from_before_recovery_forks_region.py`).
 **Fix.** None; this stays open. They have the same disks and messages as two voters that restart while every other node is down, which must
 serve. Requiring a third node would stop those groups. Emptying the lost voter's data directory before it returns prevents the fork, as the manual now says.
 
+The partition only lengthens the fork. Without one, a second tester read the outdated balance in 3 of 10 runs, before a new replica
+reached the two. The argument above does not cover that case, but waiting for other nodes would only narrow it.
+
 **Test.** `recovery::histories::a_disk_from_before_a_recovery_does_not_serve_with_the_excluded_voter` is expected to fail.
 
 **Cost.** None.
