@@ -2,8 +2,8 @@
 //!
 //! An earlier recovery needs only one replica and any second node, so the other replicas need not
 //! know of it. Invariant: `unverified_nodes` is empty only if a voter has run since it read all
-//! other voters and no configuration is joint, or if the nodes that are silent or have lost their
-//! voter are on one machine.
+//! other voters and no silent node can have been restarted since, or if the nodes that are silent
+//! or have lost their voter are on one machine.
 
 use std::collections::BTreeSet;
 
@@ -97,7 +97,9 @@ impl<'a> Survey<'a> {
             let voter_nodes = stranded_voters.map(|voter| voter.node);
             nodes.extend(voter_nodes.filter(|&node| node != survey.survivor.node));
         }
-        if survey.active_nodes.is_empty() || survey.may_have_missed_restart() {
+        let may_hide_restart =
+            survey.may_have_missed_restart() && !broadcast.silent_nodes.is_empty();
+        if survey.active_nodes.is_empty() || may_hide_restart {
             survey.unverified_nodes = nodes;
         }
         Some(survey)
