@@ -189,7 +189,7 @@ impl AuditCoordinator {
         if !self.awaits_additions() {
             return;
         }
-        let message = if let Some(version) = state.changes.find_partial_addition() {
+        let message = if let Some(version) = state.changes.find_partial_addition(&state.view) {
             format!("topology change {version} has added only a part of its contents")
         } else if needs_recovery(state) {
             "the directory has not heard from every region since its lossy recovery".to_owned()
@@ -262,7 +262,7 @@ impl AuditCoordinator {
     /// Begins the cut of the epoch that `state` has just allocated.
     pub fn begin_collection(&mut self, context: &mut Context, state: &DirectoryState) {
         if let Some(callers) = &mut self.active_callers
-            && state.changes.find_partial_addition().is_some()
+            && state.changes.find_partial_addition(&state.view).is_some()
         {
             self.postponed_callers
                 .append(&mut callers.retaining_callers);

@@ -114,7 +114,9 @@ impl TopologyCoordinator {
         let runs = self.runs.iter_mut();
         runs.filter_map(|(&version, run)| {
             let pending = &state.pending_changes[&version];
+            let may_be_rewound = state.may_be_rewound(input.view, version);
             if is_cut_waiting
+                && !may_be_rewound
                 && pending.get_phase() == Some(Phase::Stage)
                 && pending.attempts.is_empty()
                 && run.next_round_time.is_some()
@@ -125,8 +127,20 @@ impl TopologyCoordinator {
                 );
                 return None;
             }
-            let may_be_rewound = state.may_be_rewound(input.view, version);
-            run.advance(context, input, (version, pending), may_be_rewound)
+            let command = run.advance(context, input, (version, pending), may_be_rewound)?;
+            // An heir may have reported a region that this addition would activate again.
+            if may_be_rewound
+                && pending.get_phase() == Some(Phase::Stage)
+                && state
+                    .plan_recovery(input.view, input.observations, !input.needs_recovery)
+                    .is_some()
+            {
+                let obstacle =
+                    "the directory is recording changes that its lossy recovery has discarded";
+                run.schedule_round(now, obstacle.to_owned());
+                return None;
+            }
+            Some(command)
         })
         .collect()
     }

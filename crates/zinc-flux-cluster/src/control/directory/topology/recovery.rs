@@ -11,7 +11,7 @@ use zinc_flux_ledger::world::{BorderShape, RegionShape};
 use zinc_flux_ledger::{RegionId, RegionPhase};
 use zinc_flux_replication::LogId;
 
-use super::phases::PendingChange;
+use super::phases::{PendingChange, Phase};
 use super::state::{TopologyCommand, TopologyState, update_neighbors};
 use crate::control::observations::Observations;
 use crate::control::placement::Topology;
@@ -50,6 +50,16 @@ impl TopologyState {
             && self.topology.regions.contains_key(&region)
             && !self.unverified_regions.contains(&region)
             && status.is_none_or(|status| status.phase != RegionPhase::Sealed)
+    }
+
+    /// Returns whether the addition of `region` is in its staging and precedes a lossy recovery.
+    fn has_rewound_addition(&self, view: &ClusterView, region: RegionId) -> bool {
+        self.pending_changes.iter().any(|(&version, pending)| {
+            matches!(&*pending.change, TopologyChange::Add { regions, .. }
+                if regions.iter().any(|new_region| new_region.id == region))
+                && pending.get_phase() == Some(Phase::Stage)
+                && self.may_be_rewound(view, version)
+        })
     }
 
     /// Returns the command that records the changes that only the regions' reports show. Until
@@ -93,9 +103,11 @@ impl TopologyState {
                 let is_pending = is_recovered
                     && (self.pending_changes.values())
                         .any(|pending| pending.get_removed_region() == Some(inherited_region));
+                let may_be_in_use = (is_pending
+                    || self.may_be_added_again(view, observations, inherited_region))
+                    && !self.has_rewound_addition(view, inherited_region);
                 if !(is_superseded
-                    || is_pending
-                    || self.may_be_added_again(view, observations, inherited_region)
+                    || may_be_in_use
                     || view.removals.regions.contains(inherited_region))
                 {
                     changes.heirs.insert(inherited_region, region);

@@ -100,11 +100,14 @@ impl TopologyState {
         }
     }
 
-    /// Returns the version of an incomplete addition whose regions or borders a new cut would include.
-    pub fn find_partial_addition(&self) -> Option<u64> {
+    /// Returns the version of an incomplete addition whose regions or borders a new cut would include,
+    /// or whose regions may have served before a lossy recovery.
+    pub fn find_partial_addition(&self, view: &ClusterView) -> Option<u64> {
         self.pending_changes.iter().find_map(|(&version, pending)| {
             let is_addition = matches!(*pending.change, TopologyChange::Add { .. });
-            (is_addition && pending.get_phase() != Some(Phase::Stage)).then_some(version)
+            let may_have_served =
+                pending.get_phase() != Some(Phase::Stage) || self.may_be_rewound(view, version);
+            (is_addition && may_have_served).then_some(version)
         })
     }
 

@@ -95,3 +95,65 @@ fn rewound_addition_stages_regions_again_that_have_lost_their_quorum_before_serv
         );
     }
 }
+
+/// Rewinds the addition of two regions to its staging. `DUNGEON` has acknowledged a source, and with
+/// `inherits_sibling` has inherited the other region. Also returns its nodes, which are stopped.
+fn rewind_addition_of_siblings(inherits_sibling: bool) -> (TestCluster, [u32; 3]) {
+    let mut cluster = start_world_with_separate_directory();
+    let region_nodes = [(); 3].map(|()| cluster.add_node());
+    let sibling = RegionId(DUNGEON.0 + 1);
+    cluster.run_for(Duration::from_secs(2));
+    let regions = [DUNGEON, sibling].map(build_region).into();
+    cluster.begin_change(build_addition(regions, &[]));
+    while cluster.get_topology().version == 0 {}
+    cluster.kill_process(2);
+    cluster.recover_without_changes([2, 1, 0], |cluster| {
+        cluster.wait_for_version(1);
+        cluster.complete_move(3, sibling, REGION_1_NODES);
+        cluster.complete_move(3, DUNGEON, region_nodes);
+        cluster.execute_operation(DUNGEON, build_source(ORE, 5));
+        if inherits_sibling {
+            cluster.apply_change(build_removal(sibling, DUNGEON));
+            cluster.run_for(Duration::from_secs(2));
+        }
+        for node in region_nodes {
+            cluster.kill_process(node);
+        }
+    });
+    cluster.run_for(Duration::from_secs(20));
+    (cluster, region_nodes)
+}
+
+#[test]
+fn rewound_addition_blocks_backups_until_it_is_complete() {
+    let (mut cluster, region_nodes) = rewind_addition_of_siblings(false);
+    let request = ControlRequest::Audit {
+        retains_state: true,
+    };
+    let error = cluster.expect_refusal(3, request.clone());
+    assert!(error.to_string().contains("topology change 1"), "{error}");
+
+    // The addition continues while a cut waits for it.
+    for node in region_nodes {
+        cluster.start_node(node);
+    }
+    let response = cluster.execute_control(3, request);
+    let record = expect_variant!(response.unwrap(), ControlResponse::Audit);
+    assert_eq!(record.result.region_count, 4);
+}
+
+#[test]
+fn rewound_addition_omits_an_inherited_region_after_a_later_change() {
+    let (mut cluster, region_nodes) = rewind_addition_of_siblings(true);
+    cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+    for node in region_nodes {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(30));
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, 2 * REGION_TOTAL + 5)
+    );
+    assert_eq!(cluster.take_backup().len(), 3);
+}
