@@ -8,7 +8,7 @@ command against upgraded nodes, which the upgrade step excludes. The command's r
 
 **Fix.** The check waits for the old command's runs to end, upgrades the nodes, and only then starts runs of the new one. Its HTTP clients
 continue throughout. No assertion changed. A review found that the upgrade then interrupted no cut, so the check audits over HTTP
-during it.
+during it, and checks the drift and the epochs of those audits too.
 
 **Test.** The two upgrade runs of `.ci/release-promises`. The race has no directed test.
 

@@ -75,19 +75,21 @@ def parse_totals(link: JsonObject) -> Counter[str]:
 
 def check_audits(history: History, report: Report) -> None:
     """Checks that each audit is balanced with exit code 0, or incomplete with exit code 3."""
-    for event in history.select_events("http_audit"):
-        verdict = event["body"]["verdict"]
-        report.check_condition("audits", verdict in ("balanced", "incomplete"), event)
     latest_epoch = 0
-    for event in history.select_events("cli"):
-        if event["arguments"][0] != "audit":
+    for event in history.select_events("cli", "http_audit"):
+        if event["kind"] == "http_audit":
+            audit = event["body"]
+            if audit["verdict"] == "incomplete":
+                continue
+        elif event["arguments"][0] == "audit":
+            report.statistics[f"audits with exit code {event['status']}"] += 1
+            if event["status"] == 3 or not report.check_condition(
+                "audits", event["status"] == 0, event
+            ):
+                continue
+            audit = json.loads(event["body"])
+        else:
             continue
-        report.statistics[f"audits with exit code {event['status']}"] += 1
-        if event["status"] == 3 or not report.check_condition(
-            "audits", event["status"] == 0, event
-        ):
-            continue
-        audit = json.loads(event["body"])
         is_balanced = audit["verdict"] == "balanced" and not audit["missing_regions"]
         is_exact = all(totals["drift"] == "0" for totals in audit["quantities"].values())
         is_valid = is_balanced and is_exact and audit["epoch"] > latest_epoch
