@@ -14,7 +14,4 @@ reported change remains to be recorded.
 
 **Test.** `rewound_addition_omits_an_inherited_region_after_a_later_change` failed without the fix.
 
-**Limit.** If the heir's own addition was discarded, and it elects no leader before the staging ends, the region is still created again.
-This follows from the code and has no test.
-
 **Cost.** None.

@@ -128,17 +128,22 @@ impl TopologyCoordinator {
                 return None;
             }
             let command = run.advance(context, input, (version, pending), may_be_rewound)?;
-            // An heir may have reported a region that this addition would activate again.
-            if may_be_rewound
-                && pending.get_phase() == Some(Phase::Stage)
-                && state
-                    .plan_recovery(input.view, input.observations, !input.needs_recovery)
-                    .is_some()
-            {
-                let obstacle =
-                    "the directory is recording changes that its lossy recovery has discarded";
-                run.schedule_round(now, obstacle.to_owned());
-                return None;
+            // An heir may report a region that this addition would activate again.
+            if may_be_rewound && pending.get_phase() == Some(Phase::Stage) {
+                if let Some(region) = state.unverified_regions.first() {
+                    let obstacle = format!(
+                        "region {region} has had no leader since the directory's lossy recovery"
+                    );
+                    run.schedule_round(now, obstacle);
+                    return None;
+                }
+                let is_recovered = !input.needs_recovery;
+                if (state.plan_recovery(input.view, input.observations, is_recovered)).is_some() {
+                    let obstacle =
+                        "the directory is recording changes that its lossy recovery has discarded";
+                    run.schedule_round(now, obstacle.to_owned());
+                    return None;
+                }
             }
             Some(command)
         })

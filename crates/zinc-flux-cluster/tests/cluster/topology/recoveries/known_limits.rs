@@ -157,3 +157,40 @@ fn rewound_addition_omits_an_inherited_region_after_a_later_change() {
     );
     assert_eq!(cluster.take_backup().len(), 3);
 }
+
+#[test]
+fn rewound_addition_waits_for_a_discarded_heir_without_a_leader() {
+    let mut cluster = start_world_with_separate_directory();
+    let heir_nodes = [cluster.add_node(), 0, 1];
+    let heir = RegionId(DUNGEON.0 + 1);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    while cluster.get_topology().version == 0 {}
+    cluster.kill_process(2);
+    cluster.recover_without_changes([2, 1, 0], |cluster| {
+        cluster.wait_for_version(1);
+        cluster.apply_change(build_addition(vec![build_region(heir)], &[]));
+        cluster.complete_move(3, heir, heir_nodes);
+        cluster.apply_change(build_removal(DUNGEON, heir));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.kill_process(heir_nodes[0]);
+    });
+    cluster.run_for(Duration::from_secs(20));
+    cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+    cluster.start_node(heir_nodes[0]);
+    cluster.run_for(Duration::from_secs(10));
+    let request = ControlRequest::RecoverGroup {
+        group: GroupId(heir.0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: Vec::new(),
+        known_nodes: Vec::new(),
+    };
+    cluster.execute_control(3, request).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+    let result = cluster.run_audit(3, true).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, 2 * REGION_TOTAL)
+    );
+}
