@@ -5,6 +5,7 @@ The scripts depend on timing, so only `--strict` turns an outcome into a failure
 """
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -17,16 +18,10 @@ TIMEOUT_S = 240
 JOB_COUNT = 4
 # The shell stays as process 1, so its exit ends every process of the script.
 NAMESPACE_COMMAND = [
-    *[
-        "unshare",
-        "--map-root-user",
-        "--net",
-        "--pid",
-        "--kill-child",
-        "--mount-proc",
-        "sh",
-        "-c",
-    ],
+    "unshare",
+    # Some scripts set group IDs, which needs real root.
+    *([] if os.geteuid() == 0 else ["--map-root-user"]),
+    *["--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c"],
     'ip link set lo up || exit 2; "$@"; exit $((100 + $?))',
     "sh",
 ]
