@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from typing import Any
 from uuid import UUID
 
@@ -16,6 +17,8 @@ import httpx
 import pytest
 
 import zinc_flux as zf
+from zinc_flux._connection import _compute_flush_delay_s
+from zinc_flux._transport import ATTEMPT_TIMEOUT_S
 
 OPERATIONS = [zf.RequireAccount(42)]
 TIMEOUT_S = 60
@@ -286,6 +289,16 @@ def test_an_unanswered_region_occupies_few_batch_connections(
         release.set()
         assert [future.result(TIMEOUT_S).tick for future in futures] == [1] * len(commands)
     assert batch_count <= 2
+
+
+def test_the_default_delays_allow_few_unanswered_flushes(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr("zinc_flux._connection.time", SimpleNamespace(monotonic=lambda: now))
+    start_times: list[float] = []
+    for now in (index / 100 for index in range(ATTEMPT_TIMEOUT_S * 100)):
+        if _compute_flush_delay_s(start_times) <= 0:
+            start_times.append(now)
+    assert start_times == pytest.approx([0, 0.01, 0.51, 1.51, 3.51], abs=0.05)
 
 
 @pytest.mark.parametrize("later_command_count", [1, 600])
