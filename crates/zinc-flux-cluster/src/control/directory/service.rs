@@ -11,7 +11,9 @@ use zinc_flux_storage::FORMAT_VERSION;
 use super::leader::{DirectoryLeader, propose_command};
 use super::request_keys::RequestKey;
 use super::state::{DirectoryCommand, DirectoryState};
-use super::topology::{CheckResult, TopologyCommand, skip_discarded_versions, validate_contents};
+use super::topology::{
+    CheckResult, TopologyCommand, is_usable, skip_discarded_versions, validate_contents,
+};
 use crate::clocks::GroupClock;
 use crate::context::Context;
 use crate::control::observations::LIVENESS_TIMEOUT;
@@ -513,14 +515,17 @@ impl DirectoryLeader {
                     "node {node} is unreachable"
                 )));
             }
+            if self.observations.has_hung_disk(node) {
+                return Err(ControlError::Unavailable(format!(
+                    "a sync of the disk of node {node} hangs"
+                )));
+            }
         }
         let topology = Topology::new(&view.members);
         let mut nodes = topology.extend_set(ReplicaNodes::new(), requested_nodes);
         if !requested_nodes.is_empty() {
-            let usable_nodes = view.members.iter().filter_map(|(node, member)| {
-                let is_live = self.observations.get_live_report(*node).is_some();
-                (is_live && member.state == MemberState::Active).then_some(node)
-            });
+            let usable_nodes =
+                (view.members.keys()).filter(|&&node| is_usable(view, &self.observations, node));
             nodes = topology.extend_across_racks(nodes, current_nodes.iter().chain(usable_nodes));
         }
         let nodes = topology.extend_set(nodes, current_nodes);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
-use zinc_flux_cluster::control::{ControlRequest, MemberState};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, MemberState};
 
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots};
@@ -85,4 +85,23 @@ fn a_move_chooses_followers_in_other_racks() {
         assert_eq!(cluster.find_leader(REGION_0), Some(nodes[0]));
         assert_eq!(count_groups_sharing_racks(&mut cluster), 0, "{nodes:?}");
     }
+}
+
+#[test]
+fn a_move_chooses_no_follower_with_a_hung_disk() {
+    let mut cluster = start_world(6, 6);
+    let build_move = |nodes: &[u32]| ControlRequest::MoveRegion {
+        region: REGION_0,
+        nodes: nodes.iter().copied().map(NodeId).collect(),
+    };
+    // The region has no replica in the rack of nodes 2 and 5.
+    cluster.execute_control(0, build_move(&[0, 1, 3])).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    cluster.nodes[2].is_disk_stalled = true;
+    cluster.run_for(Duration::from_secs(20));
+    let response = cluster.execute_control(0, build_move(&[1])).unwrap();
+    let ControlResponse::Move { nodes, .. } = response else {
+        panic!("expected a move, got {response:?}");
+    };
+    assert_eq!(nodes, [1, 0, 5].map(NodeId));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
-use zinc_flux_cluster::control::{ControlRequest, GroupState};
+use zinc_flux_cluster::control::{ControlError, ControlRequest, GroupState};
 use zinc_flux_ledger::RegionId;
 
 use super::{is_ready, list_groups, permits_restart};
@@ -194,4 +194,26 @@ fn balancing_returns_no_region_to_a_hung_disk() {
         }
         cluster.run_for(Duration::from_millis(200));
     }
+}
+
+#[test]
+fn a_move_to_a_hung_disk_is_refused() {
+    let mut cluster = start_settled_world(4, true);
+    cluster.nodes[3].is_disk_stalled = true;
+    cluster.run_for(Duration::from_secs(20));
+    let build_move = |nodes: &[u32]| ControlRequest::MoveRegion {
+        region: REGION_0,
+        nodes: nodes.iter().copied().map(NodeId).collect(),
+    };
+    for nodes in [&[3][..], &[1, 3]] {
+        let error = cluster.expect_refusal(0, build_move(nodes));
+        assert!(
+            matches!(&error, ControlError::Unavailable(cause) if cause.contains("disk")),
+            "{error}"
+        );
+    }
+    cluster.nodes[3].is_disk_stalled = false;
+    cluster.run_for(Duration::from_secs(5));
+    cluster.execute_control(0, build_move(&[3])).unwrap();
+    cluster.wait_until(20, |cluster| cluster.find_leader(REGION_0) == Some(3));
 }
