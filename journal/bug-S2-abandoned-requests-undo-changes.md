@@ -23,6 +23,9 @@ no balance and undoes no change.
 sends a new request. No server can tell these apart without a key. Both clients send one, except for recoveries, reconciliations and
 scans. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is expected to fail.
 
+A paused node can also run such a request without any proxy: `delayed_revocation_deletes_new_token.py` deleted a token in 4 of 16 runs at `09221b7`, and in
+6 of 24 at `7768863`. We suspect that the revision can arrive before the server reads the end of the connection, and have not tried a fix for that.
+
 **Test.** `request_keys::late_copies_neither_admit_a_removed_node_nor_pin_a_region`, `request_keys::late_copy_does_not_revert_a_tick_rate`,
 `request_keys::conditional_*`, `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, and `redelivery`.
 
