@@ -19,6 +19,8 @@ only voter. If a learner already holds the joint configuration, the voter tells 
 
 The first version ignored the only voter of a recovery here, as other rejoins do since L2. A disk from the creation would then have replaced that voter.
 
+Since [N176](bug-N176-creation-disk-regrows-without-view.md), the voter does not grow again by itself: its creator supersedes the group.
+
 ## Test
 
 `old_disks::only_voter_of_a_growing_group_restarts_on_an_old_disk` in `zinc-flux-replication` rolls the disk back in each millisecond of the growth, and failed

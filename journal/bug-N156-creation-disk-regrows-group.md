@@ -10,7 +10,7 @@ that was made during `init`. The initial state replaced the region's history, an
 **Fix.** A node with neither a replica nor a tombstone ignores rejoin probes for a group whose creation its view shows as complete. The view
 can only prevent a growth, and lists a group only after it has two voters.
 
-**What remains.** Both of those nodes answer if both are empty and have no view yet. That is [N176](bug-N176-creation-disk-regrows-without-view.md).
+**Replaced.** Both of those nodes still answered if they had no view. The fix of [N176](bug-N176-creation-disk-regrows-without-view.md) removes the cause, and this filter.
 
 **Test.** `creation::a_disk_from_the_creation_does_not_regrow_a_region_on_emptied_nodes` failed before the fix.
 

@@ -45,6 +45,9 @@ pub struct GroupStatus {
     /// Whether the replica was read from disk as the only voter of a recovery. Another history may
     /// have committed since, so it waits for that history's replicas or for another recovery.
     pub is_stranded: bool,
+    /// Whether the replica was read from disk as the only voter of a new group. The group may have
+    /// grown since, so it waits for that history's replicas or for its creator to supersede it.
+    pub awaits_creation: bool,
     /// The ID of this replica.
     pub replica: ReplicaId,
     /// The node and ID of each voter, those of an uncommitted change included. After a disk

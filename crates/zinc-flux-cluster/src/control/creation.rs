@@ -2,8 +2,8 @@
 //!
 //! Invariant: a group is created only on an operator's request, or a shard on the directory's, and only after every node that could
 //! hold an earlier group of that ID has answered that it holds none. An empty disk alone therefore
-//! never starts a second copy of a region or of a world. A group whose first voter was lost before it
-//! had grown has served nothing, and is superseded.
+//! never starts a second copy of a region or of a world. A group whose first voter was lost or
+//! restarted before it had grown has served nothing, and is superseded.
 
 use std::time::Duration;
 
@@ -286,7 +286,9 @@ impl Control {
 /// disk cannot hide it.
 fn find_creation_term(broadcast: &BroadcastResult) -> Option<u64> {
     let is_vacant = |voter| {
-        (broadcast.iter_probes()).any(|(node, probe)| node == voter && probe.replica.is_none())
+        (broadcast.iter_probes()).any(|(node, probe)| {
+            node == voter && (probe.replica.as_ref()).is_none_or(|replica| replica.awaits_creation)
+        })
     };
     broadcast
         .iter_probes()

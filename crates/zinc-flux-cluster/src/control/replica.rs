@@ -38,6 +38,7 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
         }),
         quorums: status.quorums,
         is_stranded: status.is_stranded,
+        awaits_creation: status.awaits_creation,
         voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,
         reaches_all_voters: status.healthy_voters.len() == voter_nodes.len(),
@@ -61,10 +62,11 @@ pub(super) fn holds_voter(
 }
 
 /// Whether this node's replica proves that `group` exists. A copy from a first voter does not,
-/// because it cannot lead if that voter is lost.
+/// because it cannot lead if that voter is lost, and neither does a first voter that has restarted.
 pub(super) fn proves_existence(context: &Context, group: GroupId) -> bool {
     (context.replication.get_group_status(group)).is_some_and(|status| {
-        (status.quorums.find_first_voter()).is_none_or(|node| node == context.config.node_id)
+        !status.awaits_creation
+            && (status.quorums.find_first_voter()).is_none_or(|node| node == context.config.node_id)
     })
 }
 

@@ -13,7 +13,7 @@ use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
 use crate::context::Context;
 use crate::message::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
-use crate::message::{ClusterView, MemberState, ShardId};
+use crate::message::{ClusterView, MemberState};
 
 pub(super) struct ViewCache {
     pub view: Arc<ClusterView>,
@@ -102,8 +102,6 @@ impl ViewCache {
         context
             .relay
             .set_members(members.copied().collect(), self.removed_nodes.clone());
-        let view = Arc::clone(&self.view);
-        (context.replication).set_grown_groups(move |group| has_grown(&view, group));
         let removals = self.view.removals.clone();
         context.replication.set_deleted_groups(move |group, term| {
             let region = RegionId(group.0);
@@ -113,14 +111,6 @@ impl ViewCache {
                     .get(&region)
                     .is_some_and(|&first_term| term < first_term)
         });
-    }
-}
-
-/// A running world lists a region, and confirms a shard, only after its group has two voters.
-fn has_grown(view: &ClusterView, group: GroupId) -> bool {
-    match ShardId::from_group(group) {
-        Some(shard) => (view.shards.get(shard.0 as usize)).is_some_and(|shard| shard.is_created),
-        None => view.is_running() && view.find_group_nodes(group).is_some(),
     }
 }
 

@@ -171,6 +171,8 @@ pub(crate) struct ReplicaSummary {
     pub quorums: Quorums,
     /// Whether the replica restarted as the only voter of a recovery.
     pub is_stranded: bool,
+    /// Whether the replica restarted as the only voter of a new group.
+    pub awaits_creation: bool,
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,
     /// Whether the replica leads, and every voter is reachable and replicating.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_cluster::control::{ControlError, ControlRequest};
+use zinc_flux_cluster::control::{ControlError, ControlRequest, MemberState, WorldPlan};
 use zinc_flux_cluster::{GroupId, NodeId, Request, ShardId};
 use zinc_flux_ledger::RegionId;
 use zinc_flux_storage::SimulatedFileSystem;
@@ -11,6 +11,7 @@ use zinc_flux_storage::SimulatedFileSystem;
 use crate::harness::TestCluster;
 use crate::operator::{build_plan, build_snapshots, start_world};
 use crate::player::{REGION_0, mine_ore};
+use crate::recovery::operator::read_balance;
 
 #[test]
 fn creates_a_balanced_world() {
@@ -115,39 +116,116 @@ fn resumes_an_interrupted_creation() {
     cluster.assert_balanced(0);
 }
 
+/// Returns one group of each kind that node 0 creates.
+fn list_created_groups() -> [GroupId; 3] {
+    let shard_group = ShardId(0).find_group().unwrap();
+    [GroupId(0), shard_group, GroupId::DIRECTORY]
+}
+
+/// Repeats the requests that create a world of one region, until node 0 holds `group`.
+fn create_first_voter(cluster: &mut TestCluster, plan: &Arc<WorldPlan>, group: GroupId) {
+    let upload = ControlRequest::CreateRegion {
+        region: REGION_0,
+        snapshot: build_snapshots(plan)[0].clone(),
+    };
+    cluster.wait_for(|cluster| {
+        if cluster.time.as_millis().is_multiple_of(200) {
+            for request in [ControlRequest::BeginWorld(plan.clone()), upload.clone()] {
+                cluster.submit_request(0, Request::Control(request));
+            }
+        }
+        (cluster.get_core(0).get_replication()).get_group_status(group)
+    });
+}
+
 #[test]
 fn resumes_after_the_creator_of_a_group_loses_its_disk_in_any_step() {
-    let groups = [
-        GroupId(0),
-        ShardId(0).find_group().unwrap(),
-        GroupId::DIRECTORY,
-    ];
-    for (group, step_count) in groups
+    for (group, step_count) in list_created_groups()
         .into_iter()
         .flat_map(|group| (0..16).map(move |count| (group, count)))
     {
         println!("group {group}, step_count {step_count}");
         let mut cluster = TestCluster::new(3, |_| {});
         let plan = build_plan(3, 1, 10.0);
-        let snapshots = build_snapshots(&plan);
-        let upload = ControlRequest::CreateRegion {
-            region: RegionId(0),
-            snapshot: snapshots[0].clone(),
-        };
-        cluster.wait_for(|cluster| {
-            if cluster.time.as_millis().is_multiple_of(200) {
-                for request in [ControlRequest::BeginWorld(plan.clone()), upload.clone()] {
-                    cluster.submit_request(0, Request::Control(request));
-                }
-            }
-            (cluster.get_core(0).get_replication()).get_group_status(group)
-        });
+        create_first_voter(&mut cluster, &plan, group);
         cluster.run_for(Duration::from_millis(step_count));
         cluster.wipe_node(0);
         cluster.start_node(0);
-        cluster.create_world(&plan, &snapshots);
+        cluster.create_world(&plan, &build_snapshots(&plan));
         cluster.wait_for_full_replication(0, 10);
         cluster.assert_balanced(0);
+    }
+}
+
+#[test]
+fn resumes_after_the_creator_of_a_group_restarts_in_any_step() {
+    let steps = (0..16).flat_map(|image_age_ms| [0, 3, 8].map(|ms| (image_age_ms, ms)));
+    for (group, (image_age_ms, rollback_ms)) in list_created_groups()
+        .into_iter()
+        .flat_map(|group| steps.clone().map(move |step| (group, step)))
+    {
+        println!("group {group}, image_age_ms {image_age_ms}, rollback_ms {rollback_ms}");
+        let mut cluster = TestCluster::new(3, |_| {});
+        let plan = build_plan(3, 1, 10.0);
+        create_first_voter(&mut cluster, &plan, group);
+        cluster.run_for(Duration::from_millis(image_age_ms));
+        let image = cluster.nodes[0].disk.capture_image();
+        cluster.run_for(Duration::from_millis(rollback_ms));
+        cluster.kill_process(0);
+        cluster.nodes[0].disk = SimulatedFileSystem::from_image(image);
+        cluster.start_node(0);
+        cluster.create_world(&plan, &build_snapshots(&plan));
+        cluster.wait_for_full_replication(0, 10);
+        cluster.assert_balanced(0);
+    }
+}
+
+/// The three nodes cannot tell this state from a restart during the creation.
+#[test]
+fn a_disk_from_the_creation_does_not_regrow_a_group_beside_nodes_without_a_view() {
+    for group in list_created_groups() {
+        println!("group {group}");
+        let mut cluster = TestCluster::new(6, |_| {});
+        let plan = build_plan(6, 1, 10.0);
+        create_first_voter(&mut cluster, &plan, group);
+        cluster.wait_for(|cluster| (cluster.get_core(0).get_replication()).get_leader(group));
+        let old_disk = cluster.nodes[0].disk.capture_image();
+        cluster.create_world(&plan, &build_snapshots(&plan));
+        for node in (0..3).map(NodeId) {
+            let state = MemberState::Draining;
+            (cluster.execute_control(3, ControlRequest::SetMemberState { node, state })).unwrap();
+        }
+        cluster.wait_until(60, |cluster| {
+            (0..3).all(|node| {
+                cluster
+                    .get_core(node)
+                    .get_replication()
+                    .iter_groups()
+                    .count()
+                    == 0
+            })
+        });
+        cluster.execute_operation(REGION_0, mine_ore(10));
+
+        (0..3).for_each(|node| cluster.wipe_node(node));
+        cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+        for node in 0..3 {
+            cluster.nodes[node as usize].partition_index = 1;
+            cluster.start_node(node);
+        }
+        for _ in 0..5000 {
+            cluster.run_step();
+            let replication = cluster.get_core(0).get_replication();
+            assert!(replication.get_group_status(group).is_some());
+            assert!(
+                !replication.is_leader(group),
+                "the initial state has a leader"
+            );
+        }
+        (0..3).for_each(|node| cluster.nodes[node].partition_index = 0);
+        cluster.run_for(Duration::from_secs(5));
+        cluster.wait_for_full_replication(3, 10);
+        assert_eq!(read_balance(&mut cluster, 3), Some(10));
     }
 }
 

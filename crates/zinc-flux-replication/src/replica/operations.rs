@@ -52,6 +52,11 @@ impl Replica {
         self.rejoin.is_stranded(context, &self.consensus)
     }
 
+    /// See [`GroupStatus::awaits_creation`].
+    pub fn awaits_creation(&self, context: &Context) -> bool {
+        self.rejoin.awaits_creation(context, &self.consensus)
+    }
+
     pub fn is_serving(&self) -> bool {
         self.leadership.as_ref().is_some_and(Leadership::is_serving)
     }
@@ -96,6 +101,7 @@ impl Replica {
             learners: collect_nodes(&membership.learners),
             quorums: self.get_quorums(),
             is_stranded: self.is_stranded(context),
+            awaits_creation: self.awaits_creation(context),
             replica: self.get_id(),
             voter_sets: membership.list_voter_sets(),
             voter_replicas: (membership.iter_voters().chain(added_voters))

@@ -7,17 +7,14 @@
 //!
 //! An empty disk is the oldest one, so a voter that its node has lost can rejoin in the same way.
 //!
-//! The only voter of a new group has no other voter to read. Its learners may hold entries that it
-//! has forgotten, so it discards them and grows again, in a term above all of theirs.
-//!
-//! The only voter of a recovery has no peer to read, and any two other nodes may have continued the
-//! group since its disk was written. It is stranded: it finishes no rejoin as the only voter.
+//! A group's only voter has no other voter to read, and no answer of another node rules out that the
+//! group has continued since its disk was written. It therefore finishes no rejoin as the only voter.
+//! That of a new group awaits another creation, and that of a recovery is stranded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::consensus::Consensus;
-use super::single_voter::restart_as_single_voter;
 use crate::context::Context;
 use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, ReplicaReport};
@@ -93,7 +90,15 @@ impl Rejoin {
     }
 
     pub fn is_stranded(&self, context: &Context, consensus: &Consensus) -> bool {
-        !self.is_finished() && is_only_voter_of_recovery(context, consensus)
+        !self.is_finished()
+            && is_only_voter(context, consensus)
+            && consensus.find_latest_membership().has_unplanned_growth()
+    }
+
+    pub fn awaits_creation(&self, context: &Context, consensus: &Consensus) -> bool {
+        !self.is_finished()
+            && is_only_voter(context, consensus)
+            && !consensus.find_latest_membership().has_unplanned_growth()
     }
 
     pub fn permits_candidate(&self, last_log_id: LogId) -> bool {
@@ -207,7 +212,7 @@ impl Rejoin {
             .filter(|_| latest.has_single_voter())
             .filter(|node| *node != context.config.node_id && is_required(node));
         let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
-        let is_sufficient = !voters.is_empty() || !is_only_voter_of_recovery(context, consensus);
+        let is_sufficient = !voters.is_empty() || !is_only_voter(context, consensus);
         let queried_nodes = if is_sufficient {
             let mut nodes = collect_nodes(&latest.learners);
             nodes.extend(
@@ -284,29 +289,19 @@ impl Rejoin {
         if self.log_floor.replace(log_floor).is_some() {
             return false;
         }
-        let is_growing = latest.has_single_voter()
-            && latest.is_voter(consensus.get_id())
-            && latest.planned_nodes.len() > 1;
-        let reports = (probe.replies.values().flat_map(|(_, reports)| reports)).filter(|report| {
-            is_growing || (required.voters.iter()).any(|voter| voter.replica == report.replica)
-        });
+        let reports = (required.voters.iter()).filter_map(|voter| probe.find_report(voter));
         let term = (reports.map(|report| report.term)).fold(consensus.raft.term, u64::max);
         consensus.raft.become_follower(term, raft::INVALID_ID);
         consensus.raft.vote = consensus.raft.id;
         context.counters.lagging_rejoin_count += u64::from(log_floor > consensus.get_last_log_id());
-        if is_growing {
-            // The ID stays, because a disk from before this restart would otherwise delete itself.
-            let (id, nodes) = (consensus.get_id(), &latest.planned_nodes);
-            *consensus = restart_as_single_voter(context, consensus, id, 1, nodes);
-        }
         true
     }
 }
 
-fn is_only_voter_of_recovery(context: &Context, consensus: &Consensus) -> bool {
+fn is_only_voter(context: &Context, consensus: &Consensus) -> bool {
     !context.config.is_one_node_world
         && consensus.membership.is_voter(consensus.get_id())
-        && consensus.find_latest_membership().has_unplanned_growth()
+        && consensus.find_latest_membership().has_single_voter()
 }
 
 impl Probe {

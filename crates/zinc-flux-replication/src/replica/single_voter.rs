@@ -1,4 +1,4 @@
-//! The state of a group's only member, from which a creation, a recovery or a repeated growth starts.
+//! The state of a group's only member, from which a creation or a recovery starts.
 
 use super::consensus::{Consensus, deliver_entry};
 use crate::context::Context;

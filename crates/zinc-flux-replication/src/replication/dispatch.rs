@@ -143,9 +143,6 @@ impl Replication {
             (GroupMessage::Replica { to, message, .. }, _) => {
                 self.reject_message(node, group, to, &message)
             }
-            // An empty reply would tell a first voter that this node has never joined the group.
-            (GroupMessage::Probe { .. }, None)
-                if (self.has_grown)(group) && !self.context.tombstones.contains_key(&group) => {}
             (GroupMessage::Probe { round }, replica) => {
                 let report = replica.and_then(|replica| replica.answer_probe(&mut self.context));
                 let reports = report
@@ -229,6 +226,7 @@ impl Replication {
         self.groups
             .get_initialized(group)
             .filter(|replica| !replica.is_stranded(&self.context))
+            .filter(|replica| !replica.awaits_creation(&self.context))
             .map(Replica::get_membership)
             .or(removed)
     }

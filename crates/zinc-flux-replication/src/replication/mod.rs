@@ -104,7 +104,6 @@ pub struct Replication {
     periodic_checks: PeriodicChecks,
     is_superseded: bool,
     is_deleted: GroupFilter,
-    has_grown: Box<dyn Fn(GroupId) -> bool + Send + Sync>,
 }
 
 impl Replication {
@@ -147,7 +146,6 @@ impl Replication {
             periodic_checks: PeriodicChecks::default(),
             is_superseded: false,
             is_deleted: Box::new(|_, _| false),
-            has_grown: Box::new(|_| false),
         };
         for (key, stored) in recovered.groups {
             replication

@@ -67,7 +67,8 @@ impl Replication {
     }
 
     /// Creates `group` with the state `snapshot` and this node as its only voter. It then grows to
-    /// one voter on each of `nodes`, also across restarts. Call it once per group and world.
+    /// one voter on each of `nodes`. Call it once per group and world. If the node restarts before the
+    /// group has a second voter, the replica [awaits another creation](GroupStatus::awaits_creation).
     pub fn create_group(
         &mut self,
         group: GroupId,
@@ -86,15 +87,6 @@ impl Replication {
     ) {
         self.delete_groups(&is_deleted);
         self.is_deleted = Box::new(is_deleted);
-    }
-
-    /// Selects the groups that are known to have grown beyond their first voter. A node that has lost
-    /// its records of one ignores its rejoin probes, so that an old disk cannot grow it again.
-    pub fn set_grown_groups(
-        &mut self,
-        has_grown: impl Fn(GroupId) -> bool + Send + Sync + 'static,
-    ) {
-        self.has_grown = Box::new(has_grown);
     }
 
     fn delete_groups(&mut self, is_deleted: impl Fn(GroupId, u64) -> bool) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use crate::cluster::Cluster;
@@ -29,6 +29,14 @@ fn only_voter_of_a_growing_group_restarts_on_an_old_disk() {
             // A term of which no other replica holds an entry may recur.
             cluster.checker = Default::default();
             cluster.run_for(image_age_ms + rollback_ms);
+        }
+        cluster.run_for(100);
+        let replication = cluster.get_replication(NODES[0]);
+        if (replication.get_group_status(GROUP)).is_some_and(|status| status.awaits_creation) {
+            assert!(!replication.is_leader(GROUP));
+            let (term, snapshot) = (LogId::RESUMED_TERM_INCREMENT, vec![0; 16].into());
+            (replication.supersede_group(GROUP, term, snapshot, &NODES[..3])).unwrap();
+            cluster.checker = Default::default();
         }
         cluster.wait_until(Cluster::is_healthy);
         cluster.proposal_probability = 0.5;

@@ -133,7 +133,9 @@ impl<'a> Survey<'a> {
     /// Whether the reachable voters could elect a leader if their rejoins omitted the lost ones.
     pub fn has_quorum(&self) -> bool {
         let replica = self.survivor.replica;
-        !replica.is_stranded && replica.quorums.can_commit_without(&self.lost_nodes)
+        !replica.is_stranded
+            && !replica.awaits_creation
+            && replica.quorums.can_commit_without(&self.lost_nodes)
     }
 
     /// Whether a lossless recovery may have restarted a lost voter while a reachable one kept running.
