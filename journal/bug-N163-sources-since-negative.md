@@ -7,6 +7,11 @@
 
 **Cause.** The heir renames the inherited totals, which the earlier audit has under their own reason.
 
-**Open.** We have not attempted a fix.
+**Fix.** `sources` offsets each reason's decrease against the increase of `removed_regions`. What remains there was sourced in the period, under
+a reason that two audits cannot tell, and a note says that the other rows are then lower bounds. Keeping every inherited reason was rejected,
+because an heir's table would grow without a limit.
 
-**Test.** `.ci/known-bugs N163` is expected to fail.
+**Test.** `sources::tests::totals_that_an_heir_has_renamed_are_no_change` calls the new function, so only the script
+(`sources_since_reports_negative_sources.py`) was seen to fail.
+
+**Cost.** None.

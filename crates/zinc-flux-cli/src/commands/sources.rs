@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use zinc_flux::RegionId;
+use zinc_flux::audit::OVERFLOW_REASON;
 use zinc_flux::world::RegionSet;
 use zinc_flux_api::{AccountKey, Drift, FeedEntry, Location, Operation, ReasonTotal, RegionCut};
 use zinc_flux_client::{Client, ClientError};
@@ -97,6 +98,35 @@ fn is_region_removed(error: &ClientError) -> bool {
         .is_some_and(|problem| problem.code == "region_removed")
 }
 
+/// By quantity and reason, the differences of the sources and of the sinks between two audits.
+type ReasonChanges = BTreeMap<(String, String), [i128; 2]>;
+
+fn add_changes(changes: &mut ReasonChanges, totals: Vec<ReasonTotal>, sign: i128) {
+    for total in totals {
+        let [sources, sinks] = changes.entry((total.quantity, total.reason)).or_default();
+        *sources += sign * total.sources.0.cast_signed();
+        *sinks += sign * total.sinks.0.cast_signed();
+    }
+}
+
+/// Offsets each decrease against the increase of `OVERFLOW_REASON`, to which an heir has moved that
+/// total. A decrease beyond that increase is from a lossy recovery, and remains.
+fn cancel_renamed_totals(changes: &mut ReasonChanges) {
+    let overflow_changes =
+        Vec::from_iter(changes.extract_if(.., |(_, reason), _| reason == OVERFLOW_REASON));
+    for (overflow_key, mut increases) in overflow_changes {
+        let same_quantity = (changes.iter_mut()).filter(|(key, _)| key.0 == overflow_key.0);
+        for (_, amounts) in same_quantity {
+            for (amount, increase) in amounts.iter_mut().zip(&mut increases) {
+                let renamed_amount = amount.saturating_neg().min(*increase).max(0);
+                *amount += renamed_amount;
+                *increase -= renamed_amount;
+            }
+        }
+        changes.insert(overflow_key, increases);
+    }
+}
+
 impl Summary<'_> {
     fn add_amounts(&mut self, key: RowKey, [source_amount, sink_amount]: [i128; 2]) {
         let matches_filter = |filter: &Option<String>, value| {
@@ -111,7 +141,7 @@ impl Summary<'_> {
         }
     }
 
-    fn add_reason_totals(&mut self, region: Option<u32>, totals: Vec<ReasonTotal>, sign: i128) {
+    fn add_reason_totals(&mut self, region: u32, totals: Vec<ReasonTotal>) {
         for ReasonTotal {
             quantity,
             reason,
@@ -122,19 +152,17 @@ impl Summary<'_> {
             let key = RowKey {
                 quantity,
                 reason,
-                region,
+                region: Some(region),
                 ..RowKey::default()
             };
-            self.add_amounts(
-                key,
-                [sources, sinks].map(|total| sign * total.0.cast_signed()),
-            );
+            self.add_amounts(key, [sources, sinks].map(|total| total.0.cast_signed()));
         }
     }
 
     /// Adds a new cut, and subtracts the retained audit that is closest to `start_time_ms`.
     async fn add_world_cuts(&mut self, client: &Client, start_time_ms: Option<u64>) -> Result<()> {
         let mut start_description = "the world's creation".to_owned();
+        let mut changes = ReasonChanges::new();
         if let Some(start_time_ms) = start_time_ms {
             let audits = client.list_audits(u32::MAX).await?;
             let candidates = audits
@@ -146,14 +174,30 @@ impl Summary<'_> {
                 let time = SystemTime::UNIX_EPOCH + Duration::from_millis(base.unix_time_ms);
                 start_description =
                     format!("the audit at {}", humantime::format_rfc3339_seconds(time));
-                self.add_reason_totals(None, base.reasons, -1);
+                add_changes(&mut changes, base.reasons, -1);
             }
         }
         let audit = take_cut(client, false).await?;
         require_all_regions(&audit)?;
-        self.add_reason_totals(None, audit.reasons, 1);
+        add_changes(&mut changes, audit.reasons, 1);
         self.notes
             .push(format!("The totals count from {start_description}."));
+        cancel_renamed_totals(&mut changes);
+        if (changes.iter())
+            .any(|((_, reason), amounts)| reason == OVERFLOW_REASON && *amounts != [0, 0])
+        {
+            self.notes.push(format!(
+                "The reason `{OVERFLOW_REASON}` has amounts of reasons that an heir could not store, so the other rows are lower bounds."
+            ));
+        }
+        for ((quantity, reason), amounts) in changes {
+            let key = RowKey {
+                quantity,
+                reason,
+                ..RowKey::default()
+            };
+            self.add_amounts(key, amounts);
+        }
         Ok(())
     }
 
@@ -181,7 +225,7 @@ impl Summary<'_> {
             }
         };
         for cut in cuts {
-            self.add_reason_totals(Some(cut.region), cut.reasons, 1);
+            self.add_reason_totals(cut.region, cut.reasons);
         }
         self.notes
             .push("The totals count from the world's creation.".to_owned());
@@ -383,6 +427,23 @@ mod tests {
 
     use super::*;
     use crate::arguments::{Arguments, Command};
+
+    #[test]
+    fn totals_that_an_heir_has_renamed_are_no_change() {
+        let build_changes = |amounts: [[i128; 2]; 4]| {
+            let keys = [
+                ("gold", "mining"),
+                ("gold", "quest"),
+                ("gold", OVERFLOW_REASON),
+                ("iron", "mining"),
+            ];
+            let keys = keys.map(|(quantity, reason)| (quantity.to_owned(), reason.to_owned()));
+            ReasonChanges::from_iter(keys.into_iter().zip(amounts))
+        };
+        let mut changes = build_changes([[-100, -7], [5, -3], [130, 10], [-9, 0]]);
+        cancel_renamed_totals(&mut changes);
+        assert_eq!(changes, build_changes([[0, 0], [5, 0], [30, 0], [-9, 0]]));
+    }
 
     /// Returns a client of a mock node that has no region, and whose topology lists no removal yet.
     fn create_mock_client() -> Client {

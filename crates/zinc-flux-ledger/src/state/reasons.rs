@@ -5,13 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::check_limit;
-use crate::audit::ReasonTotal;
+use crate::audit::{OVERFLOW_REASON, ReasonTotal};
 use crate::limits::MAX_REASON_COUNT;
 use crate::sign::{Sign, adjust_total};
 use crate::{QuantityId, Refusal};
-
-/// Replaces an inherited reason that is new to an heir with half of [`MAX_REASON_COUNT`] reasons.
-const OVERFLOW_REASON: &str = "removed_regions";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Totals {
