@@ -8,8 +8,9 @@
 
 **Fix.** A clock after the year 2112 counts as wrong, like one that is behind. The leader logs the result, so no record replays differently.
 
-**What remains.** Read in the code: a restore under such a clock still raises the topology's version above 2^53.
+A restore derives the topology's version from the clock too. The directory refuses it under such a clock, and it can be repeated afterwards.
 
-**Test.** `history::a_clock_that_is_centuries_ahead_keeps_numbers_below_2_to_the_53` failed before the fix.
+**Tests.** `history::a_clock_that_is_centuries_ahead_keeps_numbers_below_2_to_the_53` and
+`topology::restores::restore_is_refused_until_a_clock_that_is_centuries_ahead_is_corrected` failed before their fixes.
 
 **Cost.** None.

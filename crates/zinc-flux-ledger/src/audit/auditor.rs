@@ -46,6 +46,10 @@ pub struct CutAuditor {
     inherited_regions: BTreeSet<RegionId>,
     /// An heir's report can name one of these, if a world of format 2 has used its ID twice.
     unsealed_regions: BTreeSet<RegionId>,
+    /// By region, the only one that can have inherited it.
+    expected_heirs: BTreeMap<RegionId, RegionId>,
+    /// The regions whose ID in an heir's report proves nothing.
+    ambiguous_regions: BTreeSet<RegionId>,
     /// Each closed end, as its region and the neighbor.
     closed_ends: BTreeSet<(RegionId, RegionId)>,
     /// The link ends that wait for their other end, by sender and receiver.
@@ -76,6 +80,8 @@ impl CutAuditor {
             sealed_reports: Vec::new(),
             inherited_regions: BTreeSet::new(),
             unsealed_regions: BTreeSet::new(),
+            expected_heirs: BTreeMap::new(),
+            ambiguous_regions: BTreeSet::new(),
             closed_ends: BTreeSet::new(),
             unpaired_outbound: BTreeMap::new(),
             unpaired_inbound: BTreeMap::new(),
@@ -100,10 +106,21 @@ impl CutAuditor {
         (self.expected_initial_totals, self.previous_result) = (initial_totals, previous_result);
     }
 
-    /// Requires a report from each of `regions`, whose removal had not begun before the cut, even if an
-    /// heir names its ID. Call it before the first report.
+    /// Requires and counts a report from each of `regions`, which no heir can have inherited before the
+    /// cut, even if one names its ID. Call it before the first report.
     pub fn require_regions(&mut self, regions: impl Iterator<Item = RegionId>) {
         self.unsealed_regions.extend(regions);
+    }
+
+    /// Ignores the ID of `region` in every report except that of `heir`. Call it before the first report.
+    pub fn expect_heir(&mut self, region: RegionId, heir: RegionId) {
+        self.expected_heirs.insert(region, heir);
+    }
+
+    /// Counts `region` as missing if an heir names its ID and it does not report that it is unsealed.
+    /// That heir may hold either it or an earlier region with the same ID.
+    pub fn mark_ambiguous(&mut self, region: RegionId) {
+        self.ambiguous_regions.insert(region);
     }
 
     /// Checks the report of one region; call it at most once per region. Cumulative counters must
@@ -125,10 +142,10 @@ impl CutAuditor {
                 previous_epoch: previous.epoch,
             });
         }
-        self.inherited_regions
-            .extend(report.topology.last_inherited_region);
+        let inherited_region = (report.topology.last_inherited_region)
+            .filter(|id| (self.expected_heirs.get(id)).is_none_or(|&heir| heir == region));
+        self.inherited_regions.extend(inherited_region);
         if report.topology.is_sealed {
-            self.unsealed_regions.remove(&region);
             self.sealed_reports.push(report);
         } else {
             self.unsealed_regions.insert(region);
@@ -139,7 +156,9 @@ impl CutAuditor {
     /// Iterates over the regions of the cut, without those that an heir's report includes.
     pub fn list_regions(&self) -> impl Iterator<Item = RegionId> {
         (self.has_reported.keys().copied()).filter(|region| {
-            !self.inherited_regions.contains(region) || self.unsealed_regions.contains(region)
+            !self.inherited_regions.contains(region)
+                || self.unsealed_regions.contains(region)
+                || self.ambiguous_regions.contains(region)
         })
     }
 
@@ -180,8 +199,11 @@ impl CutAuditor {
     /// Runs the checks that need every report. Regions that were not added count as missing.
     pub fn finish(mut self) -> AuditResult {
         self.inherited_regions = &self.inherited_regions - &self.unsealed_regions;
-        self.has_reported
-            .retain(|region, _| !self.inherited_regions.contains(region));
+        self.has_reported.retain(|region, has_reported| {
+            let is_inherited = self.inherited_regions.contains(region);
+            *has_reported &= !is_inherited;
+            !is_inherited || self.ambiguous_regions.contains(region)
+        });
         for report in std::mem::take(&mut self.sealed_reports) {
             if !self.inherited_regions.contains(&report.region) {
                 self.count_report(report);

@@ -77,7 +77,9 @@ pub enum StepError {
     DeliveryPending(RegionId),
     #[error("the heir's cells cannot hold the units of quantity {0}")]
     CellsFull(QuantityId),
-    #[error("the heir is at topology version {version}, and has not inherited region {region}")]
+    #[error(
+        "the heir is at topology version {version}, and has not inherited region {region}; repeat the removal"
+    )]
     NotInherited { region: RegionId, version: u64 },
     #[error("the heir has excluded this attempt to inherit region {0}")]
     InheritanceExcluded(RegionId),

@@ -15,8 +15,6 @@ const MAX_SKIPPED_RANGE_COUNT: usize = 16;
 const CLOCK_JITTER: u64 = 1 << 20;
 /// The distance, and the width of the random range, of a skip while the wall clock is wrong.
 const FALLBACK_DISTANCE: u64 = 1 << 32;
-/// A wall clock beyond this, in the year 2112, counts as wrong, because it leaves too few numbers below 2^53.
-const MAX_UNIX_TIME: Duration = Duration::from_micros(1 << 52);
 
 /// What a new leader knows about commits that its log may lack.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +30,11 @@ pub struct HistoryContext {
 }
 
 impl HistoryContext {
+    /// A wall clock beyond this, in the year 2112, counts as wrong, because it leaves too few numbers below 2^53.
+    pub const MAX_UNIX_TIME: Duration = Duration::from_micros(1 << 52);
+}
+
+impl HistoryContext {
     /// Returns a number above `last_number` that no discarded history has used.
     ///
     /// No counter advances by one per microsecond, so the wall clock exceeds every used number and
@@ -39,7 +42,9 @@ impl HistoryContext {
     /// Results stay below 2^53, which every JSON parser reads exactly.
     fn choose_number(&self, last_number: u64) -> u64 {
         let unix_time_us = self.unix_time.as_micros() as u64;
-        if self.unix_time <= MAX_UNIX_TIME && unix_time_us > last_number.saturating_add(1) {
+        if self.unix_time <= HistoryContext::MAX_UNIX_TIME
+            && unix_time_us > last_number.saturating_add(1)
+        {
             unix_time_us.saturating_add(self.random_bits % CLOCK_JITTER)
         } else {
             last_number.saturating_add(FALLBACK_DISTANCE + self.random_bits % FALLBACK_DISTANCE)

@@ -225,6 +225,14 @@ impl RegionState {
             return;
         };
         (self.topology.phase, self.topology.removal) = (RegionPhase::Active, None);
+        // A world of format 2 may have given an inherited ID to one of the restored regions.
+        let is_restored = |region: &RegionId| topology.regions.contains_key(region);
+        for region in self.list_inherited_regions().iter().filter(is_restored) {
+            self.topology.inherited_regions.remove(region);
+            (self.topology.frozen_keys).retain(|keys| keys.region != region);
+        }
+        (self.topology.last_inherited_region).take_if(|region| is_restored(region));
+        self.drop_feeds_without_keys();
         let unpaired_peers = Vec::from_iter(
             self.list_neighbors()
                 .filter(|peer| !borders.contains_key(peer)),
@@ -435,7 +443,9 @@ impl WorldTopology {
             }
         }
         for outline in outlines {
-            let heirs = (outline.inherited_regions.iter()).map(|&region| (region, outline.region));
+            let heirs = (outline.inherited_regions.iter())
+                .filter(|region| !topology.regions.contains_key(region))
+                .map(|&region| (region, outline.region));
             topology.restored_heirs.extend(heirs);
         }
         topology

@@ -198,18 +198,45 @@ fn cut_is_incomplete_without_a_required_region_with_an_inherited_id() {
     assert_eq!(auditor.finish().missing_regions, [RegionId(1)]);
 }
 
-/// An open bug. A report does not tell the two regions with that ID apart.
-#[test]
-#[should_panic(expected = "the cut omits a region that no heir holds")]
-fn cut_includes_a_sealed_region_with_an_inherited_id() {
+/// Audits the sealed region 1, and region 0, which has inherited an earlier region with that ID.
+fn audit_reused_id(configure_auditor: fn(&mut audit::CutAuditor)) -> audit::AuditResult {
     let (mut heir, mut region) = (create_region(0, 1), create_region(1, 1));
     commit_step(&mut heir, build_inheritance(1, &create_region(1, 1))).unwrap();
     let seal = StepAction::Seal { heir: RegionId(2) };
     commit_step(&mut region, build_step(2, seal)).unwrap();
     let mut auditor = audit::CutAuditor::for_regions(0, (0..2).map(RegionId));
+    configure_auditor(&mut auditor);
     for region in [heir, region] {
         auditor.add_report(region.state.build_cut_report(), None);
     }
-    let region_count = auditor.finish().region_count;
-    assert_eq!(region_count, 2, "the cut omits a region that no heir holds");
+    auditor.finish()
+}
+
+#[test]
+fn cut_includes_a_sealed_region_with_an_inherited_id() {
+    for result in [
+        audit_reused_id(|auditor| auditor.require_regions([RegionId(1)].into_iter())),
+        audit_reused_id(|auditor| auditor.expect_heir(RegionId(1), RegionId(2))),
+    ] {
+        let region_count = result.region_count;
+        assert_eq!(region_count, 2, "the cut omits a region that no heir holds");
+        assert_eq!(result.missing_regions, []);
+    }
+}
+
+#[test]
+fn cut_is_incomplete_if_an_heir_may_hold_either_region_with_an_id() {
+    let result = audit_reused_id(|auditor| auditor.mark_ambiguous(RegionId(1)));
+    assert_eq!(result.missing_regions, [RegionId(1)]);
+}
+
+#[test]
+fn restored_heir_names_no_region_of_the_restored_world() {
+    let (mut heir, region) = (create_region(0, 1), create_region(1, 1));
+    commit_step(&mut heir, build_inheritance(1, &create_region(1, 1))).unwrap();
+    let outlines = [heir.state.get_outline(), region.state.get_outline()];
+    let topology = world::WorldTopology::from_cut(1, Default::default(), &outlines);
+    heir.state.restore_topology(&topology);
+    assert!(!heir.state.list_inherited_regions().contains(RegionId(1)));
+    assert!(topology.restored_heirs.is_empty());
 }

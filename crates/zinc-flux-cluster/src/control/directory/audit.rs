@@ -210,10 +210,15 @@ impl AuditCoordinator {
     }
 
     /// Audits the regions of a world that is about to start, which records its starting totals.
-    pub fn begin_initial_audit(&mut self, context: &mut Context, state: &DirectoryState) {
+    pub fn begin_initial_audit(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        observations: &Observations,
+    ) {
         if self.active_callers.is_none() {
             self.active_callers = Some(Callers::default());
-            self.request_reports(context, state, INITIAL_EPOCH);
+            self.request_reports(context, state, observations, INITIAL_EPOCH);
         }
     }
 
@@ -260,7 +265,12 @@ impl AuditCoordinator {
     }
 
     /// Begins the cut of the epoch that `state` has just allocated.
-    pub fn begin_collection(&mut self, context: &mut Context, state: &DirectoryState) {
+    pub fn begin_collection(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        observations: &Observations,
+    ) {
         if let Some(callers) = &mut self.active_callers
             && state.changes.find_partial_addition(&state.view).is_some()
         {
@@ -269,21 +279,32 @@ impl AuditCoordinator {
         }
         (self.last_start_time, self.is_outdated) = (Some(context.now.monotonic), false);
         self.next_scheduled_time = get_scheduled_time(context);
-        self.request_reports(context, state, state.epoch);
+        self.request_reports(context, state, observations, state.epoch);
     }
 
-    fn request_reports(&mut self, context: &mut Context, state: &DirectoryState, epoch: u64) {
+    fn request_reports(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        observations: &Observations,
+        epoch: u64,
+    ) {
         let (view, topology_version) = (&state.view, state.changes.topology.version);
         let regions = Vec::from_iter(view.iter_regions().map(|(id, _)| id));
-        let mut auditor = CutAuditor::for_regions(epoch, regions.iter().copied());
+        // These may have served, but report to no cut until their addition continues.
+        let missing_regions = state.changes.iter_rewound_regions(view);
+        let mut auditor =
+            CutAuditor::for_regions(epoch, regions.iter().copied().chain(missing_regions));
         auditor.set_baseline(
             state.find_initial_totals(),
             state.iter_complete_audits().next_back().cloned(),
         );
-        // During a recovery, the topology may list regions whose removal was discarded.
-        if !needs_recovery(state) {
-            auditor.require_regions(state.changes.topology.regions.keys().copied());
-        }
+        (state.changes).restrict_inheritances(
+            view,
+            observations,
+            needs_recovery(state),
+            &mut auditor,
+        );
         self.collection = Some(Collection {
             epoch,
             start_time: context.now,

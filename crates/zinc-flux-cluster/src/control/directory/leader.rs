@@ -225,9 +225,9 @@ impl DirectoryLeader {
         if self.topology.is_awaiting(id) {
             self.topology
                 .handle_response(context, &state.changes, input, id, result);
-        } else if let Some((change, result)) = self
-            .removal_checks
-            .handle_response(context, input, id, result)
+        } else if let Some((change, result)) =
+            self.removal_checks
+                .handle_response(context, &state.changes, input, id, result)
         {
             let reply_to = change.reply_to;
             let outcome = self.propose_change(context, state, change, Some(result));
@@ -361,7 +361,8 @@ impl DirectoryLeader {
                 .iter_groups()
                 .filter(|&(group, _)| is_region_group(group));
             if region_groups.all(is_placed) {
-                self.audits.begin_initial_audit(context, state);
+                self.audits
+                    .begin_initial_audit(context, state, &self.observations);
             }
         } else if view.count_created_shards().is_some() && view.iter_groups().all(is_placed) {
             self.is_starting_world =
@@ -463,7 +464,8 @@ impl DirectoryLeader {
         let view = &state.view;
         let has_changed_view = view.version == log_id;
         if starts_audit {
-            self.audits.begin_collection(context, state);
+            self.audits
+                .begin_collection(context, state, &self.observations);
         }
         if notifies_all && has_changed_view {
             self.push_queue

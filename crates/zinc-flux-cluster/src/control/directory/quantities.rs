@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_ledger::QuantityDefinition;
 use zinc_flux_ledger::limits::{MAX_LANE_COUNT, MAX_REGION_VALUE_COUNT};
 use zinc_flux_ledger::world::WorldTopology;
+use zinc_flux_ledger::{QuantityDefinition, RegionId};
 use zinc_flux_replication::LogId;
 
 use super::leader::propose_command;
@@ -32,8 +32,8 @@ pub(super) struct QuantityCoordinator {
     recovery_start_time: Option<Duration>,
     next_recovery_time: Duration,
     /// By version, the most quantities that the world could hold before each pending removal that
-    /// this leader accepted.
-    max_quantity_counts: BTreeMap<u64, usize>,
+    /// this leader accepted, after the region that it removes.
+    max_quantity_counts: BTreeMap<u64, (Option<RegionId>, usize)>,
 }
 
 impl QuantityCoordinator {
@@ -62,7 +62,8 @@ impl QuantityCoordinator {
                 .iter_pending_changes()
                 .filter(|(_, change)| is_removal(change))
             {
-                if self.max_quantity_counts.get(&version) <= Some(&quantities.len()) {
+                let limit = self.max_quantity_counts.get(&version);
+                if limit.is_none_or(|&(_, max_count)| max_count <= quantities.len()) {
                     return Err(ControlError::Unavailable(format!(
                         "topology change {version} is still removing a region or border that may be too large for another quantity"
                     )));
@@ -79,15 +80,25 @@ impl QuantityCoordinator {
             return;
         }
         let pending_changes = BTreeMap::from_iter(changes.iter_pending_changes());
+        let max_count = match pending_changes.get(&version) {
+            // It replaces a removal, so `previous_topology` lacks the sealed region.
+            Some(&&TopologyChange::RemoveRegion { region, .. })
+                if !previous_topology.regions.contains_key(&region) =>
+            {
+                let mut limits = self.max_quantity_counts.values();
+                (limits.rfind(|limit| limit.0 == Some(region))).copied()
+            }
+            Some(&&TopologyChange::RemoveRegion { region, .. }) => {
+                Some((Some(region), compute_max_quantity_count(previous_topology)))
+            }
+            Some(TopologyChange::RemoveBorder(_)) => {
+                Some((None, compute_max_quantity_count(previous_topology)))
+            }
+            _ => None,
+        };
         self.max_quantity_counts
             .retain(|version, _| pending_changes.contains_key(version));
-        if pending_changes
-            .get(&version)
-            .is_some_and(|change| is_removal(change))
-        {
-            self.max_quantity_counts
-                .insert(version, compute_max_quantity_count(previous_topology));
-        }
+        (self.max_quantity_counts).extend(max_count.map(|limit| (version, limit)));
     }
 
     /// After a lossy recovery, reads the discarded quantities and changes back from the regions.
@@ -170,4 +181,65 @@ fn compute_max_quantity_count(topology: &WorldTopology) -> usize {
     });
     let counts = limits.filter_map(|(limit, length)| limit.checked_div(length as usize));
     counts.min().unwrap_or(usize::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use zinc_flux_ledger::StepPosition;
+    use zinc_flux_ledger::world::RegionShape;
+
+    use super::super::topology::TopologyCommand;
+    use super::*;
+    use crate::message::{ClusterView, WorldSummary};
+
+    #[test]
+    fn replaced_removal_keeps_the_limit_of_its_region() {
+        let mut view = ClusterView {
+            world: Some(WorldSummary {
+                name: String::new(),
+                is_running: true,
+                format_version: 3,
+                quantities: Vec::new(),
+                escrow_bounds: Vec::new(),
+                grid: None,
+                host_parameters: Default::default(),
+            }),
+            ..ClusterView::default()
+        };
+        let mut changes = TopologyState::default();
+        for (id, cell_count) in [(0, 1), (1, 1), (2, MAX_REGION_VALUE_COUNT as u32 / 16)] {
+            let shape = RegionShape {
+                cell_count,
+                ..RegionShape::default()
+            };
+            (Arc::make_mut(&mut changes.topology).regions).insert(RegionId(id), shape);
+        }
+        let build_removal = |heir| {
+            Arc::new(TopologyChange::RemoveRegion {
+                region: RegionId(2),
+                heir: RegionId(heir),
+            })
+        };
+        let removal = TopologyCommand::Accept {
+            key: 1,
+            change: build_removal(0),
+        };
+        let replacement = TopologyCommand::ReplaceRemoval {
+            position: StepPosition {
+                version: 1,
+                step_index: 0,
+            },
+            key: 2,
+            change: build_removal(1),
+        };
+        let mut coordinator = QuantityCoordinator::default();
+        for command in [removal, replacement] {
+            let previous_topology = changes.topology.clone();
+            (changes.apply_command(&mut view, LogId::default(), command)).unwrap();
+            coordinator.observe_topology(&previous_topology, &changes);
+        }
+        assert_eq!(coordinator.max_quantity_counts[&2].1, 16);
+    }
 }

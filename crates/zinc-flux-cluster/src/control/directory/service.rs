@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zinc_flux_ledger::limits::MAX_ACCOUNT_COUNT;
 use zinc_flux_ledger::world::TopologyError;
-use zinc_flux_ledger::{CommandKey, QuantityId, RegionId, Removal};
+use zinc_flux_ledger::{CommandKey, HistoryContext, QuantityId, RegionId, Removal};
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 use zinc_flux_storage::FORMAT_VERSION;
 
@@ -568,6 +568,13 @@ impl DirectoryLeader {
         if (joined_count > 1 || has_other_seeds) && machine_count < REPLICA_COUNT {
             return Err(ControlError::Invalid(format!(
                 "the {joined_count} joined nodes span {machine_count} machines; a world of several nodes needs {REPLICA_COUNT} distinct `machine` settings"
+            )));
+        }
+        if restored_topology.is_some() && context.now.unix > HistoryContext::MAX_UNIX_TIME {
+            return Err(ControlError::Conflict(format!(
+                "the clock of node {} reads Unix time {} s, which is after the year 2112; a restore derives versions from it, so correct it and repeat the restore",
+                context.config.node_id,
+                context.now.unix.as_secs()
             )));
         }
         let sets = form_replica_sets(&topology, &nodes);

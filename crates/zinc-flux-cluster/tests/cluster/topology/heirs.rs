@@ -2,6 +2,7 @@
 
 use zinc_flux_cluster::control::ControlError;
 
+use super::recoveries::{DIRECTORY_NODES, REGION_1_NODES, start_world_with_separate_directory};
 use super::*;
 use crate::harness::SlowPath;
 
@@ -11,6 +12,11 @@ const SMALL_HEIR: RegionId = RegionId(2000);
 /// one region by `excess_units`.
 fn start_world_with_small_heir(excess_units: u64) -> TestCluster {
     let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    add_small_heir(&mut cluster, excess_units);
+    cluster
+}
+
+fn add_small_heir(cluster: &mut TestCluster, excess_units: u64) {
     let mut regions =
         [(DUNGEON, u64::MAX / 2 + 1), (SMALL_HEIR, u64::MAX / 2)].map(|(id, units)| {
             let mut region = build_region(id);
@@ -19,7 +25,6 @@ fn start_world_with_small_heir(excess_units: u64) -> TestCluster {
         });
     regions[0].contents.columns[0][0] += excess_units;
     cluster.apply_change(build_addition(regions.into(), &[]));
-    cluster
 }
 
 /// Begins a removal that fits its heir when it is accepted, and no longer when the region is sealed.
@@ -71,6 +76,11 @@ fn blocked_removal_takes_another_heir_and_excludes_the_first() {
 /// Returns a blocked removal whose heir has released the region for a replacement that was refused.
 fn refuse_replacement(cluster: &mut TestCluster) -> u64 {
     let version = begin_blocked_removal(cluster);
+    refuse_replacement_of(cluster, version);
+    version
+}
+
+fn refuse_replacement_of(cluster: &mut TestCluster, version: u64) {
     // The replacement's heir is removed while the first heir releases the region.
     let removal_id = cluster.begin_change(build_removal(REGION_0, REGION_1));
     let replacement_id = cluster.begin_change(build_removal(DUNGEON, REGION_0));
@@ -80,7 +90,6 @@ fn refuse_replacement(cluster: &mut TestCluster) -> u64 {
         cluster.get_leader_state(SMALL_HEIR).get_step_version(),
         version
     );
-    version
 }
 
 fn free_capacity(cluster: &mut TestCluster) {
@@ -111,6 +120,41 @@ fn removal_completes_after_its_replacement_is_refused() {
     free_capacity(&mut cluster);
     cluster.wait_for_version(version);
     assert_single_inheritance(&mut cluster, SMALL_HEIR);
+}
+
+#[test]
+fn removal_after_a_lossy_recovery_completes_after_its_replacement_is_refused() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.discard_changes(DIRECTORY_NODES, |_| {});
+    add_small_heir(&mut cluster, 0);
+    let version = refuse_replacement(&mut cluster);
+    free_capacity(&mut cluster);
+    cluster.wait_for_version(version);
+    assert_single_inheritance(&mut cluster, SMALL_HEIR);
+}
+
+/// An open bug. The discarded log may hold a replacement, so the heir's exclusion is permanent.
+#[test]
+#[should_panic(expected = "the removal waits for its repetition")]
+fn removal_before_a_lossy_recovery_completes_after_its_replacement_is_refused() {
+    let mut cluster = start_world_with_separate_directory();
+    add_small_heir(&mut cluster, 0);
+    for region in [DUNGEON, SMALL_HEIR] {
+        cluster.complete_move(0, region, REGION_1_NODES);
+    }
+    let version = begin_blocked_removal(&mut cluster);
+    cluster.discard_changes(DIRECTORY_NODES, |_| {});
+    refuse_replacement_of(&mut cluster, version);
+    free_capacity(&mut cluster);
+    let response = cluster.execute_control(0, ControlRequest::AwaitTopologyChange(version));
+    let progress = expect_variant!(response.unwrap(), ControlResponse::TopologyChange);
+    if let Some(pending_work) = progress.pending_work {
+        assert!(
+            pending_work.contains("repeat the removal"),
+            "{pending_work}"
+        );
+        panic!("the removal waits for its repetition");
+    }
 }
 
 #[test]

@@ -10,19 +10,23 @@ use zinc_flux_ledger::audit::Violation;
 use super::*;
 use crate::operator::start_world;
 
-const DIRECTORY_NODES: [u32; 3] = [0, 1, 2];
-const REGION_1_NODES: [u32; 3] = [3, 4, 5];
+pub(super) const DIRECTORY_NODES: [u32; 3] = [0, 1, 2];
+pub(super) const REGION_1_NODES: [u32; 3] = [3, 4, 5];
 
 impl TestCluster {
     /// Makes every group on `nodes` lose what `make_changes` commits in it.
-    fn discard_changes(&mut self, nodes: [u32; 3], make_changes: impl FnOnce(&mut Self)) {
+    pub(super) fn discard_changes(
+        &mut self,
+        nodes: [u32; 3],
+        make_changes: impl FnOnce(&mut Self),
+    ) {
         self.recover_without_changes(nodes, make_changes);
         self.wait_for_full_replication(nodes[0], 40);
         // This cut waits until the directory has heard from every region.
         self.run_audit(nodes[0], true);
     }
 
-    fn complete_move(&mut self, node: u32, region: RegionId, target_nodes: [u32; 3]) {
+    pub(super) fn complete_move(&mut self, node: u32, region: RegionId, target_nodes: [u32; 3]) {
         let nodes = target_nodes.map(NodeId).to_vec();
         let request = ControlRequest::MoveRegion { region, nodes };
         self.wait_until(20, |cluster| {
@@ -79,7 +83,7 @@ impl TestCluster {
 }
 
 /// Starts a world in which no region has a replica on the directory's nodes.
-fn start_world_with_separate_directory() -> TestCluster {
+pub(super) fn start_world_with_separate_directory() -> TestCluster {
     let mut cluster = start_world(6, 2);
     for region in BORDER {
         cluster.complete_move(0, region, REGION_1_NODES);

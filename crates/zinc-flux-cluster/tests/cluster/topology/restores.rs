@@ -160,3 +160,20 @@ fn restored_world_reuses_no_version_and_calls_no_omitted_change_complete() {
     let error = cluster.expect_refusal(0, ControlRequest::AwaitTopologyChange(omitted_version));
     assert!(error.to_string().contains("neither"), "{error}");
 }
+
+#[test]
+fn restore_is_refused_until_a_clock_that_is_centuries_ahead_is_corrected() {
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let (states, topology) = (cluster.take_backup(), cluster.get_topology());
+    let topology = build_cut_topology(&states, &topology);
+    let mut cluster = TestCluster::new(1, |_| {});
+    cluster.nodes[0].clock_offset_s = 300 * 365 * 86_400;
+    let request = ControlRequest::BeginRestore(build_plan(1, 2, 60.0), topology.clone().into());
+    cluster.wait_until(20, |cluster| {
+        let error = cluster.expect_refusal(0, request.clone());
+        error.to_string().contains("after the year 2112")
+    });
+    cluster.nodes[0].clock_offset_s = 0;
+    cluster.restore_regions(states, topology, 2);
+    assert!(cluster.get_topology().version < 1 << 53);
+}

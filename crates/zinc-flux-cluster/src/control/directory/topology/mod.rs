@@ -4,6 +4,7 @@
 //! starts the next. Every request of a phase is idempotent, so a new leader only repeats that phase.
 
 mod coordinator;
+mod inheritance;
 mod phases;
 mod recovery;
 mod removal_check;

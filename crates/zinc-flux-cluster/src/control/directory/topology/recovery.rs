@@ -52,14 +52,19 @@ impl TopologyState {
             && status.is_none_or(|status| status.phase != RegionPhase::Sealed)
     }
 
-    /// Returns whether the addition of `region` is in its staging and precedes a lossy recovery.
-    fn has_rewound_addition(&self, view: &ClusterView, region: RegionId) -> bool {
-        self.pending_changes.iter().any(|(&version, pending)| {
-            matches!(&*pending.change, TopologyChange::Add { regions, .. }
-                if regions.iter().any(|new_region| new_region.id == region))
-                && pending.get_phase() == Some(Phase::Stage)
-                && self.may_be_rewound(view, version)
-        })
+    /// Iterates over the unremoved regions whose addition is in its staging and precedes a lossy recovery.
+    pub fn iter_rewound_regions(&self, view: &ClusterView) -> impl Iterator<Item = RegionId> {
+        let regions = self.pending_changes.iter().flat_map(|(&version, pending)| {
+            match (pending.get_phase(), &*pending.change) {
+                (Some(Phase::Stage), TopologyChange::Add { regions, .. })
+                    if self.may_be_rewound(view, version) =>
+                {
+                    &regions[..]
+                }
+                _ => &[],
+            }
+        });
+        (regions.map(|region| region.id)).filter(|&id| !view.removals.regions.contains(id))
     }
 
     /// Returns the command that records the changes that only the regions' reports show. Until
@@ -105,7 +110,7 @@ impl TopologyState {
                         .any(|pending| pending.get_removed_region() == Some(inherited_region));
                 let may_be_in_use = (is_pending
                     || self.may_be_added_again(view, observations, inherited_region))
-                    && !self.has_rewound_addition(view, inherited_region);
+                    && (self.iter_rewound_regions(view)).all(|id| id != inherited_region);
                 if !(is_superseded
                     || may_be_in_use
                     || view.removals.regions.contains(inherited_region))

@@ -12,6 +12,7 @@ use zinc_flux_ledger::{Occupancy, RegionId, Removal, StepAction, StepPosition, T
 use zinc_flux_replication::LogId;
 
 use super::round::RoundInput;
+use super::state::TopologyState;
 use crate::context::Context;
 use crate::message::{
     AnyRequest, ControlError, Destination, RegionPeerRequest, RegionResponse, RequestId,
@@ -91,6 +92,7 @@ impl<T> RemovalChecks<T> {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
+        state: &TopologyState,
         input: RoundInput,
         id: RequestId,
         result: RequestResult,
@@ -104,7 +106,7 @@ impl<T> RemovalChecks<T> {
         {
             check.compare_sizes(occupancies);
             if check.result.is_ok() {
-                check.exclude_previous_heirs(context, input);
+                check.exclude_previous_heirs(context, state, input);
             }
         }
         check.pending_requests.is_empty().then(|| {
@@ -180,7 +182,12 @@ impl<T> Check<T> {
         }
     }
 
-    fn exclude_previous_heirs(&mut self, context: &mut Context, input: RoundInput) {
+    fn exclude_previous_heirs(
+        &mut self,
+        context: &mut Context,
+        state: &TopologyState,
+        input: RoundInput,
+    ) {
         for Removal { version, heir } in std::mem::take(&mut self.previous_removals) {
             // The heir of a removed heir reports the inheritances of both.
             if input.view.removals.regions.contains(heir) {
@@ -189,7 +196,8 @@ impl<T> Check<T> {
             // No other change has this version, and the heir's earlier ones are complete.
             let step_index = match self.result {
                 Ok(Some(position))
-                    if LogId::count_lossy_recoveries(input.view.version.term) == 0 =>
+                    if position.version == version
+                        && !state.may_be_rewound(input.view, version) =>
                 {
                     position.step_index
                 }

@@ -10,7 +10,7 @@ use zinc_flux_ledger::{
     AccountId, AccountPointer, CutMarker, RegionId, RegionPhase, StepAction, StepPosition,
     TopologyStep,
 };
-use zinc_flux_replication::{LogId, NodeId};
+use zinc_flux_replication::NodeId;
 
 use super::phases::{Attempt, PendingChange, Phase};
 use super::staging::{build_state, choose_nodes, complete_nodes, continue_history, is_usable};
@@ -61,6 +61,8 @@ pub(super) struct Round {
     skipped_accounts: Vec<AccountId>,
     /// Whether `Inherit` needs a later position.
     renews_inheritance: bool,
+    /// Whether the change precedes a lossy recovery.
+    may_be_rewound: bool,
     search: Option<ReplicaSearch>,
     /// Set while consecutive searches find a group without a leader.
     pub election_deadline: Option<Duration>,
@@ -90,6 +92,7 @@ impl Round {
             version,
             step_index: pending.phase_index,
         };
+        self.may_be_rewound = may_be_rewound;
         // Only a lossy recovery rewinds a change to before the removal of one of its regions. That
         // removal began after the change was complete.
         let is_removed = |region| input.view.removals.regions.contains(region);
@@ -487,8 +490,7 @@ impl Round {
             }
             (RegionResponse::InheritanceExcluded, _) => {
                 // A lossy recovery may have discarded a replacement whose heir has the region.
-                self.renews_inheritance =
-                    LogId::count_lossy_recoveries(input.view.version.term) == 0;
+                self.renews_inheritance = !self.may_be_rewound;
                 return Err("it has released the region for another heir".to_owned());
             }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,

@@ -143,6 +143,14 @@ fn rewound_addition_blocks_backups_until_it_is_complete() {
 }
 
 #[test]
+fn audit_is_incomplete_without_the_regions_of_a_rewound_addition() {
+    let (mut cluster, _) = rewind_addition_of_siblings(false);
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(result.verdict, AuditVerdict::Incomplete);
+    assert!(result.missing_regions.contains(&DUNGEON), "{result:?}");
+}
+
+#[test]
 fn rewound_addition_omits_an_inherited_region_after_a_later_change() {
     let (mut cluster, region_nodes) = rewind_addition_of_siblings(true);
     cluster.apply_change(TopologyChange::CloseBorder(BORDER));
