@@ -12,8 +12,7 @@ survey took that running voter as proof that no recovery had happened.
 **Fix.** If a reachable voter has a joint configuration, a release needs every silent node declared stopped, and `--accept-data-loss` if those
 are on two machines. Choosing the other survivor would only move the problem, once both hold the entry that ends the joint configuration.
 
-**What remains** is [N175](bug-N175-recovery-after-unannounced-commit.md): if the crashed leader stored the commit of that entry and told neither voter, its return ends the joint
-configuration on the other voter, and the release is again permitted.
+That missed a joint configuration that ends afterwards, which is [N175](bug-N175-recovery-after-unannounced-commit.md).
 
 **Test.** `recovery::histories::a_second_recovery_releases_no_history_that_a_running_node_has_replaced` failed before the fix.
 

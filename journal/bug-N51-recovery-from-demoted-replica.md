@@ -12,6 +12,7 @@ served until the learner's higher term deleted their replicas.
 **Fix.** It restarts a replica that votes in both its committed and its latest configuration, and whose log holds every commit. A returning
 node must rejoin through that replica, whose ID the restart ends. A learner's further entries were not committed. That argument fails for an old disk,
 so a restarted voter with the shorter log needs `--accept-data-loss`, and the longest log is then kept.
+[N52](bug-N52-recovery-needs-accepted-loss.md) has removed that need.
 
 **Test.** In `recovery::histories`, `a_recovery_in_every_step_of_a_return_erases_no_later_commit_of_the_voters` failed before the fix.
 `a_recovery_in_every_step_of_a_return_loses_nothing` and `a_recovery_keeps_the_commits_of_a_demoted_replica_that_an_old_voter_lacks` guard the choice.

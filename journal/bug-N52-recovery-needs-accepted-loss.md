@@ -5,8 +5,16 @@
 **Symptom.** The leader is lost. The other voter restarts with a log that ends at 23, and the demoted replica's ends at 27. `region recover` refuses
 without `--accept-data-loss`, so the simulated operator never releases the group. No data is lost.
 
-**Cause.** The fix of N51 cannot tell that voter from an old disk, and may not restart the demoted replica without a loss. The bug that it fixed was worse.
+**Cause.** The fix of N51 could not tell that voter from an old disk, whose missing entries may be committed. Restarting the demoted replica instead
+would have let the two voters continue unaware.
 
-**Open.** We have not attempted a fix. A candidate is to invalidate the voter durably before the demoted replica restarts from the longest log.
+**Fix.** The recovery does both. It first restarts the voter as a stranded one, and syncs: that ends its replica ID, so the lost voter cannot rejoin.
+It then restarts the longest log, whose growth replaces the stranded voter. If it is interrupted between the two, the next recovery continues from the
+stranded voter, which holds every commit unless its disk is old.
 
-**Test.** None; the seed replays only at that commit.
+A voter whose own configuration lets the other two commit without it still needs `--accept-data-loss`. That takes a log from before the demotion.
+
+**Test.** In `recovery::histories`, `a_restarted_voter_with_a_shorter_log_than_the_demoted_replica_needs_no_accepted_loss` failed before the fix.
+`a_recovery_from_the_demoted_replica_erases_no_later_commit_of_the_voters` interrupts it in each step.
+
+**Cost.** Such a recovery takes two more round trips and syncs. The peer protocol gains a request. No stored format changes.

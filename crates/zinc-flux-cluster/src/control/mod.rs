@@ -282,6 +282,15 @@ impl Control {
                 boot_ids,
                 lost_nodes,
             }) => self.exclude_from_rejoin(context, group, &boot_ids, &lost_nodes),
+            Peer(PeerRequest::RecordRecovery { group, boot_ids }) => {
+                self.record_recovery(context, reply_to, group, &boot_ids)
+            }
+            Peer(PeerRequest::StrandVoter {
+                group,
+                boot_id,
+                last_log_id,
+                lost_nodes,
+            }) => self.strand_voter(context, reply_to, group, boot_id, last_log_id, &lost_nodes),
             Peer(PeerRequest::RestartGroup {
                 group,
                 boot_id,
@@ -369,9 +378,10 @@ impl Control {
             BroadcastPurpose::CheckDisks(reply_to, check) => {
                 (reply_to, finish_disk_check(check, &broadcast))
             }
-            BroadcastPurpose::ConfirmRecovery(reply_to, report) => {
-                (reply_to, recovery::confirm_recovery(report, &broadcast))
-            }
+            BroadcastPurpose::ConfirmRecovery(reply_to, report, steps) => (
+                reply_to,
+                self.finish_recovery_step(context, reply_to, report, steps, &broadcast),
+            ),
             BroadcastPurpose::RecoverGroup(reply_to, options) => (
                 reply_to,
                 self.finish_recovery_broadcast(context, reply_to, options, &broadcast),

@@ -3,7 +3,7 @@
 //! Invariant: every started operation resumes exactly once, because each of its requests ends with
 //! a response or a timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +31,12 @@ pub(super) struct RecoveryOptions {
     pub expected_revision: Option<LogId>,
 }
 
+/// A request that all of `recipients` must confirm before a recovery continues.
+pub(super) struct RecoveryStep {
+    pub request: PeerRequest,
+    pub recipients: Vec<NodeId>,
+}
+
 /// What to do with the result of one request.
 pub(super) enum Continuation {
     Respond(ReplyTo),
@@ -49,7 +55,7 @@ pub(super) enum BroadcastPurpose {
     CheckRestart(ReplyTo, NodeId),
     CheckDisks(ReplyTo, RestartCheck),
     RecoverGroup(ReplyTo, RecoveryOptions),
-    ConfirmRecovery(ReplyTo, RecoveryReport),
+    ConfirmRecovery(ReplyTo, RecoveryReport, VecDeque<RecoveryStep>),
 }
 
 /// The outcome of one request to several nodes.

@@ -5,18 +5,20 @@
 //! every silent node must be declared stopped: behind a partition, any of them may run the group.
 //! The survivor of two voters holds every commit, so it restarts the group without a loss.
 //! Either is lossless only if no two nodes can have continued the group after an earlier recovery.
+//! Before a restart, the other reachable voters store that it happens, because they and a returning
+//! node may be a quorum.
 
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
-use self::survey::Survey;
+use self::survey::{ReachableReplica, Survey};
 use super::Control;
 use super::creation::build_unreachable_error;
-use super::operation::{BroadcastPurpose, BroadcastResult, RecoveryOptions};
+use super::operation::{BroadcastPurpose, BroadcastResult, RecoveryOptions, RecoveryStep};
 use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
 use super::replica::summarize_replica;
@@ -36,8 +38,7 @@ struct RecoveryPlan {
     report: RecoveryReport,
     /// That of the survivor.
     last_log_id: LogId,
-    request: PeerRequest,
-    recipients: Vec<NodeId>,
+    steps: VecDeque<RecoveryStep>,
 }
 
 impl Control {
@@ -92,15 +93,85 @@ impl Control {
         if options.is_dry_run {
             return Ok(Some(ControlResponse::Recovery(plan.report)));
         }
-        let purpose = BroadcastPurpose::ConfirmRecovery(reply_to, plan.report);
+        self.begin_recovery_step(context, reply_to, plan.report, plan.steps)
+    }
+
+    /// Sends the first of `steps`, or returns `report` if none is left.
+    fn begin_recovery_step(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        mut report: RecoveryReport,
+        mut steps: VecDeque<RecoveryStep>,
+    ) -> Outcome {
+        let Some(step) = steps.pop_front() else {
+            report.is_applied = true;
+            return Ok(Some(ControlResponse::Recovery(report)));
+        };
         self.operations.start_broadcast(
             context,
-            &plan.recipients,
-            &plan.request,
+            &step.recipients,
+            &step.request,
             BROADCAST_TIMEOUT,
-            purpose,
+            BroadcastPurpose::ConfirmRecovery(reply_to, report, steps),
         );
         Ok(None)
+    }
+
+    pub(super) fn finish_recovery_step(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        report: RecoveryReport,
+        remaining_steps: VecDeque<RecoveryStep>,
+        broadcast: &BroadcastResult,
+    ) -> Outcome {
+        if let Some(refusal) = &broadcast.refusal {
+            return Err(refusal.clone());
+        }
+        if !broadcast.silent_nodes.is_empty() {
+            return Err(build_unreachable_error(broadcast));
+        }
+        self.begin_recovery_step(context, reply_to, report, remaining_steps)
+    }
+
+    pub(super) fn record_recovery(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        group: GroupId,
+        boot_ids: &[u64],
+    ) -> Outcome {
+        self.require_boot_id(context, boot_ids)?;
+        (context.replication.record_recovery(group)).map_err(build_conflict)?;
+        self.sync_waiters.begin_sync(context, reply_to)
+    }
+
+    pub(super) fn strand_voter(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        group: GroupId,
+        boot_id: u64,
+        last_log_id: LogId,
+        lost_nodes: &[NodeId],
+    ) -> Outcome {
+        self.require_boot_id(context, &[boot_id])?;
+        match summarize_replica(context, group) {
+            // This request is a duplicate.
+            Some(replica) if replica.is_stranded => {}
+            Some(replica) if replica.last_log_id == last_log_id => {
+                tracing::warn!(%group, "an operator replaces this voter by a longer log");
+                (context.replication.strand_voter(group, lost_nodes)).map_err(build_conflict)?
+            }
+            _ => {
+                return Err(ControlError::Unavailable(format!(
+                    "the log of {} changed during the recovery",
+                    describe_group(group)
+                )));
+            }
+        }
+        self.sync_waiters.begin_sync(context, reply_to)
     }
 
     pub(super) fn exclude_from_rejoin(
@@ -146,24 +217,15 @@ impl Control {
         group: GroupId,
         result: Result<(), GroupError>,
     ) -> Outcome {
-        result.map_err(|error| ControlError::Conflict(error.to_string()))?;
+        result.map_err(build_conflict)?;
         Ok(Some(
             PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
         ))
     }
 }
 
-pub(super) fn confirm_recovery(report: RecoveryReport, broadcast: &BroadcastResult) -> Outcome {
-    if let Some(refusal) = &broadcast.refusal {
-        return Err(refusal.clone());
-    }
-    if !broadcast.silent_nodes.is_empty() {
-        return Err(build_unreachable_error(broadcast));
-    }
-    Ok(Some(ControlResponse::Recovery(RecoveryReport {
-        is_applied: true,
-        ..report
-    })))
+fn build_conflict(error: GroupError) -> ControlError {
+    ControlError::Conflict(error.to_string())
 }
 
 fn plan_recovery(
@@ -184,7 +246,10 @@ fn plan_recovery(
         )));
     }
     let (has_quorum, required_voter) = (survey.has_quorum(), survey.find_required_voter());
-    let survivor = required_voter.unwrap_or(survey.survivor);
+    // The further entries of a longer log may be committed, if the voter's disk is old.
+    let lagging_voter = required_voter
+        .filter(|voter| voter.replica.last_log_id < survey.survivor.replica.last_log_id);
+    let survivor = (required_voter.filter(|_| lagging_voter.is_none())).unwrap_or(survey.survivor);
     let (last_log_id, lost_nodes) = (survivor.replica.last_log_id, survey.lost_nodes.clone());
     let has_lost_quorum = !has_quorum && required_voter.is_none();
     let unverified_nodes = &survey.unverified_nodes;
@@ -228,10 +293,9 @@ fn plan_recovery(
         is_applied: false,
     };
     // With a possible loss, even a quorum restarts, so that it outranks the discarded history.
+    let mut steps = VecDeque::new();
     if has_quorum && is_lossless {
-        return Ok(RecoveryPlan {
-            report,
-            last_log_id,
+        steps.push_back(RecoveryStep {
             request: PeerRequest::ExcludeFromRejoin {
                 group,
                 boot_ids: survey.voters.iter().map(|voter| voter.boot_id).collect(),
@@ -239,19 +303,48 @@ fn plan_recovery(
             },
             recipients: voter_nodes,
         });
+    } else {
+        steps.extend(plan_recording(group, &survey, survivor.node));
+        steps.extend(lagging_voter.map(|voter| plan_stranding(group, voter, &lost_nodes)));
+        steps.push_back(RecoveryStep {
+            request: PeerRequest::RestartGroup {
+                group,
+                boot_id: survivor.boot_id,
+                last_log_id,
+                nodes: choose_new_nodes(view, group, survivor.node, &voter_nodes, broadcast),
+                lost_minority: is_lossless.then_some(lost_nodes),
+            },
+            recipients: vec![survivor.node],
+        });
     }
     Ok(RecoveryPlan {
         report,
         last_log_id,
-        request: PeerRequest::RestartGroup {
-            group,
-            boot_id: survivor.boot_id,
-            last_log_id,
-            nodes: choose_new_nodes(view, group, survivor.node, &voter_nodes, broadcast),
-            lost_minority: is_lossless.then_some(lost_nodes),
-        },
-        recipients: vec![survivor.node],
+        steps,
     })
+}
+
+/// Returns the step that tells the voters other than `survivor` of its restart, if any is reachable.
+fn plan_recording(group: GroupId, survey: &Survey, survivor: NodeId) -> Option<RecoveryStep> {
+    let voters = survey.voters.iter().filter(|voter| voter.node != survivor);
+    let (recipients, boot_ids): (Vec<_>, _) =
+        voters.map(|voter| (voter.node, voter.boot_id)).unzip();
+    (!recipients.is_empty()).then_some(RecoveryStep {
+        request: PeerRequest::RecordRecovery { group, boot_ids },
+        recipients,
+    })
+}
+
+fn plan_stranding(group: GroupId, voter: ReachableReplica, lost_nodes: &[NodeId]) -> RecoveryStep {
+    RecoveryStep {
+        request: PeerRequest::StrandVoter {
+            group,
+            boot_id: voter.boot_id,
+            last_log_id: voter.replica.last_log_id,
+            lost_nodes: lost_nodes.to_vec(),
+        },
+        recipients: vec![voter.node],
+    }
 }
 
 fn require_stopped_nodes(

@@ -58,6 +58,15 @@ pub(crate) enum PeerRequest {
     },
     /// Returns `DiskSynced` once a sync that began after the request has finished.
     SyncDisk,
+    /// Records that another replica is about to restart `group`. Returns `DiskSynced`.
+    RecordRecovery { group: GroupId, boot_ids: Vec<u64> },
+    /// Ends the local voter, because a longer log is about to restart `group`. Returns `DiskSynced`.
+    StrandVoter {
+        group: GroupId,
+        boot_id: u64,
+        last_log_id: LogId,
+        lost_nodes: Vec<NodeId>,
+    },
 }
 
 /// The result of a request between nodes.

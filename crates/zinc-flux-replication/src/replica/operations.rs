@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::handover::Handover;
 use super::leader::Leadership;
+use super::rejoin::Rejoin;
 use super::{InitialState, Replica};
 use crate::context::Context;
 use crate::disk::GroupMetadata;
@@ -288,6 +289,25 @@ impl Replica {
             self.get_membership(),
             &self.consensus.find_latest_membership(),
         )
+    }
+
+    /// Whether the term shows a recovery after the last entry.
+    pub fn has_recovery_term(&self) -> bool {
+        (self.consensus.get_last_log_id()).precedes_recovery(self.consensus.raft.term)
+    }
+
+    pub fn enter_recovery_term(&mut self, context: &mut Context) {
+        if !self.has_recovery_term() {
+            let term = self.consensus.raft.term + LogId::RESUMED_TERM_INCREMENT;
+            self.consensus.raft.become_follower(term, raft::INVALID_ID);
+            self.update_leadership(context);
+            self.writer.write_changes(context, &mut self.consensus);
+        }
+    }
+
+    /// Makes the only voter of a recovery wait as it does after a restart.
+    pub fn restart_rejoin(&mut self) {
+        self.rejoin = Rejoin::start();
     }
 
     /// Commits the whole local log and continues as the only voter, which grows to `nodes`.

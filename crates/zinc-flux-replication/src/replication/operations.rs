@@ -295,13 +295,33 @@ impl Replication {
         if replica.get_quorums().can_commit_on(lost_nodes) {
             return Err(GroupError::LostQuorum { group });
         }
-        // A stranded voter repeats its recovery, and must not outrank one that happened meanwhile.
-        let term_increment = if replica.is_stranded(context) {
+        // A repeated recovery must not outrank one that happened meanwhile.
+        let term_increment = if replica.is_stranded(context) || replica.has_recovery_term() {
             1
         } else {
             LogId::RESUMED_TERM_INCREMENT
         };
         replica.force_single_voter(context, term_increment, nodes);
+        Ok(())
+    }
+
+    /// Records that another replica is about to restart `group`, by skipping the terms that a recovery
+    /// skips. The last entry then [precedes a recovery](LogId::precedes_recovery) until a leader appends one.
+    pub fn record_recovery(&mut self, group: GroupId) -> Result<(), GroupError> {
+        let (replica, context) = self.modify_replica(group)?;
+        replica.enter_recovery_term(context);
+        Ok(())
+    }
+
+    /// Like [`resume_group`](Self::resume_group), but leaves the replica
+    /// [stranded](GroupStatus::is_stranded). It keeps its log, and no lost voter can rejoin through it.
+    pub fn strand_voter(
+        &mut self,
+        group: GroupId,
+        lost_nodes: &[NodeId],
+    ) -> Result<(), GroupError> {
+        self.resume_group(group, lost_nodes, &[self.context.config.node_id])?;
+        self.modify_replica(group)?.0.restart_rejoin();
         Ok(())
     }
 

@@ -138,11 +138,13 @@ impl<'a> Survey<'a> {
             && replica.quorums.can_commit_without(&self.lost_nodes)
     }
 
-    /// Whether a lossless recovery may have restarted a lost voter while a reachable one kept running.
-    /// Only in a joint configuration are two running voters no quorum.
+    /// Whether a recovery may have restarted a lost voter while a reachable one kept its replica. That
+    /// one's term shows it. A recovery of 0.2.0 left no such trace, but needed a joint configuration.
     pub fn may_have_missed_restart(&self) -> bool {
         !self.lost_nodes.is_empty()
-            && (self.voters.iter()).any(|voter| voter.replica.quorums.is_joint())
+            && self.voters.iter().any(|ReachableReplica { replica, .. }| {
+                replica.last_log_id.precedes_recovery(replica.term) || replica.quorums.is_joint()
+            })
     }
 
     /// Whether the lost voters may have committed without the reachable ones.
@@ -162,10 +164,8 @@ impl<'a> Survey<'a> {
             !(self.voters.iter())
                 .any(|other| other.node == node && get_log_id(other) <= get_log_id(&voter))
         });
-        // Until a voter has rejoined, its shorter log may be from an old disk.
-        let may_lack_commits = self.has_lost_quorum()
-            || voter.replica.quorums.can_commit_on(&unread_nodes)
-            || (!voter.replica.can_vote && get_log_id(&voter) < get_log_id(&self.survivor));
+        let may_lack_commits =
+            self.has_lost_quorum() || voter.replica.quorums.can_commit_on(&unread_nodes);
         (!may_lack_commits).then_some(voter)
     }
 
@@ -177,9 +177,8 @@ impl<'a> Survey<'a> {
         LogId::count_lossy_recoveries(self.get_term())
     }
 
-    /// Whether this log has seen fewer recoveries than that of `stranded`. Two recoveries of one
-    /// history get similar terms, in any order.
+    /// Whether this log has seen fewer recoveries than that of `stranded`.
     fn precedes_recovery_of(&self, stranded: &Self) -> bool {
-        self.get_term() + LogId::RESUMED_TERM_INCREMENT / 2 < stranded.get_term()
+        (self.survivor.replica.last_log_id).precedes_recovery(stranded.get_term())
     }
 }

@@ -267,6 +267,143 @@ fn a_second_recovery_releases_no_history_that_a_running_node_has_replaced() {
     }
 }
 
+/// Kills the leader once it has stored the commit that ends node 2's promotion, which no other
+/// node has learned. Returns the leader and the other old voter.
+fn interrupt_promotion_after_commit(cluster: &mut TestCluster) -> (u32, u32) {
+    let get_status = |cluster: &mut TestCluster, node| {
+        let replication = cluster.get_core(node).get_replication();
+        replication.get_group_status(REGION_GROUP).unwrap()
+    };
+    stop_in_turn(cluster, &[2]);
+    let leader = cluster.find_leader(REGION_0).unwrap();
+    cluster.start_node(2);
+    for voter_set_count in [2, 1] {
+        cluster.wait_for(|cluster| {
+            (get_status(cluster, leader).voter_sets.len() == voter_set_count).then_some(())
+        });
+    }
+    cluster.nodes[leader as usize].partition_index = 1;
+    cluster.run_for(Duration::from_millis(5));
+    cluster.kill_process(leader);
+    cluster.nodes[leader as usize].partition_index = 0;
+    cluster.run_for(Duration::from_secs(2));
+    for node in [1 - leader, 2] {
+        assert_eq!(get_status(cluster, node).voter_sets.len(), 2);
+    }
+    (leader, 1 - leader)
+}
+
+/// Starts a lossless recovery through node 2, and cuts that node off `delay_ms` after the survey.
+fn interrupt_recovery(cluster: &mut TestCluster, delay_ms: u64) {
+    let recovery = build_recovery(cluster, REGION_GROUP, false);
+    let id = cluster.submit_request(2, Request::Control(recovery));
+    cluster.run_for(Duration::from_millis(2998 + delay_ms));
+    cluster.nodes[2].partition_index = 1;
+    drop(cluster.wait_for_response(id));
+}
+
+/// Returns the balance that a deposit through `node` leaves, if it is acknowledged.
+fn send_deposit(cluster: &mut TestCluster, node: u32) -> u64 {
+    let commands = vec![cluster.build_command(0, mine_ore(10))];
+    let request = Request::Region(REGION_0, RegionRequest::ExecuteCommands(commands));
+    1 + 10 * u64::from(cluster.execute_request(node, request).is_ok())
+}
+
+#[test]
+fn a_second_recovery_after_an_unannounced_commit_erases_no_command() {
+    for (restarts_voter, delay_ms) in (0..16).flat_map(|ms| [(true, ms), (false, ms)]) {
+        println!("restarts_voter {restarts_voter}, delay_ms {delay_ms}");
+        let mut cluster = start_funded_world(3);
+        let (leader, voter) = interrupt_promotion_after_commit(&mut cluster);
+        interrupt_recovery(&mut cluster, delay_ms);
+        if restarts_voter {
+            swap_nodes(&mut cluster, &[voter], &[voter]);
+        }
+        swap_nodes(&mut cluster, &[], &[leader]);
+
+        // Every node runs, so none is declared stopped.
+        let mut recovery = build_recovery(&cluster, REGION_GROUP, false);
+        if let ControlRequest::RecoverGroup { stopped_nodes, .. } = &mut recovery {
+            stopped_nodes.clear();
+        }
+        drop(cluster.execute_request(voter, Request::Control(recovery)));
+        let expected_balance = send_deposit(&mut cluster, voter);
+
+        cluster.nodes[2].partition_index = 0;
+        assert_one_history(&mut cluster, expected_balance);
+    }
+}
+
+#[test]
+fn a_release_beside_a_stopped_survivor_outranks_its_recovery() {
+    for delay_ms in 0..16 {
+        println!("delay_ms {delay_ms}");
+        let mut cluster = start_funded_world(3);
+        let (leader, voter) = interrupt_promotion_after_commit(&mut cluster);
+        interrupt_recovery(&mut cluster, delay_ms);
+        swap_nodes(&mut cluster, &[2, voter], &[leader, voter]);
+        cluster.nodes[2].partition_index = 0;
+        drop(recover_all(&mut cluster, voter, false));
+        let expected_balance = send_deposit(&mut cluster, voter);
+
+        swap_nodes(&mut cluster, &[leader, voter], &[2, voter]);
+        drop(recover_all(&mut cluster, voter, false));
+        swap_nodes(&mut cluster, &[], &[leader]);
+        drop(recover_all(&mut cluster, voter, false));
+        assert_one_history(&mut cluster, expected_balance);
+    }
+}
+
+/// Returns a cluster whose leader is down, and whose other voter has restarted with a shorter log
+/// than the demoted node 2. No disk is old. Also returns the leader and that voter.
+fn start_world_with_lagging_voter() -> (TestCluster, u32, u32) {
+    let mut cluster = start_funded_world(3);
+    stop_in_turn(&mut cluster, &[2]);
+    let leader = cluster.find_leader(REGION_0).unwrap();
+    let voter = 1 - leader;
+    cluster.start_node(2);
+    cluster.wait_for(|cluster| (cluster.get_core(2).get_replication()).get_leader(REGION_GROUP));
+    cluster.nodes[voter as usize].is_disk_stalled = true;
+    cluster.run_for(Duration::from_millis(200));
+    cluster.nodes[voter as usize].is_disk_stalled = false;
+    swap_nodes(&mut cluster, &[leader, voter], &[voter]);
+    let [voter_log_id, learner_log_id] = [voter, 2].map(|node| {
+        let replication = cluster.get_core(node).get_replication();
+        (replication.get_group_status(REGION_GROUP).unwrap()).last_log_id
+    });
+    assert!(voter_log_id < learner_log_id);
+    (cluster, leader, voter)
+}
+
+#[test]
+fn a_restarted_voter_with_a_shorter_log_than_the_demoted_replica_needs_no_accepted_loss() {
+    let (mut cluster, leader, _) = start_world_with_lagging_voter();
+    recover_all(&mut cluster, 2, false).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    swap_nodes(&mut cluster, &[], &[leader]);
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
+fn a_recovery_from_the_demoted_replica_erases_no_later_commit_of_the_voters() {
+    for (restarts_voter, delay_ms) in (0..20).flat_map(|ms| [(true, ms), (false, ms)]) {
+        println!("restarts_voter {restarts_voter}, delay_ms {delay_ms}");
+        let (mut cluster, leader, voter) = start_world_with_lagging_voter();
+        interrupt_recovery(&mut cluster, delay_ms);
+        if restarts_voter {
+            swap_nodes(&mut cluster, &[voter], &[voter]);
+        }
+        swap_nodes(&mut cluster, &[], &[leader]);
+        let expected_balance = send_deposit(&mut cluster, voter);
+
+        cluster.nodes[2].partition_index = 0;
+        cluster.run_for(Duration::from_secs(2));
+        // A group that has a quorum refuses.
+        drop(recover_all(&mut cluster, voter, false));
+        assert_one_history(&mut cluster, expected_balance);
+    }
+}
+
 #[test]
 fn a_recovery_in_every_step_of_a_return_loses_nothing() {
     for (crashed_node, delay_ms) in (0..2).flat_map(|node| (0..16).map(move |ms| (node, ms))) {
