@@ -63,7 +63,7 @@ pub(super) async fn admit_request(
 ) -> ApiResult<Response> {
     let server = &policy.server;
     let (mut parts, body) = request.into_parts();
-    let mut session = Session::authenticate_request(server.clone(), &parts.headers)?;
+    let mut session = Session::authenticate_request(server.clone(), &parts)?;
     if let Some(connection) = parts.extensions.get::<Connection>() {
         connection.exempt_from_eviction();
     }

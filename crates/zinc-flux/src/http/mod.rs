@@ -16,6 +16,7 @@ mod request_metrics;
 mod router;
 mod server;
 mod session;
+mod socket;
 mod stream;
 
 pub use limits::HttpLimits;

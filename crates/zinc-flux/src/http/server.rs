@@ -24,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use super::connections::{Connection, ConnectionTable};
 use super::router::build_router;
 use super::session::{ServerState, Session};
+use super::socket::{SharedSocket, SocketMonitor};
 use super::stream::{ClientSocket, CommandStreams};
 use crate::NodeHandle;
 
@@ -151,7 +152,8 @@ impl Acceptor {
         // stream longer than the system's 15 minutes of retransmissions.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(io_timeout))?;
-        let mut tcp = stream;
+        let mut tcp = SharedSocket::new(stream);
+        let monitor = tcp.create_monitor();
         let mut stream = TimeoutWriter::new(&mut tcp);
         stream.set_timeout(Some(io_timeout));
         let stream = Box::pin(stream);
@@ -160,13 +162,18 @@ impl Acceptor {
             let config = config.ok_or_else(|| io::Error::other("HTTPS requires a [tls] table"))?;
             let mut stream =
                 timeout(io_timeout, TlsAcceptor::from(config).accept(stream)).await??;
-            let upgrade = self.serve_requests(&mut stream, connection).await?;
+            let upgrade = self
+                .serve_requests(&mut stream, connection, monitor)
+                .await?;
             (upgrade, Some(stream.into_inner().1))
         } else {
-            (self.serve_requests(stream, connection).await?, None)
+            (
+                self.serve_requests(stream, connection, monitor).await?,
+                None,
+            )
         };
         if let Some((session, mut input)) = upgrade {
-            let socket = ClientSocket::new(tcp, tls, &mut input)?;
+            let socket = ClientSocket::new(tcp.into_stream(), tls, &mut input)?;
             self.streams.serve_stream(session, socket, input).await;
         }
         Ok(())
@@ -178,10 +185,12 @@ impl Acceptor {
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: Connection,
+        monitor: SocketMonitor,
     ) -> io::Result<Option<(Session, Vec<u8>)>> {
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
+            request.extensions_mut().insert(monitor.clone());
             router.call(request)
         });
         let mut http = http1::Builder::new()

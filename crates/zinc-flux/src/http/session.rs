@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::request::Parts;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use zinc_flux_api::Scope;
 use zinc_flux_cluster::control::{AccessStatus, ClusterView, ControlRequest, ControlResponse};
@@ -15,6 +16,7 @@ use super::limits::{BodyReservation, HttpLimits, Quota, RateLimiter, RequestQuot
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
+use super::socket::SocketMonitor;
 use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 
@@ -74,26 +76,33 @@ pub(super) struct Session {
     token_hash: [u8; 32],
     /// Whether this node may have missed the revocation of the token.
     is_token_unconfirmed: bool,
+    socket: SocketMonitor,
 }
 
 impl Session {
-    pub fn authenticate_request(server: Arc<ServerState>, headers: &HeaderMap) -> ApiResult<Self> {
-        let (_, secret) = (headers.get(AUTHORIZATION))
+    pub fn authenticate_request(server: Arc<ServerState>, request: &Parts) -> ApiResult<Self> {
+        let (_, secret) = (request.headers.get(AUTHORIZATION))
             .and_then(|value| value.to_str().ok()?.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .ok_or_else(|| {
                 create_authentication_error("the header `Authorization: Bearer TOKEN` is required")
             })?;
-        Self::authenticate_token(server, hash_secret(secret.trim()))
+        let socket = (request.extensions.get().cloned()).expect("the server adds a SocketMonitor");
+        Self::authenticate_token(server, hash_secret(secret.trim()), socket)
     }
 
     pub fn renew_authentication(&mut self) -> ApiResult<()> {
-        *self = Self::authenticate_token(self.server.clone(), self.token_hash)?;
+        *self =
+            Self::authenticate_token(self.server.clone(), self.token_hash, self.socket.clone())?;
         Ok(())
     }
 
     /// Only hashes are compared, so the duration of a comparison reveals nothing about a secret.
-    fn authenticate_token(server: Arc<ServerState>, token_hash: [u8; 32]) -> ApiResult<Self> {
+    fn authenticate_token(
+        server: Arc<ServerState>,
+        token_hash: [u8; 32],
+        socket: SocketMonitor,
+    ) -> ApiResult<Self> {
         let now = server.node.get_time().monotonic;
         let (view, access_status) = server
             .node
@@ -129,7 +138,18 @@ impl Session {
             scopes,
             token_hash,
             is_token_unconfirmed: !is_bootstrap_token && access_status == AccessStatus::Unconfirmed,
+            socket,
         })
+    }
+
+    /// Fails if the caller has closed its connection.
+    pub fn require_open_connection(&self) -> ApiResult<()> {
+        if (self.socket.is_closed()).map_err(ApiError::from_unavailable)? {
+            return Err(ApiError::from_unavailable(
+                "the connection was closed before a change without a key could be submitted",
+            ));
+        }
+        Ok(())
     }
 
     pub fn require_confirmed_token(&self) -> ApiResult<()> {

@@ -241,6 +241,7 @@ pub async fn reconcile_link(
     // The dry run ends a request whose caller has left.
     let mut response = session.call_region(region, build_request(true)).await?;
     if !body.dry_run {
+        session.require_open_connection()?;
         response = session.call_region(region, build_request(false)).await?;
     }
     expect_response!(RegionResponse::Reconciliation(report) = response);

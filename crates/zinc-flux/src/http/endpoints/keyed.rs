@@ -1,8 +1,8 @@
 //! Submits administrative changes under an idempotency key.
 //!
 //! Invariant: a change without a key takes effect only at a revision that its group had while the
-//! caller was connected, so it follows no change that the caller made after it gave up. The server
-//! drops the future of a request whose connection has closed.
+//! caller was connected, so it follows no change that the caller made after it gave up. Each read
+//! of a revision is therefore followed by a check of the socket.
 
 use std::time::Instant;
 
@@ -62,7 +62,7 @@ impl KeyQuery {
             let request = RegionRequest::Conditional(revision, request.clone().into());
             match session.call_region(region, request).await? {
                 RegionResponse::Revision(current) => {
-                    update_revision(&mut revision, current, deadline)?
+                    update_revision(session, &mut revision, current, deadline)?
                 }
                 _ => return Ok(()),
             }
@@ -78,6 +78,7 @@ pub(super) async fn read_directory_revision(session: &Session) -> ApiResult<LogI
     // No leader has the default revision.
     let request = ControlRequest::Conditional(LogId::default(), ControlRequest::GetTopology.into());
     expect_response!(ControlResponse::Revision(revision) = session.call_control(request).await?);
+    session.require_open_connection()?;
     Ok(revision)
 }
 
@@ -92,14 +93,20 @@ pub(super) async fn call_conditionally(
         let request = ControlRequest::Conditional(revision, request.clone().into());
         match session.call_control(request).await? {
             ControlResponse::Revision(current) => {
-                update_revision(&mut revision, current, deadline)?
+                update_revision(session, &mut revision, current, deadline)?
             }
             response => return Ok(response),
         }
     }
 }
 
-fn update_revision(revision: &mut LogId, current: LogId, deadline: Instant) -> ApiResult<()> {
+fn update_revision(
+    session: &Session,
+    revision: &mut LogId,
+    current: LogId,
+    deadline: Instant,
+) -> ApiResult<()> {
+    session.require_open_connection()?;
     if std::mem::replace(revision, current) != LogId::default() && Instant::now() >= deadline {
         return Err(ApiError::from_unavailable(
             "concurrent changes have preceded each attempt of this request, which has no key",

@@ -99,6 +99,42 @@ async fn abandoned_attempt_without_a_key_is_not_submitted() {
     poll_until(async || client.list_tokens().await.unwrap().len() == 2).await;
 }
 
+/// The server does not read while it holds unparsed input, so only the socket shows the closure.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn closure_that_the_server_has_not_read_ends_a_request_without_a_key() {
+    let cluster = HttpCluster::start(1);
+    let client = &cluster.client;
+    client.create_token("shop", &[Scope::Read]).await.unwrap();
+    for (request_line, body) in [
+        ("DELETE /v1/tokens?name=shop", ""),
+        ("PUT /v1/regions/0/tick-rate", r#"{"tick_hz":3}"#),
+        (
+            "POST /v1/regions/0/links/1/reconcile",
+            r#"{"dry_run":false}"#,
+        ),
+        ("POST /v1/registry/scan", r#"{"rebuild":true}"#),
+    ] {
+        let address = cluster.get_http_config().listen_address;
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        let (token, length) = (&cluster.client_config.token, body.len());
+        let request = format!(
+            "{request_line} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n{body}\r\n"
+        );
+        // The request and the closure leave in one segment.
+        let socket = socket2::SockRef::from(&stream);
+        socket.set_tcp_cork(true).unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let status = read_status(&mut stream).await;
+        assert!(
+            matches!(status, None | Some(503)),
+            "{request_line}: {status:?}"
+        );
+    }
+    assert_eq!(client.list_current_tokens().await.unwrap().len(), 1);
+}
+
 #[tokio::test]
 async fn retried_addition_gets_its_original_answer() {
     let cluster = HttpCluster::start(1);
