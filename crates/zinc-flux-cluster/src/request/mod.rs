@@ -35,6 +35,9 @@ enum RequestMessage<Body = AnyRequest, Outcome = RequestResult> {
         group: Option<GroupId>,
         /// Whether an earlier copy may have been executed.
         is_resent: bool,
+        /// For the first copy of a batch of commands, the term in which the receiver was known to
+        /// lead. In a later term, a retransmission may already have run on another leader.
+        batch_term: Option<u64>,
         request: Body,
     },
     Response {

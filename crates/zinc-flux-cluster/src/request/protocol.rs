@@ -16,9 +16,17 @@ impl Context {
             RequestMessage::Request {
                 id,
                 group,
-                is_resent,
+                mut is_resent,
+                batch_term,
                 request,
             } => {
+                if let Some((group, term)) = group.zip(batch_term)
+                    && (self.replication.get_route(group)).is_some_and(|route| term < route.term)
+                {
+                    is_resent = true;
+                    // A client's retry of the batch then has the current term.
+                    self.send_route(from, group);
+                }
                 let reply_to = ReplyTo { node: from, id };
                 self.accept_request(
                     InboundRequest {

@@ -148,6 +148,12 @@ impl RouteTable {
         }
     }
 
+    /// Returns a term in which the target of `group` led it, or 0 if none is known.
+    pub(crate) fn get_leader_term(&self, group: GroupId) -> u64 {
+        let route = (self.routes.get(&group)).filter(|route| route.leader.is_some());
+        route.map_or(0, |route| route.term)
+    }
+
     /// Returns since when queries for `group` have found no leader that answers, if they have not.
     pub(crate) fn get_outage_start(&self, group: GroupId) -> Option<Duration> {
         let route = self.routes.get(&group)?;

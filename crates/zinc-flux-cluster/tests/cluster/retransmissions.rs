@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, RequestId, Response};
+use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::{NodeId, RegionRequest, RegionResponse, Request, RequestId, Response};
 use zinc_flux_ledger::{
     AccountId, AssetSelection, Command, CommandError, CommandKey, CommandReply, Operation,
 };
@@ -149,4 +150,60 @@ fn delayed_first_copy_executes_no_command_after_a_later_one() {
     assert!(results[1].is_err() && results[2].is_ok(), "{results:?}");
     cluster.run_for(Duration::from_secs(4));
     assert!(!cluster.execute_command(REGION_0, &commands[1]).is_duplicate);
+}
+
+fn move_leader(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    let request = ControlRequest::MoveRegion {
+        region: REGION_0,
+        nodes: nodes.to_vec(),
+    };
+    cluster
+        .execute_request(0, Request::Control(request))
+        .unwrap();
+    cluster.wait_until(10, |cluster| {
+        cluster.find_leader(REGION_0) == Some(nodes[0].0)
+    });
+}
+
+#[test]
+fn first_copy_that_outlasts_two_changes_of_leader_executes_no_command_after_a_later_one() {
+    const DELAY: Duration = Duration::from_secs(30);
+    let mut cluster = TestCluster::with_world(5, 1, 1.0);
+    let creation = build_put(Some(PLAYER), "name", b"");
+    cluster.execute_operation(REGION_0, creation.clone());
+    let node = find_forwarding_node(&mut cluster);
+    let replica_nodes = (0..5).filter(|&node| !cluster.get_core(node).get_region_ids().is_empty());
+    let replica_nodes = Vec::from_iter(replica_nodes.map(NodeId));
+    // The retransmission leaves the creation without a result, because the ID has no claim.
+    let closure = Operation::CloseAccount { account: PLAYER };
+    let commands = build_batch(&cluster, [closure, creation, build_put(None, "owner", b"")]);
+    (cluster.nodes[node as usize].peer_delays).insert(0, DELAY);
+    let id = submit_batch(&mut cluster, node, commands.clone());
+    cluster.run_for(Duration::from_millis(5));
+    cluster.nodes[node as usize].peer_delays.clear();
+    cluster.nodes[0].partition_index = 1;
+    let results = wait_for_results(&mut cluster, id);
+    assert!(results[1].is_err() && results[2].is_ok(), "{results:?}");
+    cluster.nodes[0].partition_index = 0;
+    cluster.run_for(Duration::from_secs(5));
+    move_leader(&mut cluster, &replica_nodes);
+    cluster.run_for(DELAY);
+    assert_eq!(cluster.find_leader(REGION_0), Some(0));
+    assert!(!cluster.execute_command(REGION_0, &commands[1]).is_duplicate);
+}
+
+#[test]
+fn retry_of_a_partial_batch_finishes_on_a_node_that_knew_no_term() {
+    let mut cluster = TestCluster::with_world(5, 1, 1.0);
+    let node = find_forwarding_node(&mut cluster);
+    let commands = build_batch(
+        &cluster,
+        ["first", "second"].map(|key| build_put(None, key, b"")),
+    );
+    cluster.execute_command(REGION_0, &commands[1]);
+    let [_, results] = [(); 2].map(|()| {
+        let id = submit_batch(&mut cluster, node, commands.clone());
+        wait_for_results(&mut cluster, id)
+    });
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
 }

@@ -49,6 +49,11 @@ fn estimate_transfer_duration(request: &AnyRequest, byte_count: usize) -> Durati
     }
 }
 
+fn has_ordered_commands(request: &AnyRequest) -> bool {
+    matches!(request, AnyRequest::Region(_, AnyRegionRequest::Peer(RegionPeerRequest::ExecuteCommands(commands)))
+        if commands.len() > 1)
+}
+
 /// Reports an unknown outcome for each command that another copy of the request may still execute.
 fn mask_unstored_errors(result: &mut RequestResult) {
     let Ok(Response::Region(RegionResponse::Commands(results))) = result else {
@@ -284,10 +289,14 @@ impl Context {
             let probe = is_repeated
                 .then(|| build_delivery_probe(&pending.request))
                 .flatten();
+            let batch_term = group
+                .filter(|_| !is_resent && has_ordered_commands(&pending.request))
+                .map(|group| self.routes.get_leader_term(group));
             let message = RequestMessage::Request {
                 id,
                 group,
                 is_resent,
+                batch_term,
                 request: probe.as_ref().unwrap_or(&pending.request),
             };
             let byte_count = self.send_request_message(peer, &message);
