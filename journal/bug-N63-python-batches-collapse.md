@@ -7,12 +7,12 @@
 **Cause.** Each region started a batch every 5 ms, and each unanswered batch took a connection. The work of httpcore's pool is
 quadratic in their number, so the client's thread could not catch up.
 
-**Fix.** A region has at most two unanswered batches per node, and further commands share the next one. The Rust client is unchanged:
-a queued batch could start after its `retry_timeout`. It still opens one connection per batch.
+**Fix.** A region has at most two unanswered batches per node, and further commands share the next one.
+The Rust client opened a connection every 5 ms for each silent region, up to 1,400 of them. It now has the same limit, with N151's delays.
 
-**Test.** `test_an_unanswered_region_occupies_few_batch_connections`.
+**Test.** `test_an_unanswered_region_occupies_few_batch_connections`, and its Rust twin.
 
-**Cost.** Without a stream, two slow batches delay their region's later commands, which can then leave after `retry_timeout_s`.
+**Cost.** Without a stream, two slow batches delay their region's later commands, which can then leave after the retry timeout.
 An outage of hundreds of busy regions still opens hundreds of connections. Throughput was not measured.
 
 **Later.** [N151](bug-N151-python-batches-wait-behind-lost-ones.md) limits how long a command waits for those two batches.

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use reqwest::{Method, StatusCode, Upgraded};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 use zinc_flux_api::limits::{MAX_BATCH_COMMAND_COUNT, MAX_BATCH_GET_COUNT, MAX_BODY_BYTES};
 use zinc_flux_api::{
     BatchResponse, BatchResult, COMMAND_STREAM_PATH, COMMAND_STREAM_PROTOCOL, CommandResult,
@@ -29,6 +30,10 @@ const BODY_SUFFIX: &[u8] = b"]}";
 pub(crate) const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - BODY_PREFIX.len() - BODY_SUFFIX.len();
 /// Each unanswered batch occupies a connection, so batches are sent at most this often.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(5);
+/// With this many unanswered flushes, a region's next one waits. The delay doubles with each further
+/// one, so a silent region has about five when the first times out.
+const UNDELAYED_FLUSH_COUNT: usize = 2;
+const INITIAL_FLUSH_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) type AttemptResult = Result<CommandResult, ClientError>;
 
@@ -40,6 +45,9 @@ pub(crate) struct EncodedCommand {
 
 /// A command, or `None` for a ping, which the node answers at once.
 pub(crate) type Line = Option<Arc<EncodedCommand>>;
+
+/// Commands, each with its number on the connection.
+type IndexedCommands = Vec<(u64, Arc<EncodedCommand>)>;
 
 pub(crate) enum ConnectionEvent {
     /// The node has answered the upgrade or a ping.
@@ -162,9 +170,9 @@ impl Connection {
 
     /// A batch holds the commands of one region, so that an unavailable region delays no other.
     async fn post_batches(self: &Arc<Self>, mut lines: UnboundedReceiver<Vec<Line>>) -> Infallible {
-        let (mut indexes, mut requests) = (0.., JoinSet::new());
+        let (mut indexes, mut tasks, mut queues) = (0.., JoinSet::new(), BTreeMap::new());
         loop {
-            let mut batches = BTreeMap::<u32, Batch>::new();
+            let mut groups = BTreeMap::<u32, IndexedCommands>::new();
             for line in receive_lines(&mut lines).await {
                 let Some((command, index)) =
                     line.and_then(|command| Some((command, indexes.next()?)))
@@ -173,17 +181,49 @@ impl Connection {
                     self.send_event(ConnectionEvent::Alive);
                     continue;
                 };
-                let batch = batches.entry(command.region).or_default();
+                groups
+                    .entry(command.region)
+                    .or_default()
+                    .push((index, command));
+            }
+            for (region, commands) in groups {
+                let queue = queues.entry(region).or_insert_with(|| {
+                    let (sender, receiver) = mpsc::unbounded_channel();
+                    tasks.spawn(self.clone().flush_queue(receiver));
+                    sender
+                });
+                // The receiver ends only with the runtime.
+                let _ = queue.send(commands);
+            }
+            tokio::time::sleep(self.transport.config.batch_interval.max(MIN_BATCH_INTERVAL)).await;
+        }
+    }
+
+    /// Serves one region. A flush posts all its queued commands, in as many batches as they need.
+    async fn flush_queue(self: Arc<Self>, mut queue: UnboundedReceiver<IndexedCommands>) {
+        let (mut flushes, mut start_times) = (JoinSet::new(), Vec::new());
+        while let Some(first_commands) = queue.recv().await {
+            // A finished flush is returned even after the deadline.
+            while let Ok(Some(Ok(start_time))) =
+                timeout_at(compute_flush_time(&start_times), flushes.join_next()).await
+            {
+                start_times.retain(|&time| time != start_time);
+            }
+            let (mut requests, mut batch) = (JoinSet::new(), Batch::default());
+            let commands = std::iter::from_fn(|| queue.try_recv().ok()).flatten();
+            for (index, command) in first_commands.into_iter().chain(commands) {
                 if !batch.has_capacity(&command) {
-                    requests.spawn(self.clone().post_batch(std::mem::take(batch)));
+                    requests.spawn(self.clone().post_batch(std::mem::take(&mut batch)));
                 }
                 batch.push_command(index, &command);
             }
-            for batch in batches.into_values() {
-                requests.spawn(self.clone().post_batch(batch));
-            }
-            tokio::time::sleep(self.transport.config.batch_interval.max(MIN_BATCH_INTERVAL)).await;
-            while requests.try_join_next().is_some() {}
+            requests.spawn(self.clone().post_batch(batch));
+            let start_time = Instant::now();
+            start_times.push(start_time);
+            flushes.spawn(async move {
+                while requests.join_next().await.is_some() {}
+                start_time
+            });
         }
     }
 
@@ -207,6 +247,17 @@ impl Connection {
             Err(error) => error,
         };
         self.send_event(ConnectionEvent::Results(batch.indexes, Err(error)));
+    }
+}
+
+/// Returns when a region's next flush may start, given the `start_times` of its unanswered ones.
+fn compute_flush_time(start_times: &[Instant]) -> Instant {
+    match (
+        start_times.last(),
+        start_times.len().checked_sub(UNDELAYED_FLUSH_COUNT),
+    ) {
+        (Some(&time), Some(excess_count)) => time + INITIAL_FLUSH_DELAY * (1 << excess_count),
+        _ => Instant::now(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -65,7 +65,10 @@ async fn serve_request(
     let (status, body) = if head.starts_with("POST /v1/commands ") {
         let mut batch: Value = serde_json::from_slice(&body)?;
         let commands: Vec<Command> = serde_json::from_value(batch["commands"].take())?;
-        let results = commands.iter().filter_map(&*get_status).map(build_result);
+        let Some(statuses): Option<Vec<_>> = commands.iter().map(&*get_status).collect() else {
+            return std::future::pending().await;
+        };
+        let results = statuses.into_iter().map(build_result);
         (200, json!({"results": Vec::from_iter(results)}).to_string())
     } else {
         (upgrade_status, String::new())
@@ -100,6 +103,36 @@ async fn start_mock_node(
 async fn commands_use_batches_if_a_proxy_forbids_the_upgrade() {
     let client = Client::new(start_mock_node(403, |_| Some(200)).await).unwrap();
     assert_eq!(client.execute_operations(0, vec![]).await.unwrap().tick, 1);
+}
+
+#[tokio::test]
+async fn an_unanswered_region_occupies_few_batch_connections() {
+    let (sender, mut batches) = tokio::sync::mpsc::unbounded_channel();
+    // A batch blocks at its first command.
+    let config = start_mock_node(403, move |command| {
+        if command.region == 0 {
+            let _ = sender.send(());
+        }
+        (command.region != 0).then_some(200)
+    });
+    let client = Client::new(config.await).unwrap();
+    let (start_time, mut tasks) = (Instant::now(), JoinSet::new());
+    for _ in 0..100 {
+        let silent_client = client.clone();
+        tasks.spawn(async move { silent_client.execute_operations(0, vec![]).await });
+        // Another region is not delayed, and its result separates the batches.
+        client.execute_operations(1, vec![]).await.unwrap();
+    }
+    // The limit grows with time, so it holds at any speed.
+    let (batch_count, duration) = (batches.len() as u128, start_time.elapsed());
+    assert!(
+        batch_count <= 2 + duration.as_millis() / 250,
+        "{batch_count} batches in {duration:?}"
+    );
+    // Lost batches do not hold back the later commands.
+    for _ in 0..3 {
+        batches.recv().await.unwrap();
+    }
 }
 
 #[tokio::test]
