@@ -10,9 +10,11 @@ the error of the following status read.
 
 **Fix.** After an unknown outcome, every later error of the call is wrapped in `OutcomeUnknown`.
 
-**Open.** If the link returns within the timeout, the retry gets 409 "has a quorum and needs no recovery", which the call returns as a
-refusal. The message is true, but the report is lost. A recovery has no quorum that could store a key.
+If the link returned within the timeout, the retry got 409 "has a quorum and needs no recovery", which the client took for a refusal of
+all attempts. That holds only for a 409 that is stored under a key, and a recovery has no quorum that could store one. A repair's 409 after
+an attempt that may have executed is now an unknown outcome too. Success would be a guess, because a quorum can return by itself.
+Ordinary refusals come from the dry run that precedes the repair, which has no effect.
 
-**Test.** `recovery_keeps_the_unknown_outcome_of_its_first_request`. `.ci/known-bugs N122` shows the open case.
+**Test.** `recovery_keeps_the_unknown_outcome_of_its_first_request` and `conflict_after_a_lost_response_to_a_repair_is_no_refusal`.
 
 **Cost.** None.

@@ -7,6 +7,9 @@ Nothing is executed, and a repetition gives the refusal.
 
 **Cause.** The Rust client counts a refused connection as an attempt that may have executed, and a later 410 cannot rule that out.
 
-**Open.** We have not attempted a fix. The client would have to tell connection errors that precede the request from those that follow it.
+**Fix.** An attempt does not count if its connection could not be opened, or if the probe that precedes a long request failed. A probe that
+fails while the request is pending still counts. A change for which no node was reachable now returns `Transport`.
 
-**Test.** `.ci/known-bugs N162` is expected to fail.
+**Test.** `refused_connection_is_no_attempt_that_may_have_executed`.
+
+**Cost.** None.

@@ -9,6 +9,7 @@
 **Fix.** As for commands, the first copy gets 400 `key_in_future`, and a retransmission 503. The Rust client reports an unknown
 outcome if an earlier attempt was unanswered.
 
-**Test.** `request_keys::tick_rate_with_a_future_key_is_refused` failed without the fix.
+**Test.** `request_keys::tick_rate_with_a_future_key_is_refused` and the client's
+`future_key_is_refused_unless_an_earlier_attempt_may_have_executed` failed without their fixes.
 
 **Cost.** `ControlError` gains `KeyInFuture`.

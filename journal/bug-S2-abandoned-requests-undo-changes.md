@@ -16,21 +16,33 @@ revision, which changes with each administrative request and each leader, and th
 reads again, which again needs a connected caller.
 
 A recovery has no quorum to store a key. Its revision is the last entry of the replica that it keeps. A reconciliation of deliveries
-uses the directory's revision. That of a link, and a rebuild of the registry, only need a caller that outlasts one read; a late one changes
-no balance and undoes no change.
+uses the directory's revision. A rebuild of the registry only needs a caller that outlasts one read; a late one changes no balance and
+undoes no change.
 
-**Open.** If the node does not see the connection close, as behind a proxy or a partition, it receives the same bytes as from a caller who
-sends a new request. No server can tell these apart without a key. Both clients send one, except for recoveries, reconciliations and
-scans. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is expected to fail.
+**The race that this left.** `delayed_revocation_deletes_new_token.py` still deleted a token in 4 of 16 runs at `09221b7`, and in 2 of 64 at
+`13ce6f5`. The fix relied on hyper to drop the request of a closed connection. Tokio assumes that an accepted socket is readable, and
+that it is empty after a short read. On a resumed node, hyper thus read the request and started it, but saw the end of the connection only
+after the runtime's next poll, and the revision could arrive first. With unparsed input after the request, hyper never saw it. The node now
+asks the kernel (`POLLRDHUP`) after each read of a revision. The script then passed 96 of 96 runs under load.
 
-A paused node can also run such a request without any proxy: `delayed_revocation_deletes_new_token.py` deleted a token in 4 of 16 runs at `09221b7`, and in
-6 of 24 at `7768863`. We suspect that the revision can arrive before the server reads the end of the connection, and have not tried a fix for that.
+**Repairs.** Behind a proxy, the server's own read of a revision can be late too. A dry run now returns the revision, and the Rust client
+sends it as `?revision=`. That of a border consists of the link generations of both regions, and each write of the coordinator is checked against it. The client
+requests a reconciliation only for a halted border. The Python client has no repairs.
+
+**Open, and impossible to fix.** A request with neither a key nor a revision, whose closure a proxy or a partition hides. Take two runs.
+In the first, a caller sends `DELETE /v1/tokens?name=shop`, gives up, repeats it, and creates a new `shop`; the proxy then delivers the
+first attempt. In the second, the caller revokes `shop`, creates it, and revokes it again through the same proxy. Every node receives
+the same bytes at the same times on open connections, so it acts alike in both. The manual of 0.2.0 requires the second run's revocation, so
+the first run's executes too. Only the caller can add what differs, and refusing requests without it would break every program that follows that
+manual. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is expected to fail.
 
 **Test.** `request_keys::late_copies_neither_admit_a_removed_node_nor_pin_a_region`, `request_keys::late_copy_does_not_revert_a_tick_rate`,
-`request_keys::conditional_*`, `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, and `redelivery`.
+`request_keys::conditional_*`, `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, `redelivery`,
+`http::retries::closure_that_the_server_has_not_read_*`, `http::retries::repair_runs_only_for_*` and `reconciliation::*conditional_*`.
 
 **Cost.** One event variant in format 3. A request without a key takes one more round trip. A recovery probes twice, so it
-waits 6 s for lost nodes instead of 3 s. Other times are unmeasured.
+waits 6 s for lost nodes instead of 3 s. Each read or write of an HTTP connection takes an uncontended lock. A reconciliation takes two to four more
+reads, and the reports gain `revision`. Other times are unmeasured.
 
 **A wrong first test.** It abandoned the request with a client timeout, and failed 1 of 64 runs. That client closes its socket in a background
 task, which the test's thread blocked while it started the other nodes. The caller was thus still connected, and the revocation was right. Blocking

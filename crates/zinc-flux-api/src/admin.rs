@@ -113,6 +113,9 @@ pub struct RecoveryReport {
     pub risks: Vec<String>,
     /// Whether the group was restarted; false for a dry run.
     pub is_applied: bool,
+    /// As `?revision=`, it limits a recovery to the state that this report describes.
+    #[serde(default)]
+    pub revision: String,
 }
 
 /// The end of one replica's log.
@@ -135,6 +138,9 @@ pub struct ReconciliationReport {
     pub is_applied: bool,
     /// The differences that are logged as sources or sinks.
     pub discrepancies: Vec<LinkDiscrepancy>,
+    /// As `?revision=`, it limits a reconciliation to the state that this report describes.
+    #[serde(default)]
+    pub revision: String,
 }
 
 /// Units of one quantity that a fault duplicated or lost on one link.

@@ -6,15 +6,67 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CreationProgress, DeliveryReconciliation, LostOffer, MoveProgress, MoveRequest,
-    NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress, ReconciliationReport,
-    RecoveryReport, RecoveryRequest, RepairRequest, ScanRequest, Scope, TickRateRequest, Token,
-    TokenList, TokenRequest, WorldPlan,
+    CheckResult, CommandKey, CreationProgress, DeliveryReconciliation, LostOffer, MoveProgress,
+    MoveRequest, NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress,
+    ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest, ScanRequest, Scope,
+    TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
-use crate::transport::{ApiRequest, LONG_ATTEMPT_TIMEOUT};
+use crate::transport::{ApiRequest, Backoff, LONG_ATTEMPT_TIMEOUT};
 use crate::{Client, ClientError, NodeReachability};
+
+/// A repair whose dry run returns the revision for which it is then requested.
+trait Repair: Serialize {
+    type Report: DeserializeOwned;
+
+    fn build_dry_run(&self) -> Self;
+
+    /// Returns `None` if the report of the dry run is the result.
+    fn find_revision<'a>(&self, report: &'a Self::Report) -> Option<&'a str>;
+}
+
+impl Repair for RecoveryRequest {
+    type Report = RecoveryReport;
+
+    fn build_dry_run(&self) -> Self {
+        Self {
+            dry_run: true,
+            ..self.clone()
+        }
+    }
+
+    fn find_revision<'a>(&self, report: &'a RecoveryReport) -> Option<&'a str> {
+        (!self.dry_run).then_some(&report.revision)
+    }
+}
+
+impl Repair for RepairRequest {
+    type Report = ReconciliationReport;
+
+    fn build_dry_run(&self) -> Self {
+        Self { dry_run: true }
+    }
+
+    fn find_revision<'a>(&self, report: &'a ReconciliationReport) -> Option<&'a str> {
+        (!self.dry_run && report.was_halted).then_some(&report.revision)
+    }
+}
+
+fn build_repair_request(path: &str, body: &impl Serialize) -> ApiRequest {
+    (ApiRequest::new(Method::POST, path).with_json(body)).with_timeout(LONG_ATTEMPT_TIMEOUT)
+}
+
+/// No later `error` shows that an earlier request, whose key is `unknown_key`, had no effect.
+fn retain_unknown_outcome(error: ClientError, unknown_key: Option<CommandKey>) -> ClientError {
+    match (error, unknown_key) {
+        (error @ ClientError::OutcomeUnknown { .. }, _) | (error, None) => error,
+        (error, Some(key)) => ClientError::OutcomeUnknown {
+            key,
+            cause: error.into(),
+        },
+    }
+}
 
 impl Client {
     /// Begins or resumes the creation of the world.
@@ -184,14 +236,7 @@ impl Client {
             }
         }
         let result = self.request_checked_recovery(path, request).await;
-        // No later error shows that the first request had no effect.
-        result.map_err(|error| match (error, unknown_key) {
-            (error @ ClientError::OutcomeUnknown { .. }, _) | (error, None) => error,
-            (error, Some(key)) => ClientError::OutcomeUnknown {
-                key,
-                cause: error.into(),
-            },
-        })
+        result.map_err(|error| retain_unknown_outcome(error, unknown_key))
     }
 
     /// Before a recovery from one replica, checks `stopped_nodes` by contacting the nodes,
@@ -232,8 +277,8 @@ impl Client {
 
     /// Logs what a lossy recovery has duplicated or lost in deliveries.
     pub async fn reconcile_deliveries(&self) -> Result<DeliveryReconciliation, ClientError> {
-        let path = "/v1/deliveries/reconcile".to_owned();
-        self.request_repair(path, &()).await
+        let request = build_repair_request("/v1/deliveries/reconcile", &());
+        self.transport.fetch_json(request).await
     }
 
     /// Ends an offer that a lossy recovery has lost. Any `region` serves the request.
@@ -249,15 +294,40 @@ impl Client {
             .map(drop)
     }
 
-    async fn request_repair<T: DeserializeOwned>(
+    /// Binds `repair` to the revision of a dry run, so that no delayed attempt applies to a later fault.
+    async fn request_repair<T: Repair>(
         &self,
         path: String,
-        body: &impl Serialize,
-    ) -> Result<T, ClientError> {
-        let request = ApiRequest::new(Method::POST, path).with_json(body);
-        self.transport
-            .fetch_json(request.with_timeout(LONG_ATTEMPT_TIMEOUT))
-            .await
+        repair: &T,
+    ) -> Result<T::Report, ClientError> {
+        let deadline = Backoff::new(self.transport.config.retry_timeout).get_deadline();
+        let mut unknown_key = None;
+        loop {
+            let request = build_repair_request(&path, &repair.build_dry_run()).without_effect();
+            let report = (self.transport.fetch_json(request).await)
+                .map_err(|error| retain_unknown_outcome(error, unknown_key))?;
+            let Some(revision) = repair.find_revision(&report) else {
+                return Ok(report);
+            };
+            let request = build_repair_request(&path, repair).with_revision(revision);
+            let error = match self.transport.fetch_json(request).await {
+                Err(error) => error,
+                report => return report,
+            };
+            let mut cause = &error;
+            if let ClientError::OutcomeUnknown {
+                key,
+                cause: last_error,
+            } = &error
+            {
+                (unknown_key, cause) = (Some(*key), last_error);
+            }
+            let is_outdated =
+                (cause.as_problem()).is_some_and(|problem| problem.code == "revision_changed");
+            if !is_outdated || tokio::time::Instant::now() >= deadline {
+                return Err(retain_unknown_outcome(error, unknown_key));
+            }
+        }
     }
 
     /// Creates a token and returns its random secret, which the cluster does not store.

@@ -46,6 +46,8 @@ pub(crate) struct ApiRequest {
     upgrade_protocol: Option<&'static str>,
     /// `None` if the request has no effect, and the nil UUID if it has an effect but no key.
     key: Option<CommandKey>,
+    /// Whether a 409 shows that no earlier attempt has executed.
+    is_conflict_final: bool,
 }
 
 impl ApiRequest {
@@ -58,6 +60,7 @@ impl ApiRequest {
             region: None,
             attempt_timeout: ATTEMPT_TIMEOUT,
             upgrade_protocol: None,
+            is_conflict_final: true,
         }
     }
 
@@ -82,6 +85,14 @@ impl ApiRequest {
     /// Declares that the request changes nothing, although its method is not GET.
     pub fn without_effect(self) -> Self {
         Self { key: None, ..self }
+    }
+
+    /// Limits a repair to `revision`. Its 409 is not stored, and may result from an earlier attempt.
+    pub fn with_revision(self, revision: &str) -> Self {
+        Self {
+            is_conflict_final: false,
+            ..self.with_query([("revision", revision)])
+        }
     }
 
     pub fn with_upgrade(self, protocol: &'static str) -> Self {
@@ -170,10 +181,20 @@ impl Transport {
         &self,
         request: &ApiRequest,
     ) -> Result<(NodeUrl, Response), ClientError> {
+        self.begin_attempt(request, &mut false).await
+    }
+
+    /// Like [`open_response`](Self::open_response). Sets `may_be_sent` unless the request failed
+    /// before any of it was sent.
+    async fn begin_attempt(
+        &self,
+        request: &ApiRequest,
+        may_be_sent: &mut bool,
+    ) -> Result<(NodeUrl, Response), ClientError> {
         let url = self.routes.lock().select_node(request.region);
         let region = request.region;
         let response = self
-            .send_request(&url, request)
+            .send_request(&url, request, may_be_sent)
             .await
             .map_err(|error| self.record_failure(&url, region, &*error))?;
         let leader_url = response
@@ -238,20 +259,28 @@ impl Transport {
         Ok(())
     }
 
-    async fn send_request(&self, url: &str, request: &ApiRequest) -> Result<Response, BoxedError> {
-        if request.attempt_timeout < LONG_ATTEMPT_TIMEOUT {
-            return self.send_unmonitored(url, request).await;
+    async fn send_request(
+        &self,
+        url: &str,
+        request: &ApiRequest,
+        may_be_sent: &mut bool,
+    ) -> Result<Response, BoxedError> {
+        // A paused node accepts connections. Detect it before and during a long wait.
+        let is_long = request.attempt_timeout >= LONG_ATTEMPT_TIMEOUT;
+        if is_long {
+            self.probe_node(url, CONNECT_TIMEOUT).await?;
         }
-        // A paused node accepts connections. Detect it before and during the long wait.
-        self.probe_node(url, CONNECT_TIMEOUT).await?;
+        *may_be_sent = true;
         let body_bytes = request.body.as_ref().map_or(0, |(_, body)| body.len());
-        tokio::select! {
+        let is_monitored = is_long && body_bytes <= MAX_MONITORED_BODY_BYTES;
+        let result = tokio::select! {
             biased;
             result = self.send_unmonitored(url, request) => result,
-            error = self.wait_until_silent(url), if body_bytes <= MAX_MONITORED_BODY_BYTES => {
-                Err(error.into())
-            }
-        }
+            error = self.wait_until_silent(url), if is_monitored => return Err(error.into()),
+        };
+        result.inspect_err(|error| {
+            *may_be_sent = !error.downcast_ref().is_some_and(reqwest::Error::is_connect);
+        })
     }
 
     pub async fn probe_node(&self, url: &str, timeout: Duration) -> reqwest::Result<Response> {
@@ -310,17 +339,20 @@ impl Transport {
         let mut backoff = Backoff::new(self.config.retry_timeout);
         let mut may_have_executed = false;
         loop {
-            let error = match self.fetch_bytes_once(request).await {
+            let mut may_be_sent = false;
+            let error = match self.fetch_attempt(request, &mut may_be_sent).await {
                 Err(error) => error,
                 body => return body,
             };
             let status = error.get_status();
             let code = error.as_problem().map(|problem| problem.code.as_str());
-            may_have_executed |= status.is_none_or(|status| status == 410 || status >= 500)
+            may_have_executed |= may_be_sent
+                && status.is_none_or(|status| status == 410 || status >= 500)
                 && code != Some("region_removed");
             // Only these refusals are stored under the key, and so cover the earlier attempts.
-            let is_final =
-                matches!(status, Some(400 | 404 | 409 | 422)) && code != Some("key_in_future");
+            let is_final = matches!(status, Some(400 | 404 | 409 | 422))
+                && (request.is_conflict_final || status != Some(409))
+                && code != Some("key_in_future");
             match backoff.wait_for_retry(error).await {
                 Err(error) if may_have_executed && !is_final => {
                     return Err(request.create_unknown_outcome(error));
@@ -331,7 +363,15 @@ impl Transport {
     }
 
     pub async fn fetch_bytes_once(&self, request: &ApiRequest) -> Result<Bytes, ClientError> {
-        let (url, response) = self.open_response(request).await?;
+        self.fetch_attempt(request, &mut false).await
+    }
+
+    async fn fetch_attempt(
+        &self,
+        request: &ApiRequest,
+        may_be_sent: &mut bool,
+    ) -> Result<Bytes, ClientError> {
+        let (url, response) = self.begin_attempt(request, may_be_sent).await?;
         self.read_body(&url, response, request.attempt_timeout)
             .await
     }

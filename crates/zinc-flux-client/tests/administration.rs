@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
-use zinc_flux_client::api::{NodeState, Scope};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use zinc_flux_client::api::{NodeState, RecoveryRequest, Scope};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 const REMOVED_REGION: u32 = 7;
+const FUTURE_KEY_REGION: u32 = 8;
+const CHANGING_REGION: u32 = 9;
 
-/// Answers with the next of `statuses` and a problem document, or with nothing for status 0.
+/// Answers with the next of `statuses` and a problem document, or with nothing for status 0. A dry
+/// run succeeds, and the repair must have its revision.
 async fn serve_request(
     socket: TcpStream,
     statuses: &mut impl Iterator<Item = u16>,
@@ -24,11 +27,23 @@ async fn serve_request(
         let response = b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
         return socket.write_all(response).await;
     }
+    if String::from_utf8_lossy(&body).contains(r#""dry_run":true"#) {
+        let report = json!({"survivor": 0, "replicas": [], "unreachable_nodes": [], "risks": [],
+            "was_halted": true, "discrepancies": [], "is_applied": false, "revision": "3-4"});
+        let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
+        return socket.write_all(response.as_bytes()).await;
+    }
+    let is_repair = head.contains("/recover") || head.contains("/links/");
+    assert_eq!(head.contains("?revision=3-4 "), is_repair, "{head}");
     let Some(status @ 1..) = statuses.next() else {
         return Ok(());
     };
     let code = if status == 410 && head.contains(&format!("/regions/{REMOVED_REGION}/")) {
         "region_removed"
+    } else if status == 400 && head.contains(&format!("/regions/{FUTURE_KEY_REGION}/")) {
+        "key_in_future"
+    } else if status == 409 && head.contains(&format!("/regions/{CHANGING_REGION}/")) {
+        "revision_changed"
     } else {
         "test"
     };
@@ -39,6 +54,10 @@ async fn serve_request(
 
 /// Returns a client whose node repeats `statuses`. It retries only if there are several.
 async fn create_client(statuses: &[u16]) -> Client {
+    Client::new(start_mock_node(statuses).await).unwrap()
+}
+
+async fn start_mock_node(statuses: &[u16]) -> ClientConfig {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let mut config = ClientConfig::new([url], "token");
@@ -49,7 +68,7 @@ async fn create_client(statuses: &[u16]) -> Client {
             serve_request(socket, &mut statuses).await.unwrap();
         }
     });
-    Client::new(config).unwrap()
+    config
 }
 
 async fn list_change_errors(statuses: &[u16]) -> [ClientError; 5] {
@@ -115,5 +134,68 @@ async fn change_of_a_removed_region_is_refused_unless_an_earlier_attempt_may_hav
         let client = create_client(statuses).await;
         let error = client.set_tick_rate(REMOVED_REGION, 1.0).await.unwrap_err();
         assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn future_key_is_refused_unless_an_earlier_attempt_may_have_executed() {
+    for (statuses, is_unknown) in [(&[400][..], false), (&[0, 400], true), (&[503, 400], true)] {
+        let client = create_client(statuses).await;
+        let error = (client.set_tick_rate(FUTURE_KEY_REGION, 1.0).await).unwrap_err();
+        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn conflict_after_a_lost_response_to_a_repair_is_no_refusal() {
+    let request = RecoveryRequest::default();
+    for (statuses, is_unknown) in [(&[0, 409, 409][..], true), (&[429, 409, 409], false)] {
+        let client = create_client(statuses).await;
+        let error = client.recover_region(0, request.clone()).await.unwrap_err();
+        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+        let error = client.reconcile_link(0, 1, false).await.unwrap_err();
+        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn repair_is_repeated_for_a_changed_revision() {
+    for (statuses, is_unknown) in [(&[409, 403][..], false), (&[0, 409, 403], true)] {
+        let client = create_client(statuses).await;
+        let error = (client.reconcile_link(CHANGING_REGION, 1, false).await).unwrap_err();
+        let status = match &error {
+            ClientError::OutcomeUnknown { cause, .. } => cause.get_status(),
+            error => error.get_status(),
+        };
+        assert_eq!(
+            (is_outcome_unknown(&error), status),
+            (is_unknown, Some(403))
+        );
+    }
+}
+
+#[tokio::test]
+async fn refused_connection_is_no_attempt_that_may_have_executed() {
+    // A bound socket that does not listen refuses connections.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let stopped_url = format!("http://{}", socket.local_addr().unwrap());
+    let config = start_mock_node(&[410, 410]).await;
+    // Each client starts at a random node.
+    for _ in 0..16 {
+        let mut config = config.clone();
+        config.urls.insert(0, stopped_url.clone());
+        let client = Client::new(config).unwrap();
+        let error = client.resume_region(REMOVED_REGION).await.unwrap_err();
+        assert_eq!(error.get_status(), Some(410), "{error:?}");
+    }
+    let mut config = ClientConfig::new([stopped_url], "token");
+    config.retry_timeout = Duration::ZERO;
+    let client = Client::new(config).unwrap();
+    for error in [
+        client.resume_region(0).await.unwrap_err(),
+        client.reconcile_deliveries().await.unwrap_err(),
+    ] {
+        assert!(matches!(error, ClientError::Transport { .. }), "{error:?}");
     }
 }

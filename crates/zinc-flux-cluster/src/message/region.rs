@@ -122,7 +122,8 @@ pub enum RegionRequest {
     /// retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
     /// Executes the request only at this revision, which changes with each `Keyed` request and each
-    /// leader. Otherwise it returns `Revision`.
+    /// leader. Otherwise it returns `Revision`. The revision of `ReconcileLink` is that of the border,
+    /// which changes with each step of a reconciliation.
     Conditional(LogId, Box<RegionRequest>),
 }
 
@@ -255,12 +256,21 @@ impl AnyRegionRequest {
 }
 
 impl RegionRequest {
+    /// Returns whether this is `ReconcileLink`, which the receiving node coordinates.
+    pub(crate) fn is_reconciliation(&self) -> bool {
+        match self {
+            Self::Conditional(_, request) => matches!(**request, Self::ReconcileLink { .. }),
+            _ => matches!(self, Self::ReconcileLink { .. }),
+        }
+    }
+
     /// Returns how long the origin waits for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
             Self::ReadCutSnapshot { .. }
             | Self::ReadCutSnapshotPart { .. }
             | Self::ReconcileLink { .. } => Duration::from_secs(30),
+            Self::Conditional(_, request) => request.get_timeout(),
             _ => Duration::from_secs(5),
         }
     }

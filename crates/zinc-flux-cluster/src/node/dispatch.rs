@@ -139,8 +139,25 @@ impl NodeCore {
                 region,
                 AnyRegionRequest::Public(RegionRequest::ReconcileLink { peer, is_dry_run }),
             ) => {
-                self.reconciler
-                    .begin_reconciliation(context, reply_to, [region, peer], is_dry_run);
+                self.reconciler.begin_reconciliation(
+                    context,
+                    reply_to,
+                    [region, peer],
+                    is_dry_run,
+                    None,
+                );
+            }
+            AnyRequest::Region(
+                region,
+                AnyRegionRequest::Public(RegionRequest::Conditional(revision, ref request)),
+            ) if let RegionRequest::ReconcileLink { peer, is_dry_run } = **request => {
+                self.reconciler.begin_reconciliation(
+                    context,
+                    reply_to,
+                    [region, peer],
+                    is_dry_run,
+                    Some(revision),
+                );
             }
             AnyRequest::Region(region, request) => {
                 regions.handle_request(context, reply_to, region, request)?

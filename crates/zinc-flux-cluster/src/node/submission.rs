@@ -107,7 +107,7 @@ impl NodeCore {
             return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
         }
         let (destination, timeout) = match &request {
-            Request::Region(_, request @ RegionRequest::ReconcileLink { .. }) => {
+            Request::Region(_, request) if request.is_reconciliation() => {
                 (Destination::Local, request.get_timeout())
             }
             Request::Region(_, RegionRequest::ReadAccount(_))

@@ -4,6 +4,7 @@
 //! until the last. An interrupted reconciliation can therefore be repeated from the start.
 //! Each write requires the generation that the coordinator read before the halt, so the delayed
 //! steps of a paused or partitioned coordinator fail once another attempt has begun.
+//! The border's revision consists of both generations, so a request for an earlier one writes nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use zinc_flux_ledger::{
     LinkExchange, LinkId, QuantityId, Reconciliation, RegionId, RegionLeader, RegionState,
 };
+use zinc_flux_replication::LogId;
 
 use super::commit_queue::DeferredResponse;
 use crate::context::Context;
@@ -33,6 +35,12 @@ fn find_link(state: &RegionState, peer: RegionId) -> Result<LinkId, RequestError
     state
         .find_link(peer)
         .ok_or_else(|| RequestError::Invalid(describe()))
+}
+
+fn build_generation_error(region: RegionId, peer: RegionId) -> RequestError {
+    RequestError::Control(ControlError::Unavailable(format!(
+        "another reconciliation changed the link of region {region} to region {peer}; retry"
+    )))
 }
 
 impl ReconcileStep {
@@ -70,10 +78,7 @@ impl ReconcileStep {
         let link = find_link(state, peer)?;
         let generation = (leader.get_link_generation(link)).map_err(RequestError::from_invalid)?;
         if expected_generation != generation {
-            return Err(RequestError::Control(ControlError::Unavailable(format!(
-                "another reconciliation changed the link of region {} to region {peer}; retry",
-                state.get_id()
-            ))));
+            return Err(build_generation_error(state.get_id(), peer));
         }
         let defer_reply =
             |reply| DeferredResponse::Ready(RegionResponse::ReconcileReply(Box::new(reply)));
@@ -105,14 +110,53 @@ struct ReconcileTask {
     is_link_pending: [bool; 2],
     /// By side, the generation that the next write requires. Both are read again for each link.
     generations: [Option<u32>; 2],
+    /// The only revision at which the task may begin.
+    expected_revision: Option<LogId>,
+    /// By side, the generation of `expected_revision` plus the writes of this task.
+    expected_generations: [Option<u32>; 2],
     report: ReconciliationReport,
 }
 
 impl ReconcileTask {
+    /// Returns the border's revision if `generation`, which `side` has just reported, completes one
+    /// that is not `expected_revision`. Fails if another task has written since that revision.
+    fn check_generation(
+        &mut self,
+        side: usize,
+        generation: u32,
+    ) -> Result<Option<LogId>, RequestError> {
+        let Some(expected_revision) = self.expected_revision else {
+            return Ok(None);
+        };
+        if *self.expected_generations[side].get_or_insert(generation) != generation {
+            return Err(build_generation_error(
+                self.regions[side],
+                self.regions[1 - side],
+            ));
+        }
+        let ([Some(first), Some(second)], 0) = (self.expected_generations, self.inspected_count)
+        else {
+            return Ok(None);
+        };
+        // No border has the default revision.
+        let revision = LogId {
+            term: u64::from(first) + 1,
+            index: second.into(),
+        };
+        Ok((revision != expected_revision).then_some(revision))
+    }
+
     /// Takes the `reply` of `side`, and returns the next step and its side, if there is one.
     fn advance(&mut self, side: usize, reply: ReconcileReply) -> Option<(usize, ReconcileStep)> {
         let other_side = 1 - side;
         match reply {
+            ReconcileReply::Generation(_) if self.inspected_count == 0 => {
+                let step = match side {
+                    0 => ReconcileStep::ReadGeneration,
+                    _ => ReconcileStep::Inspect,
+                };
+                return Some((other_side, step));
+            }
             ReconcileReply::Border {
                 is_inbound_halted,
                 is_outbound_halted,
@@ -166,6 +210,7 @@ impl ReconcileTask {
             return RegionPeerRequest::InspectBorder(peer, step);
         };
         self.generations[side] = Some(generation.wrapping_add(1));
+        self.expected_generations[side] = self.generations[side];
         RegionPeerRequest::ReconcileBorder(peer, step, generation)
     }
 
@@ -198,6 +243,7 @@ impl Reconciler {
         reply_to: ReplyTo,
         regions: [RegionId; 2],
         is_dry_run: bool,
+        expected_revision: Option<LogId>,
     ) {
         let is_same_border =
             |task: &ReconcileTask| regions.iter().all(|region| task.regions.contains(region));
@@ -211,9 +257,15 @@ impl Reconciler {
             inspected_count: 0,
             is_link_pending: [false; 2],
             generations: [None; 2],
+            expected_revision,
+            expected_generations: [None; 2],
             report: ReconciliationReport::default(),
         };
-        self.send_step(context, task, 0, ReconcileStep::Inspect);
+        let step = match expected_revision {
+            Some(_) => ReconcileStep::ReadGeneration,
+            None => ReconcileStep::Inspect,
+        };
+        self.send_step(context, task, 0, step);
     }
 
     pub(crate) fn handle_response(
@@ -228,6 +280,13 @@ impl Reconciler {
         let Ok(Response::Region(RegionResponse::ReconcileReply(reply))) = result else {
             return context.respond(task.reply_to, result);
         };
+        if let ReconcileReply::Generation(generation) = *reply
+            && let Some(result) = task.check_generation(side, generation).transpose()
+        {
+            let result =
+                result.map(|revision| Response::Region(RegionResponse::Revision(revision)));
+            return context.respond(task.reply_to, result);
+        }
         match task.advance(side, *reply) {
             Some((side, step)) => self.send_step(context, task, side, step),
             None => context.respond(

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::{ReconciliationReport, RegionRequest, RegionResponse, Request};
+use zinc_flux_cluster::{
+    LogId, ReconciliationReport, RegionRequest, RegionResponse, Request, Response,
+};
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{Operation, RegionId};
 use zinc_flux_storage::SimulatedFileSystem;
@@ -113,6 +115,68 @@ fn paused_coordinator_does_not_undo_a_later_reconciliation() {
             "pause_time_ms {pause_time_ms}"
         );
         assert_eq!(cluster.read_player_balance(ROLLED_BACK_REGION), 5);
+    }
+}
+
+fn build_conditional_request(revision: LogId) -> Request {
+    let request = RegionRequest::ReconcileLink {
+        peer: ROLLED_BACK_REGION,
+        is_dry_run: false,
+    };
+    Request::Region(
+        INTACT_REGION,
+        RegionRequest::Conditional(revision, request.into()),
+    )
+}
+
+fn reconcile_conditionally(cluster: &mut TestCluster, revision: LogId) -> RegionResponse {
+    let response = cluster.execute_request(0, build_conditional_request(revision));
+    expect_variant!(response.unwrap(), Response::Region)
+}
+
+fn read_revision(cluster: &mut TestCluster) -> LogId {
+    expect_variant!(
+        reconcile_conditionally(cluster, LogId::default()),
+        RegionResponse::Revision
+    )
+}
+
+#[test]
+fn conditional_reconciliation_does_not_apply_to_a_later_halt() {
+    let mut cluster = TestCluster::with_world(6, 4, 60.0);
+    halt_border(&mut cluster);
+    let revision = read_revision(&mut cluster);
+    let response = reconcile_conditionally(&mut cluster, revision);
+    assert!(expect_variant!(response, RegionResponse::Reconciliation).is_applied);
+    cluster.run_for(Duration::from_secs(1));
+    halt_border(&mut cluster);
+    expect_variant!(
+        reconcile_conditionally(&mut cluster, revision),
+        RegionResponse::Revision
+    );
+    assert!(reconcile_border(&mut cluster, true).was_halted);
+}
+
+#[test]
+fn paused_conditional_reconciliation_writes_nothing_after_a_later_one() {
+    for pause_time_ms in 0..45 {
+        let mut cluster = TestCluster::with_world(6, 4, 60.0);
+        halt_border(&mut cluster);
+        let revision = read_revision(&mut cluster);
+        cluster.submit_request(1, build_conditional_request(revision));
+        cluster.run_for(Duration::from_millis(pause_time_ms));
+        cluster.nodes[1].stall_ms = 100;
+        cluster.run_for(Duration::from_secs(2));
+        let current_revision = read_revision(&mut cluster);
+        reconcile_conditionally(&mut cluster, current_revision);
+        let final_revision = read_revision(&mut cluster);
+        cluster.nodes[1].stall_ms = 0;
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(
+            read_revision(&mut cluster),
+            final_revision,
+            "pause_time_ms {pause_time_ms}"
+        );
     }
 }
 

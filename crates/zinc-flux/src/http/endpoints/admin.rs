@@ -9,13 +9,11 @@ use zinc_flux_api::{
     ReplicaLog, ScanRequest, TickRateRequest,
 };
 use zinc_flux_cluster::control::{ControlError, ControlRequest, ControlResponse, MemberState};
-use zinc_flux_cluster::{
-    GroupId, LogId, RegionRequest, RegionResponse, Request, RequestError, ShardId,
-};
+use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, RequestError, ShardId};
 use zinc_flux_ledger::world::MAX_REGION_ID;
 use zinc_flux_ledger::{RegionId, TickRate};
 
-use super::keyed::{call_conditionally, read_directory_revision};
+use super::keyed::{RevisionQuery, format_revision, read_directory_revision};
 use super::status::encode_node_state;
 use super::{
     ApiError, ApiResult, JsonBody, JsonResult, KeyQuery, NodeId, Session, encode_nodes,
@@ -138,35 +136,41 @@ pub async fn resume_region(
 
 /// Restarts a region that has lost its quorum from its most current replica. It may lose data.
 #[utoipa::path(post, path = "/v1/regions/{region}/recover", request_body = RecoveryRequest,
+    params(RevisionQuery),
     responses((status = OK, body = RecoveryReport)))]
 pub async fn recover_region(
     Extension(session): Extension<Session>,
     Path(region): Path<u32>,
+    Query(query): Query<RevisionQuery>,
     JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
     if region > MAX_REGION_ID {
         return Err(RequestError::UnknownRegion(RegionId(region)).into());
     }
-    recover_group(&session, GroupId(region), body).await
+    recover_group(&session, GroupId(region), query, body).await
 }
 
 /// Restarts the directory from its most current replica. It may lose data.
 #[utoipa::path(post, path = "/v1/directory/recover", request_body = RecoveryRequest,
+    params(RevisionQuery),
     responses((status = OK, body = RecoveryReport)))]
 pub async fn recover_directory(
     Extension(session): Extension<Session>,
+    Query(query): Query<RevisionQuery>,
     JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
-    recover_group(&session, GroupId::DIRECTORY, body).await
+    recover_group(&session, GroupId::DIRECTORY, query, body).await
 }
 
 /// Restarts a shard of the account registry from its most current replica. If that may discard
 /// commits, the shard then reads every region again, so no account is lost.
 #[utoipa::path(post, path = "/v1/registry/shards/{shard}/recover", request_body = RecoveryRequest,
+    params(RevisionQuery),
     responses((status = OK, body = RecoveryReport)))]
 pub async fn recover_shard(
     Extension(session): Extension<Session>,
     Path(shard): Path<u32>,
+    Query(query): Query<RevisionQuery>,
     JsonBody(body): JsonBody<RecoveryRequest>,
 ) -> JsonResult<RecoveryReport> {
     let group = ShardId(shard).find_group().ok_or_else(|| {
@@ -174,7 +178,7 @@ pub async fn recover_shard(
             "registry shard {shard} does not exist"
         )))
     })?;
-    recover_group(&session, group, body).await
+    recover_group(&session, group, query, body).await
 }
 
 /// Makes the account registry read every region again, which updates the duplicate IDs in the status.
@@ -198,6 +202,7 @@ pub async fn scan_registry(
 async fn recover_group(
     session: &Session,
     group: GroupId,
+    query: RevisionQuery,
     body: RecoveryRequest,
 ) -> JsonResult<RecoveryReport> {
     let request = ControlRequest::RecoverGroup {
@@ -207,17 +212,18 @@ async fn recover_group(
         stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
         known_nodes: body.known_nodes.into_iter().map(NodeId).collect(),
     };
-    let response = match body.dry_run {
-        true => session.call_control(request).await?,
-        false => call_conditionally(session, LogId::default(), request).await?,
-    };
+    let response = query.send_recovery(session, request, body.dry_run).await?;
     expect_response!(ControlResponse::Recovery(report) = response);
+    let (_, revision) = (report.replicas.iter())
+        .find(|(node, _)| *node == report.survivor)
+        .expect("the survivor is a reachable replica");
     let replicas = report.replicas.iter().map(|(node, log_id)| ReplicaLog {
         node: node.0,
         term: log_id.term,
         index: log_id.index,
     });
     Ok(Json(RecoveryReport {
+        revision: format_revision(*revision),
         survivor: report.survivor.0,
         replicas: replicas.collect(),
         unreachable_nodes: encode_nodes(&report.unreachable_nodes),
@@ -228,22 +234,19 @@ async fn recover_group(
 
 /// Resumes a halted border and logs any discrepancy as a source or a sink.
 #[utoipa::path(post, path = "/v1/regions/{region}/links/{peer}/reconcile",
-    request_body = RepairRequest, responses((status = OK, body = ReconciliationReport)))]
+    request_body = RepairRequest, params(RevisionQuery),
+    responses((status = OK, body = ReconciliationReport)))]
 pub async fn reconcile_link(
     Extension(session): Extension<Session>,
     Path((region, peer)): Path<(u32, u32)>,
+    Query(query): Query<RevisionQuery>,
     JsonBody(body): JsonBody<RepairRequest>,
 ) -> JsonResult<ReconciliationReport> {
-    let build_request = |is_dry_run| RegionRequest::ReconcileLink {
+    let request = RegionRequest::ReconcileLink {
         peer: RegionId(peer),
-        is_dry_run,
+        is_dry_run: body.dry_run,
     };
-    // The dry run ends a request whose caller has left.
-    let mut response = session.call_region(region, build_request(true)).await?;
-    if !body.dry_run {
-        session.require_open_connection()?;
-        response = session.call_region(region, build_request(false)).await?;
-    }
+    let (revision, response) = query.send_reconciliation(&session, region, request).await?;
     expect_response!(RegionResponse::Reconciliation(report) = response);
     let discrepancies = report
         .discrepancies
@@ -256,6 +259,7 @@ pub async fn reconcile_link(
             sinks: discrepancy.sink_total.into(),
         });
     Ok(Json(ReconciliationReport {
+        revision: format_revision(revision),
         was_halted: report.was_halted,
         is_applied: report.is_applied,
         discrepancies: discrepancies.collect(),

@@ -1,4 +1,4 @@
-//! Submits administrative changes under an idempotency key.
+//! Submits administrative changes under an idempotency key, and repairs for a revision.
 //!
 //! Invariant: a change without a key takes effect only at a revision that its group had while the
 //! caller was connected, so it follows no change that the caller made after it gave up. Each read
@@ -6,6 +6,7 @@
 
 use std::time::Instant;
 
+use axum::http::StatusCode;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zinc_flux_api::CommandKey;
@@ -57,15 +58,97 @@ impl KeyQuery {
         if self.key.is_some() {
             return session.call_region(region, request).await.map(drop);
         }
-        let (mut revision, deadline) = (LogId::default(), Instant::now() + request.get_timeout());
-        loop {
-            let request = RegionRequest::Conditional(revision, request.clone().into());
-            match session.call_region(region, request).await? {
-                RegionResponse::Revision(current) => {
-                    update_revision(session, &mut revision, current, deadline)?
-                }
-                _ => return Ok(()),
+        call_region_conditionally(session, region, request)
+            .await
+            .map(drop)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+pub struct RevisionQuery {
+    /// The `revision` of a dry run. The repair gets 409 `revision_changed` if the state has changed
+    /// since, so a delayed attempt cannot apply to a later fault.
+    revision: Option<String>,
+}
+
+impl RevisionQuery {
+    fn parse_revision(&self) -> ApiResult<Option<LogId>> {
+        let Some(text) = &self.revision else {
+            return Ok(None);
+        };
+        let revision = text.split_once('-').and_then(|(term, index)| {
+            Some(LogId {
+                term: term.parse().ok()?,
+                index: index.parse().ok()?,
+            })
+        });
+        revision.map(Some).ok_or_else(|| {
+            ApiError::from_invalid(format!("revision {text:?} is not the revision of a report"))
+        })
+    }
+
+    /// Sends the `RecoverGroup` in `request`.
+    pub(super) async fn send_recovery(
+        &self,
+        session: &Session,
+        request: ControlRequest,
+        is_dry_run: bool,
+    ) -> ApiResult<ControlResponse> {
+        let request = match self.parse_revision()? {
+            Some(revision) => ControlRequest::Conditional(revision, request.into()),
+            None if is_dry_run => request,
+            None => return call_conditionally(session, LogId::default(), request).await,
+        };
+        match session.call_control(request).await? {
+            ControlResponse::Revision(current) => Err(create_revision_error(current)),
+            response => Ok(response),
+        }
+    }
+
+    /// Sends the `ReconcileLink` in `request`, and also returns the revision at which it began.
+    pub(super) async fn send_reconciliation(
+        &self,
+        session: &Session,
+        region: u32,
+        request: RegionRequest,
+    ) -> ApiResult<(LogId, RegionResponse)> {
+        let Some(revision) = self.parse_revision()? else {
+            return call_region_conditionally(session, region, request).await;
+        };
+        let request = RegionRequest::Conditional(revision, request.into());
+        match session.call_region(region, request).await? {
+            RegionResponse::Revision(current) => Err(create_revision_error(current)),
+            response => Ok((revision, response)),
+        }
+    }
+}
+
+pub(super) fn format_revision(revision: LogId) -> String {
+    format!("{}-{}", revision.term, revision.index)
+}
+
+fn create_revision_error(current: LogId) -> ApiError {
+    let detail = format!(
+        "the revision has changed to {}; repeat the dry run",
+        format_revision(current)
+    );
+    ApiError::new(StatusCode::CONFLICT, "revision_changed", detail)
+}
+
+/// Like [`call_conditionally`], for a region. It also returns the revision at which `request` ran.
+async fn call_region_conditionally(
+    session: &Session,
+    region: u32,
+    request: RegionRequest,
+) -> ApiResult<(LogId, RegionResponse)> {
+    let (mut revision, deadline) = (LogId::default(), Instant::now() + request.get_timeout());
+    loop {
+        let request = RegionRequest::Conditional(revision, request.clone().into());
+        match session.call_region(region, request).await? {
+            RegionResponse::Revision(current) => {
+                update_revision(session, &mut revision, current, deadline)?
             }
+            response => return Ok((revision, response)),
         }
     }
 }

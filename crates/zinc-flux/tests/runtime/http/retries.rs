@@ -306,3 +306,32 @@ async fn attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change() {
     let tokens = cluster.client.list_current_tokens().await.unwrap();
     assert_eq!(tokens.len(), 1, "the late attempt revoked the new token");
 }
+
+#[tokio::test]
+async fn repair_runs_only_for_the_revision_of_its_dry_run() {
+    let mut cluster = HttpCluster::start(3);
+    let post = async |cluster: &HttpCluster, path: String, body: Value| {
+        KeyedRequest(Method::POST, path, body)
+            .fetch_answer(cluster)
+            .await
+    };
+    for path in ["/v1/regions/0/links/1/reconcile", "/v1/regions/0/recover"] {
+        let mut body = json!({"dry_run": true});
+        if path.ends_with("recover") {
+            cluster.nodes.truncate(1);
+            body = json!({"dry_run": true, "accept_data_loss": true, "stopped_nodes": [1, 2]});
+        }
+        let (status, report) = post(&cluster, path.into(), body.clone()).await;
+        assert_eq!(status, 200, "{report}");
+        body["dry_run"] = false.into();
+        let answer = post(&cluster, format!("{path}?revision=999-0"), body.clone()).await;
+        assert_problem(&answer, 409, "the revision has changed");
+        let answer = post(&cluster, format!("{path}?revision=x"), body.clone()).await;
+        assert_problem(&answer, 400, "is not the revision of a report");
+        if !path.ends_with("recover") {
+            let revision = report["revision"].as_str().unwrap();
+            let answer = post(&cluster, format!("{path}?revision={revision}"), body).await;
+            assert_eq!(answer, (200, report));
+        }
+    }
+}
