@@ -6,22 +6,31 @@
 
 **Cause.** An acceptance names only the seller and the ID, and the seller's account dropped the ID at the settlement.
 
-**Fix.** The account retains the ID of each settled offer for 10 minutes, and the last 64 permanently. Reuse gets `offer_exists`, so a
-caller that reuses IDs learns it at its first attempt. At 16,384 recent IDs, new offers are refused, so no flood of offers evicts an ID early.
-The IDs travel with the account. Two appended effects write them, and `Offers` has a third encoding beside the two of format 2.
+**Fix.** The account retains the IDs of its last 16,384 settled offers for 10 minutes, and the last 64 permanently. Reuse gets `offer_exists`, so a
+caller that reuses IDs learns it at its first attempt. The IDs travel with the account. Two appended effects write them, and `Offers` has a third
+encoding beside the two of format 2.
 
-**What remains.** An ID can recur after both 10 minutes and 64 later offers, after a closure, or after an export. No complete fix keeps
-today's callers working:
+**What remains.** An ID can recur once the account has dropped it, after a closure, or after an export.
+
+No fix with bounded state keeps the released programs working. Suppose that the world has at most b bits. There are more than 2^b sets of n random
+64-bit IDs once n is about b / 32, so two sets A and B of settled IDs leave the same state. Take an ID x that is only in A, and let the seller offer x
+and the buyer accept x.
+
+- After B, x is new. The manual permits this program, so both commands must succeed.
+- After A, the same two commands are a reuse and a late acceptance. The state and the requests are equal, so both succeed again.
+
+The argument holds wherever the IDs are stored, and for any summary of them. Only a change of the requests escapes it:
 
 | Option | Why not |
 |---|---|
-| Retain every ID | IDs are arbitrary 64-bit numbers, so an exact set grows by about 8 bytes per offer without bound |
-| Merge IDs into ranges, or use a Bloom filter | Any bounded superset eventually refuses most new random IDs, which the manual permits |
-| The acceptance names a nonce or the terms | It protects no existing caller, and requiring it breaks all |
+| Retain every ID | An exact set grows by about 8 bytes per offer without bound, in each snapshot and carry |
+| Ranges, a Bloom filter, or the greatest evicted ID | Any bounded superset refuses new IDs. The last was built, and caused [N127](bug-N127-busy-seller-refused.md) |
+| Require the offer's nonce or terms in the acceptance | It breaks every released caller |
+| Permit them in the acceptance | It protects only a caller that is rewritten. That caller can as well give each offer a new ID, which is as safe and works today |
 | Compare the date of the acceptance's key | It dates the click, not the read of the terms |
 
-**Test.** `the_id_of_a_settled_offer_is_refused_in_any_region_after_a_failover` and `an_account_refuses_new_offers_instead_of_dropping_a_recent_id`.
+**Test.** `the_id_of_a_settled_offer_is_refused_in_any_region_after_a_failover` and `an_unused_id_is_never_refused_and_the_last_ids_always_are`.
 `an_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
 
-**Cost.** With random IDs, one account can sustain 27 offers per second; increasing IDs have no limit (N127). Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the
-region's state bytes. Old IDs are dropped only by the account's next offer. Speed is unmeasured.
+**Cost.** Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the region's state bytes. Old IDs are dropped only by
+the account's next offer. Speed is unmeasured.

@@ -6,11 +6,15 @@
 
 **Cause.** The account refused every new offer instead of evicting a recent ID.
 
-**Fix.** It evicts the oldest IDs and retains the greatest of them. Only an offer with an ID up to that one is refused, so no recent ID can recur.
+**Fix.** It evicts the oldest IDs, and refuses only an ID that it has exactly. The first fix also refused every ID up to the greatest evicted one. That
+still limited a seller with random IDs to 27 offers per second, although the manual of 0.2.0 permits them. No bounded summary of the evicted IDs avoids
+that; [K18](bug-K18-reused-offer-id.md) has the proof.
 
-**What remains.** A seller with random IDs still has the limit. Lifting it takes unbounded memory, or permits the reuse of a recent ID.
+A merge of duplicate accounts appends one copy's IDs to the other's, out of time order. That could reset the greatest evicted ID early, which no longer
+exists, and could expire an ID that was among the last 64 by time. The leader now expires an ID only if the last 64 in the queue are no older. Sorting
+in the merge would have changed how stored arrivals replay, so eviction beyond 16,384 IDs still starts with the resident copy's.
 
-**Test.** `increasing_ids_have_no_limit_and_an_evicted_id_stays_refused`. `an_account_refuses_new_offers_instead_of_dropping_a_recent_id` shows the remaining
-limit; its IDs now decrease, and its assertions are the same.
+**Test.** `an_unused_id_is_never_refused_and_the_last_ids_always_are`, and `older_ids_of_a_merged_copy_do_not_expire_the_last_ids`. The first replaces two
+tests that asserted the refusal of unused IDs; `only_the_last_ids_outlast_the_retention_time` has their other assertions.
 
-**Cost.** Up to 11 bytes per account that has settled an offer.
+**Cost.** An account that settles over 16,384 offers within 10 minutes detects the reuse of only its last 16,384 IDs.

@@ -67,7 +67,7 @@ pub const MAX_OFFER_COUNT: usize = 1024;
 pub const SETTLED_OFFER_RETENTION_MS: u64 = 600_000;
 /// IDs of settled offers that an account retains regardless of their age.
 pub const MIN_SETTLED_OFFER_COUNT: usize = 64;
-/// Retained IDs of settled offers, beyond which an account retains only the greatest of the older ones.
+/// IDs of settled offers, beyond which an account drops the oldest regardless of their age.
 pub const MAX_SETTLED_OFFER_COUNT: usize = 1 << 14;
 /// Bytes of the offers that an account has received.
 pub const MAX_ACCOUNT_OFFER_BYTES: usize = 512 << 10;

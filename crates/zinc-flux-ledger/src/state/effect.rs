@@ -80,7 +80,8 @@ pub(crate) enum Effect {
     Notice(u64, Box<Notice>),
     /// Retains the ID of an offer that the account has made, with the Unix time of its settlement.
     RetainOfferId(AccountId, OfferId, u64),
-    /// Drops this many of the account's oldest retained IDs, and sets its greatest evicted ID.
+    /// Drops this many of the account's oldest retained IDs. The last field is unused, but
+    /// part of the stored encoding.
     DropOfferIds(AccountId, usize, Option<OfferId>),
 }
 
@@ -227,9 +228,8 @@ impl RegionState {
             Effect::RetainOfferId(account, id, unix_time_ms) => {
                 self.accounts.retain_offer_id(account, id, unix_time_ms)?
             }
-            Effect::DropOfferIds(account, count, max_evicted_id) => {
-                self.accounts
-                    .drop_offer_ids(account, count, max_evicted_id)?
+            Effect::DropOfferIds(account, count, _) => {
+                self.accounts.drop_offer_ids(account, count)?
             }
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);

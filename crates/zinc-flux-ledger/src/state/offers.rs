@@ -54,12 +54,9 @@ impl AccountStore {
         &mut self,
         account: AccountId,
         count: usize,
-        max_evicted_id: Option<OfferId>,
     ) -> Result<Undo, Refusal> {
         self.require_account(account)?;
-        let offers = self.update_offers(account, |maps| {
-            maps.settled_ids.drop_ids(count, max_evicted_id)
-        });
+        let offers = self.update_offers(account, |maps| maps.settled_ids.drop_ids(count));
         Ok(Undo::from_closure(move |state| {
             (state.accounts).update_offers(account, |maps| maps.settled_ids.restore_ids(offers));
         }))

@@ -53,6 +53,12 @@ impl Market {
         self.execute_operations(&build_cancelled_offer(id))
     }
 
+    fn reload_snapshot(&mut self) {
+        let snapshot = self.region.state.encode_snapshot();
+        self.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
+        self.region.fail_over();
+    }
+
     fn is_id_refused(&mut self, id: usize) -> bool {
         matches!(self.settle_offer(id), Some(Refusal::OfferExists { .. }))
     }
@@ -75,56 +81,48 @@ fn build_cancelled_offer(id: usize) -> [Operation; 2] {
 }
 
 #[test]
-fn an_account_refuses_new_offers_instead_of_dropping_a_recent_id() {
+fn an_unused_id_is_never_refused_and_the_last_ids_always_are() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let random_ids = Vec::from_iter((0..MAX_SETTLED_OFFER_COUNT + 100).map(|_| random.usize(..)));
+    let increasing_ids = Vec::from_iter(0..random_ids.len());
+    let decreasing_ids = Vec::from_iter((0..random_ids.len()).rev());
+    for ids in [random_ids, increasing_ids, decreasing_ids] {
+        let mut market = Market::new();
+        for &id in &ids {
+            assert_eq!(market.settle_offer(id), None, "id {id}");
+        }
+        let offers = [1 << 40; 2].map(build_cancelled_offer);
+        assert!(market.execute_operations(offers.as_flattened()).is_some());
+        assert!(
+            market.is_id_refused(ids[99]),
+            "the refused command evicted IDs"
+        );
+
+        market.reload_snapshot();
+        market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
+        assert!(ids[100..].iter().all(|&id| market.is_id_refused(id)));
+        assert_eq!(market.settle_offer(ids[98]), None, "the set has no bound");
+    }
+}
+
+#[test]
+fn only_the_last_ids_outlast_the_retention_time() {
     let mut market = Market::new();
-    for id in (1..=MAX_SETTLED_OFFER_COUNT).rev() {
+    let id_count = 2 * MIN_SETTLED_OFFER_COUNT;
+    for id in (1..=id_count).rev() {
         assert_eq!(market.settle_offer(id), None);
     }
-    market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
-    let refusal = market.settle_offer(0);
-    assert!(matches!(refusal, Some(Refusal::LimitExceeded { .. })));
-    let snapshot = market.region.state.encode_snapshot();
-    market.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
-    market.region.fail_over();
-    assert!(market.is_id_refused(MAX_SETTLED_OFFER_COUNT));
-
-    market.unix_time_ms += 1;
+    market.reload_snapshot();
+    market.unix_time_ms += SETTLED_OFFER_RETENTION_MS + 1;
     let offers = [0; 2].map(build_cancelled_offer);
     assert!(market.execute_operations(offers.as_flattened()).is_some());
     assert!(
-        market.is_id_refused(MAX_SETTLED_OFFER_COUNT),
+        market.is_id_refused(id_count),
         "the refused command dropped IDs"
     );
     assert_eq!(market.settle_offer(0), None);
     assert!(market.is_id_refused(MIN_SETTLED_OFFER_COUNT));
-}
-
-#[test]
-fn increasing_ids_have_no_limit_and_an_evicted_id_stays_refused() {
-    let mut market = Market::new();
-    let end_id = MAX_SETTLED_OFFER_COUNT + 100;
-    // Concurrent senders reorder IDs slightly.
-    for id in 0..end_id {
-        assert_eq!(market.settle_offer(id ^ 3), None, "id {id}");
-    }
-    let offers = [end_id; 2].map(build_cancelled_offer);
-    assert!(market.execute_operations(offers.as_flattened()).is_some());
-    assert!(market.is_id_refused(103), "the refused command evicted IDs");
-
-    let snapshot = market.region.state.encode_snapshot();
-    market.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
-    market.region.fail_over();
-    market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
-    // An open offer evicts an ID and retains none, so the account is below its limit.
-    let [creation, _] = build_cancelled_offer(end_id);
-    assert_eq!(market.execute_operations(&[creation]), None);
-    for id in 0..end_id {
-        assert!(market.settle_offer(id).is_some(), "id {id} was reused");
-    }
-
-    market.unix_time_ms += 1;
-    assert_eq!(market.settle_offer(0), None);
-    assert_eq!(market.settle_offer(1), None);
+    assert_eq!(market.settle_offer(id_count), None);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::Execution;
-use crate::limits::{MAX_OFFER_COUNT, MAX_SETTLED_OFFER_COUNT};
+use crate::limits::MAX_OFFER_COUNT;
 use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
@@ -76,29 +76,13 @@ impl Execution<'_> {
         Ok(account.offers.get_made())
     }
 
-    /// Drops the expired IDs of `account`, and evicts those beyond its limit. It refuses `new_offer` if that
-    /// may equal an evicted ID.
-    fn drop_settled_ids(&mut self, account: AccountId, new_offer: OfferId) -> Result<(), Refusal> {
+    /// Drops the IDs that `account` need not retain.
+    fn drop_settled_ids(&mut self, account: AccountId) -> Result<(), Refusal> {
         let now_ms = self.get_earliest_time_ms();
         let ids = (self.state.accounts.require_account(account)?.offers).get_settled_ids();
         let expired_count = ids.count_expired_ids(now_ms);
         if expired_count > 0 {
             self.emit_effect(Effect::DropOfferIds(account, expired_count, None))?;
-        }
-        let ids = (self.state.accounts.require_account(account)?.offers).get_settled_ids();
-        let excess_count = (ids.count_ids() + 1).saturating_sub(MAX_SETTLED_OFFER_COUNT);
-        let max_evicted_id = ids.find_max_evicted_id(excess_count);
-        if let Some(max_id) = max_evicted_id.filter(|&max_id| new_offer <= max_id) {
-            return Err(Refusal::LimitExceeded {
-                parameter: format!(
-                    "unless the offer's ID is above {max_id}, the account's count of offers within 10 minutes"
-                ),
-                size: MAX_SETTLED_OFFER_COUNT + excess_count.max(1),
-                maximum: MAX_SETTLED_OFFER_COUNT,
-            });
-        }
-        if excess_count > 0 {
-            self.emit_effect(Effect::DropOfferIds(account, excess_count, max_evicted_id))?;
         }
         Ok(())
     }
@@ -123,7 +107,7 @@ impl Execution<'_> {
             made_offers.len() + 1,
             MAX_OFFER_COUNT,
         )?;
-        self.drop_settled_ids(from_account, offer)?;
+        self.drop_settled_ids(from_account)?;
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }
