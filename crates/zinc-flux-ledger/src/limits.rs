@@ -92,6 +92,8 @@ pub const MIN_KEY_COUNT: usize = 4096;
 pub const MAX_KEY_TABLE_BYTES: usize = 128 << 20;
 /// Bytes of retained values of `Get` operations, from which a region refuses further ones.
 pub const MAX_READ_RESULT_BYTES: usize = 64 << 20;
+/// Bytes of distinct read values that a region retains for its last [`MIN_KEY_COUNT`] keys, besides those.
+pub const MAX_RECENT_READ_BYTES: usize = 64 << 20;
 
 /// Removed regions whose heir answers retries of their commands.
 pub const MAX_RECENT_REMOVAL_COUNT: usize = 1024;

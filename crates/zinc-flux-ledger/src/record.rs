@@ -189,6 +189,8 @@ pub(crate) enum Event {
     },
     /// Whether a request, and not a tick, has set the tick rate last.
     SetTickRateOverridden(bool),
+    /// From here on, the key table records which keys were executed last.
+    TrackRecentKeys,
 }
 
 impl<'a> Entry<'a> {

@@ -72,13 +72,16 @@ def fetch_worst_result(session: Session, commands: list[JsonObject]) -> Response
     return max(map(decode_batch_result, response.body["results"]), key=attrgetter("status"))
 
 
-def evict_keys(session: Session, region: int, state_key: str) -> dict[str, str]:
-    """Overflows the key table of `region`. Returns the header with the oldest key."""
-    # A region retains its last keys at any size, so as many keys must follow the oldest one.
+def displace_last_keys(session: Session, region: int, state_key: str) -> None:
+    """Executes as many commands as `region` retains keys at any size and age."""
     deletion = {"region": region, "operations": [{"type": "delete", "key": state_key}]}
     for _ in range(RETAINED_KEY_COUNT // MAX_BATCH_COMMANDS):
         commands = [deletion | {"key": generate_key(-3600)} for _ in range(MAX_BATCH_COMMANDS)]
         retry_request(partial(fetch_worst_result, session, commands))
+
+
+def evict_keys(session: Session, region: int, state_key: str) -> dict[str, str]:
+    """Overflows the key table of `region`. Returns the header with the oldest key."""
     value = base64.b64encode(bytes(VALUE_BYTES)).decode()
     operations = [
         {"type": "put", "key": state_key, "value": value},
@@ -90,6 +93,8 @@ def evict_keys(session: Session, region: int, state_key: str) -> dict[str, str]:
     for operation, header in zip(operations, headers, strict=True):
         body = {"operations": [operation]}
         retry_request(partial(session.send_request, f"/v1/regions/{region}/commands", body, header))
+        if header is headers[0]:
+            displace_last_keys(session, region, f"{state_key}-absent")
     # A retry gets its result until the key is at least 10 s old.
     body = {"operations": operations[:1]}
     retry = partial(session.send_request, f"/v1/regions/{region}/commands", body, headers[0])

@@ -217,6 +217,7 @@ impl RegionState {
                 | Event::ReleaseDeliveries(..)
                 | Event::SettleEpoch(_)
                 | Event::KeyClock(_)
+                | Event::TrackRecentKeys
                 | Event::RequestKey { .. }
                 | Event::SkipNumbers(_)
                 | Event::DropDepartures(_)
@@ -227,6 +228,7 @@ impl RegionState {
                 self.take_cut(marker)?;
                 summary.marker = Some(marker);
             }
+            Event::TrackRecentKeys => self.keys.track_recent_keys(),
             Event::KeyClock(clock) => {
                 self.keys.advance_clock(clock, format_version);
                 self.expire_frozen_keys();

@@ -76,6 +76,43 @@ impl TimedRegion {
         self.run_load(1, 1000, 0, &put_entry("map", &[2], None));
     }
 
+    /// Afterwards, no earlier key is among the last `MIN_KEY_COUNT`, and the table has read its clock.
+    fn displace_last_keys(&mut self) {
+        self.run_load(MIN_KEY_COUNT.div_ceil(1000) as u64, 1, 0, &write_nothing());
+        self.run_load(2 * SECOND_MS, 500_000, 0, &write_nothing());
+    }
+
+    /// Reads and overwrites `value_count` distinct values, and returns each read with its reply.
+    fn read_changing_values(&mut self, value_count: usize) -> Vec<(Command, CommandReply)> {
+        let read_value = |index: usize| {
+            let mut value = vec![0; MAX_STATE_VALUE_BYTES];
+            value[..8].copy_from_slice(&index.to_le_bytes());
+            self.run_load(1, 1000, 0, &put_entry("map", &value, None));
+            self.elapsed_ms += 50;
+            let command = self.create_command(0, &read_map());
+            let reply = self.execute_command(&command).unwrap();
+            let is_duplicate = true;
+            (
+                command,
+                CommandReply {
+                    is_duplicate,
+                    ..reply
+                },
+            )
+        };
+        let reads = (0..value_count).map(read_value).collect();
+        self.run_load(20 * SECOND_MS, 1_000_000, 0, &put_entry("map", &[2], None));
+        self.reload_snapshot();
+        reads
+    }
+
+    fn reload_snapshot(&mut self) {
+        self.region.commit_all();
+        let snapshot = self.region.state.encode_snapshot();
+        self.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
+        self.region.fail_over();
+    }
+
     #[track_caller]
     fn assert_retained(&mut self, command: &Command) {
         assert!(self.execute_command(command).unwrap().is_duplicate);
@@ -160,6 +197,7 @@ fn a_full_table_refuses_new_reads_instead_of_evicting_young_keys() {
     timed.run_load(5 * SECOND_MS, 100_000, 0, &write_nothing());
     timed.run_load(1, 1000, 0, &read_map());
     timed.overwrite_map();
+    timed.displace_last_keys();
     timed.assert_expired(&first_read);
 }
 
@@ -212,7 +250,14 @@ fn an_error_of_every_clock_at_a_high_load_expires_only_its_own_dates() {
     let mut timed = TimedRegion::new();
     timed.run_load(SECOND_MS, 100_000, 0, &write_nothing());
     timed.clock_error_ms = DAY_MS;
-    let wrong_read = timed.run_load(30 * SECOND_MS, 25_000, DAY_MS, &read_map());
+    let wrong_read = timed.run_load(1, 1000, DAY_MS, &read_map());
+    timed.run_load(
+        MIN_KEY_COUNT.div_ceil(1000) as u64,
+        1,
+        DAY_MS,
+        &write_nothing(),
+    );
+    timed.run_load(30 * SECOND_MS, 25_000, DAY_MS, &read_map());
     timed.clock_error_ms = 0;
     timed.run_load(60 * SECOND_MS, 100_000, 0, &write_nothing());
     timed.assert_expired(&wrong_read);
@@ -260,7 +305,7 @@ fn large_reads_evict_none_of_the_last_keys_with_a_small_result() {
     timed.region.fail_over();
     assert_eq!(timed.execute_command(&first_read), reply);
     timed.overwrite_map();
-    timed.assert_expired(&first_read);
+    assert!(timed.execute_command(&first_read) == reply);
     timed.assert_retained(&command);
     let snapshot = timed.region.state.encode_snapshot();
     assert!(snapshot.len() < MAX_OUTCOME_BYTES);
@@ -278,12 +323,66 @@ fn the_key_table_retains_read_values_and_the_feed_does_not() {
 }
 
 #[test]
-#[should_panic(expected = "KeyExpired")]
 fn a_large_read_among_the_last_keys_is_retained_after_its_entry_changes() {
     let mut timed = TimedRegion::new();
     let first_read = timed.run_load(300, 1000, 0, &read_map());
     timed.run_load(20 * SECOND_MS, 1_000_000, 0, &put_entry("map", &[2], None));
     timed.assert_retained(&first_read);
+}
+
+#[test]
+fn the_last_keys_retain_distinct_read_values_up_to_the_limit_and_then_release_them() {
+    let mut timed = TimedRegion::new();
+    let max_value_count =
+        MAX_RECENT_READ_BYTES / (MAX_STATE_VALUE_BYTES + STATE_ENTRY_OVERHEAD_BYTES);
+    let reads = timed.read_changing_values(3 * max_value_count / 2);
+    for (command, reply) in reads.iter().rev().take(max_value_count) {
+        assert!(timed.execute_command(command).as_ref() == Ok(reply));
+    }
+    let snapshot_bytes = timed.region.state.encode_snapshot().len();
+    assert!(snapshot_bytes < MAX_RECENT_READ_BYTES + MAX_OUTCOME_BYTES + MAX_FEED_BYTES);
+    timed.displace_last_keys();
+    assert!(timed.region.state.encode_snapshot().len() < MAX_OUTCOME_BYTES + MAX_FEED_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "KeyExpired")]
+fn the_last_keys_retain_read_values_of_any_total_size() {
+    let mut timed = TimedRegion::new();
+    let reads = timed.read_changing_values(MIN_KEY_COUNT * 3 / 8);
+    timed.assert_retained(&reads[0].0);
+}
+
+#[test]
+fn exactly_the_last_executed_keys_outlast_their_retention_time_whatever_their_dates() {
+    let (mut timed, mut random) = (TimedRegion::new(), fastrand::Rng::with_seed(1));
+    timed.elapsed_ms = DAY_MS;
+    timed.run_load(5, 1, 0, &write_nothing());
+    let mut commands = Vec::new();
+    for index in 0..2 * MIN_KEY_COUNT {
+        let key = CommandKey::new(UNIX_TIME_MS + random.u64(..100 * SECOND_MS), index as u128);
+        let command = Command {
+            key,
+            ..timed.create_command(0, &write_nothing())
+        };
+        timed.execute_command(&command).unwrap();
+        commands.push(command);
+    }
+    let discarded = timed.create_command(0, &write_nothing());
+    (timed.region).run_and_roll_back_tick(|tick| {
+        tick.execute_command(&discarded, UNIX_TIME_MS + DAY_MS)
+            .unwrap();
+    });
+    timed.reload_snapshot();
+    // Retries advance the clock, and add no key.
+    for _ in 0..4 {
+        timed.assert_retained(&commands[MIN_KEY_COUNT]);
+        timed.elapsed_ms += DAY_MS;
+    }
+    for command in &commands[MIN_KEY_COUNT..] {
+        timed.assert_retained(command);
+    }
+    timed.assert_expired(&commands[MIN_KEY_COUNT - 1]);
 }
 
 #[test]
@@ -319,7 +418,6 @@ fn a_new_key_is_executed_at_a_date_that_wrong_clocks_have_used() {
 }
 
 #[test]
-#[should_panic(expected = "KeyExpired")]
 fn a_backdated_key_among_the_last_keys_is_retained() {
     let mut timed = TimedRegion::new();
     timed.elapsed_ms = 20 * SECOND_MS;

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hashbrown::HashTable;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
@@ -57,7 +58,7 @@ pub(super) struct StoredResult<Outcome> {
 /// The outcome in a row.
 pub(crate) enum StoredOutcome {
     Complete(CommandOutcome),
-    /// Each entry that was read has its version, and an empty value.
+    /// Each entry that was read has its version. Its value is empty, or refers to one in `RecentKeys`.
     WithoutValues(CommandOutcome),
 }
 
@@ -238,20 +239,22 @@ impl Bucket {
         }
     }
 
-    /// Drops the read values of the outcomes above `MAX_SMALL_OUTCOME_BYTES`.
-    pub fn drop_large_outcomes(&mut self) {
-        if self.usage.read_byte_count == 0 {
-            return;
-        }
+    /// Replaces each read value of the outcomes above `MAX_SMALL_OUTCOME_BYTES` with the result of
+    /// `replace_value`, which also receives the number of later rows.
+    pub fn drop_large_outcomes(&mut self, mut replace_value: impl FnMut(usize, Bytes) -> Bytes) {
         let (mut reader, mut rows) = (Reader::new(&self.rows), Vec::new());
+        let mut later_row_count = self.usage.key_count;
         while let Ok((suffix, mut result)) = read_row(&mut reader, self.first_tick) {
+            later_row_count -= 1;
             let mut trimmed_outcome;
             if result.outcome.len() > MAX_SMALL_OUTCOME_BYTES
                 && let Ok(mut outcome) = postcard::from_bytes(result.outcome)
             {
                 let read_bytes = count_read_bytes(&outcome);
                 self.usage.read_byte_count = self.usage.read_byte_count.saturating_sub(read_bytes);
-                list_read_entries(&mut outcome).for_each(|(_, entry)| entry.value.clear());
+                for (_, entry) in list_read_entries(&mut outcome) {
+                    entry.value = replace_value(later_row_count, std::mem::take(&mut entry.value));
+                }
                 trimmed_outcome = vec![DROPPED_VALUES_PREFIX];
                 write_value(&outcome, &mut trimmed_outcome);
                 result.outcome = &trimmed_outcome;

@@ -7,12 +7,15 @@
 mod bucket;
 mod expired;
 mod format_1;
+mod recent;
 
 use std::collections::BTreeMap;
 
 use bucket::{Bucket, BucketId, StoredOutcome, StoredResult, Usage, list_read_entries};
+use bytes::Bytes;
 use expired::ExpiredKeys;
 use format_1::Format1Keys;
+use recent::RecentKeys;
 use serde::{Deserialize, Serialize};
 
 use super::accounts::AccountStore;
@@ -47,6 +50,39 @@ pub(crate) struct KeyUndo {
     usage: Usage,
     insertion_time_ms: Option<u64>,
     was_undated: bool,
+    displaced_id: Option<BucketId>,
+}
+
+/// What a table stores besides its buckets. The first two variants equal the `Option` of format 2.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+enum TableMode {
+    /// The last keys are those with the latest dates.
+    #[default]
+    Untracked,
+    /// It holds every key.
+    Format1(Box<Format1Keys>),
+    Tracked(Box<RecentKeys>),
+}
+
+impl TableMode {
+    fn get_recent_keys(&self) -> Option<&RecentKeys> {
+        match self {
+            Self::Tracked(keys) => Some(keys),
+            _ => None,
+        }
+    }
+
+    fn get_recent_keys_mut(&mut self) -> Option<&mut RecentKeys> {
+        match self {
+            Self::Tracked(keys) => Some(keys),
+            _ => None,
+        }
+    }
+
+    /// Returns the sequence numbers of the last rows of `bucket_id` that are among the last executed keys.
+    fn list_recent_sequences(&self, bucket_id: BucketId) -> Vec<u64> {
+        (self.get_recent_keys()).map_or_else(Vec::new, |keys| keys.list_sequences(bucket_id))
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,8 +93,7 @@ pub(crate) struct KeyTable {
     elapsed_ms: u64,
     /// The wall clock without its forward steps.
     trusted_time_ms: Option<u64>,
-    /// While it is present, it holds every key.
-    format_1_keys: Option<Box<Format1Keys>>,
+    mode: TableMode,
     /// The buckets without an `insertion_time_ms`.
     #[serde(skip)]
     undated_buckets: Vec<BucketId>,
@@ -71,18 +106,24 @@ fn is_above_target(usage: Usage) -> bool {
     usage.key_count > MAX_KEY_COUNT || usage.byte_count > MAX_OUTCOME_BYTES
 }
 
-/// Returns `outcome` with its read values, if each entry still has its version, which determines its value.
+/// Returns `outcome` with its read values. Each is in `recent_keys`, or in an entry that still has its
+/// version, which determines its value.
 fn restore_values(
     mut outcome: CommandOutcome,
     operations: &[Operation],
-    accounts: &AccountStore,
+    recent_keys: Option<&RecentKeys>,
+    accounts: Option<&AccountStore>,
 ) -> Option<CommandOutcome> {
     for (operation_index, entry) in list_read_entries(&mut outcome) {
+        if let Some(value) = recent_keys.and_then(|keys| keys.find_value(&entry.value)) {
+            entry.value = value;
+            continue;
+        }
         let Operation::Get { account, key, .. } = operations.get(operation_index)? else {
             return None;
         };
         entry.clone_from(
-            accounts
+            accounts?
                 .read_entry(*account, key, Some(entry.version))
                 .ok()??,
         );
@@ -130,7 +171,7 @@ impl KeyTable {
         }
     }
 
-    /// Returns the stored reply, or `None` if `key` may be executed. Dropped read values come from
+    /// Returns the stored reply, or `None` if `key` may be executed. Dropped read values may come from
     /// `accounts`, whose versions must be those of the table's region.
     pub(super) fn find_reply(
         &mut self,
@@ -147,7 +188,9 @@ impl KeyTable {
         }
         let outcome = result.outcome.and_then(|outcome| match outcome {
             StoredOutcome::Complete(outcome) => Some(outcome),
-            StoredOutcome::WithoutValues(outcome) => restore_values(outcome, operations, accounts?),
+            StoredOutcome::WithoutValues(outcome) => {
+                restore_values(outcome, operations, self.mode.get_recent_keys(), accounts)
+            }
         });
         let watermark = key;
         Ok(Some(CommandReply {
@@ -200,6 +243,8 @@ impl KeyTable {
             usage,
             insertion_time_ms,
             was_undated,
+            displaced_id: (self.mode.get_recent_keys_mut())
+                .and_then(|keys| keys.push_key(bucket_id)),
         }
     }
 
@@ -216,6 +261,26 @@ impl KeyTable {
         if !undo.was_undated {
             self.undated_buckets.pop();
         }
+        if let Some(keys) = self.mode.get_recent_keys_mut() {
+            keys.pop_key(undo.displaced_id);
+        }
+    }
+
+    pub fn tracks_recent_keys(&self) -> bool {
+        self.mode.get_recent_keys().is_some()
+    }
+
+    /// Begins to record the order of insertions. Earlier ones are ordered by their buckets' ages.
+    pub fn track_recent_keys(&mut self) {
+        let mut buckets = Vec::from_iter(&self.buckets);
+        buckets.sort_by_key(|(_, bucket)| bucket.insertion_time_ms.unwrap_or(u64::MAX));
+        let mut keys = RecentKeys::default();
+        for (&bucket_id, bucket) in buckets {
+            for _ in 0..bucket.usage.key_count.min(MIN_KEY_COUNT) {
+                keys.push_key(bucket_id);
+            }
+        }
+        self.mode = TableMode::Tracked(keys.into());
     }
 
     /// Ages the keys, and evicts those that the table need not retain. In a record of format 2, large
@@ -235,38 +300,59 @@ impl KeyTable {
         }
         let retains_last_keys = format_version > 2;
         for bucket_id in self.select_evicted_buckets(clock.unix_time_ms, retains_last_keys) {
-            if let Some(mut bucket) = self.buckets.remove(&bucket_id)
-                && let Some((first, last)) = bucket.find_key_range(bucket_id)
-            {
-                self.usage -= bucket.usage;
-                self.expired_keys.insert_range(first, last);
-                // A lookup finds a retained row before it consults the expired range.
-                if retains_last_keys
-                    && self.usage.key_count < MIN_KEY_COUNT
-                    && bucket.usage.key_count > MIN_KEY_COUNT
-                {
-                    bucket.retain_last_rows(MIN_KEY_COUNT);
-                    self.usage += bucket.usage;
-                    self.buckets.insert(bucket_id, bucket);
-                }
-            }
+            self.evict_bucket(bucket_id, retains_last_keys);
         }
         if retains_last_keys {
             self.drop_large_outcomes();
+        }
+        if let Some(keys) = self.mode.get_recent_keys_mut() {
+            keys.evict_values();
         }
         let past_time_ms = self.get_trusted_time_ms().saturating_sub(MIN_AGE_MS);
         (self.expired_keys).merge_ranges(past_time_ms, clock.unix_time_ms);
     }
 
+    /// Evicts the rows of `bucket_id`, except those of the table's last keys.
+    fn evict_bucket(&mut self, bucket_id: BucketId, retains_last_keys: bool) {
+        let key_count = self.buckets[&bucket_id].usage.key_count;
+        let mut retained_count = self.mode.list_recent_sequences(bucket_id).len();
+        if retains_last_keys
+            && self.usage.key_count - key_count < MIN_KEY_COUNT
+            && key_count > MIN_KEY_COUNT
+        {
+            retained_count = MIN_KEY_COUNT;
+        }
+        if retained_count < key_count
+            && let Some(mut bucket) = self.buckets.remove(&bucket_id)
+            && let Some((first, last)) = bucket.find_key_range(bucket_id)
+        {
+            self.usage -= bucket.usage;
+            self.expired_keys.insert_range(first, last);
+            // A lookup finds a retained row before it consults the expired range.
+            if retained_count > 0 {
+                bucket.retain_last_rows(retained_count);
+                self.usage += bucket.usage;
+                self.buckets.insert(bucket_id, bucket);
+            }
+        }
+    }
+
     /// Shrinks a table that is above its target, without evicting the keys with small results.
     fn drop_large_outcomes(&mut self) {
-        for bucket in self.buckets.values_mut() {
+        for (&bucket_id, bucket) in &mut self.buckets {
             if self.usage.byte_count <= MAX_OUTCOME_BYTES {
                 break;
             }
-            if bucket.has_age(self.elapsed_ms, MIN_AGE_MS) {
+            if bucket.usage.read_byte_count > 0 && bucket.has_age(self.elapsed_ms, MIN_AGE_MS) {
+                let sequences = self.mode.list_recent_sequences(bucket_id);
                 self.usage -= bucket.usage;
-                bucket.drop_large_outcomes();
+                bucket.drop_large_outcomes(|later_row_count, value| {
+                    let sequence = sequences.iter().nth_back(later_row_count);
+                    (self.mode.get_recent_keys_mut().zip(sequence))
+                        .map_or_else(Bytes::new, |(keys, &sequence)| {
+                            keys.store_value(sequence, value)
+                        })
+                });
                 self.usage += bucket.usage;
             }
         }
@@ -325,7 +411,8 @@ impl KeyTable {
 
     /// Returns roughly the size of the table's encoding.
     pub fn measure_bytes(&self) -> usize {
-        self.usage.byte_count + self.buckets.len() * size_of::<Usage>()
+        let recent_bytes = (self.mode.get_recent_keys()).map_or(0, RecentKeys::measure_bytes);
+        self.usage.byte_count + self.buckets.len() * size_of::<Usage>() + recent_bytes
     }
 
     /// Reads the part of a snapshot that precedes the columns.
@@ -334,14 +421,16 @@ impl KeyTable {
             return reader.read_value();
         }
         Ok(Self {
-            format_1_keys: Some(Box::new(Format1Keys::read_header(reader)?)),
+            mode: TableMode::Format1(Box::new(Format1Keys::read_header(reader)?)),
             ..Self::default()
         })
     }
 
     /// Reads the part that follows the columns, validates the table, and recomputes its totals.
     pub fn finish_decoding(&mut self, reader: &mut Reader) -> Result<(), DecodeError> {
-        if let Some(keys) = (self.format_1_keys.as_mut()).filter(|_| reader.get_version() == 1) {
+        if let TableMode::Format1(keys) = &mut self.mode
+            && reader.get_version() == 1
+        {
             keys.read_rows(reader)?;
         }
         self.validate_and_recount()
@@ -373,15 +462,15 @@ impl KeyTable {
         tick: u64,
         outcome: &CommandOutcome,
     ) {
-        match &mut self.format_1_keys {
-            Some(keys) => keys.insert(key, (fingerprint, tick), outcome),
-            None => drop(self.insert(key, fingerprint, tick, outcome)),
+        match &mut self.mode {
+            TableMode::Format1(keys) => keys.insert(key, (fingerprint, tick), outcome),
+            _ => drop(self.insert(key, fingerprint, tick, outcome)),
         }
     }
 
     /// Evicts as format 1 does at the end of each record. It does nothing to a converted table.
     pub fn end_format_1_record(&mut self) {
-        if let Some(keys) = &mut self.format_1_keys {
+        if let TableMode::Format1(keys) = &mut self.mode {
             keys.evict_keys();
         }
     }
@@ -389,9 +478,11 @@ impl KeyTable {
     /// Converts a table of format 1. Its keys count as just inserted.
     #[inline]
     pub fn convert_format_1(&mut self) {
-        let Some(keys) = self.format_1_keys.take() else {
+        let TableMode::Format1(keys) = &mut self.mode else {
             return;
         };
+        let keys = std::mem::take(&mut **keys);
+        self.mode = TableMode::Untracked;
         let outputs = Vec::new();
         let plain_outcome = CommandOutcome::Applied { outputs };
         for (key, (fingerprint, tick)) in keys.results {
