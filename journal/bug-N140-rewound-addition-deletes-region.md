@@ -10,9 +10,11 @@ after the recovery (1 s is harmless). A minute later no disk holds the region. T
 original replicas as abandoned. Why the new replicas are deleted too was not traced.
 
 **Fix.** An addition that precedes a lossy recovery probes every member before it stages a region, and keeps each group that it finds. A group
-without a leader for 10 s has lost its quorum. It is listed for `region recover` if a replica reports that it was activated, and staged again otherwise.
+without a leader for 10 s has lost its quorum. It is listed for `region recover` if any replica's log holds its activation, and staged again only if
+every member reports that none does. A first fix read the applied state, which lags the log by seconds on a follower, and lacks an entry whose commit it has not learned.
 
-**Test.** `rewound_addition_keeps_a_region_that_is_silent_during_the_recovery` failed without the fix.
-`rewound_addition_stages_regions_again_that_have_lost_their_quorum_before_serving` covers the timeout. The listing of an activated group without a quorum has no test.
+**Tests.** `rewound_addition_keeps_a_region_that_is_silent_during_the_recovery` and `region_is_kept_if_only_its_log_holds_its_activation` failed without
+their fixes. `rewound_addition_stages_regions_again_that_have_lost_their_quorum_before_serving` covers the timeout, and
+`unverified_region_is_dropped_if_its_leader_is_staged` an activation that was never committed.
 
 **Cost.** Such an addition waits until every silent node has returned or is removed.

@@ -8,8 +8,9 @@ received nothing, and later audits balanced.
 **Cause.** N74's fix protected the region only while the topology listed it, which ends when its removal is accepted. Until that removal
 had sealed the region, the directory took the first heir's report of the ID for its completion.
 
-**Fix.** Once the directory has heard from every region, no report completes a pending removal in any phase.
+**Fix.** No report completes a pending removal that has lost no progress. One that precedes a lossy recovery needs the evidence of N74. A first fix
+applied only once the directory had heard from every region, so an upgrade during the removal could still delete the region.
 
-**Test.** `earlier_inheritance_of_an_id_completes_no_pending_removal`.
+**Tests.** `earlier_inheritance_of_an_id_completes_no_pending_removal` and `upgrade_completes_no_removal_of_a_region_that_format_2_added_again`.
 
 **Cost.** None.

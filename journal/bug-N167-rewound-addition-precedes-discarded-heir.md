@@ -8,10 +8,11 @@ the removal of the first into it. The heir had lost its quorum. After its recove
 
 **Cause.** Only a leader reports its inheritances. The addition found no replica of its region on any node, and created it again.
 
-**Fix.** A rewound addition stays in its staging while a region of a discarded addition has had no leader.
+**Fix.** A rewound addition stays in its staging until every member has listed its replicas, as in [N73](bug-N73-backup-omits-blocked-region.md), and while a
+region of a discarded addition has had no leader. A replica counts if its log holds the activation, as in [N140](bug-N140-rewound-addition-deletes-region.md).
 
-**Test.** `rewound_addition_waits_for_a_discarded_heir_without_a_leader` failed without the fix.
+**Tests.** `rewound_addition_waits_for_a_discarded_heir_without_a_leader` and `rewound_addition_waits_for_the_silent_nodes_of_a_discarded_heir`.
 
-**Limit.** The heir remains unknown if none of its replicas reports its activation, as in [N73](bug-N73-backup-omits-blocked-region.md).
+**Limit.** That of N73: the heir stays unknown if the registrations of all its nodes were discarded too, and those are silent.
 
 **Cost.** The addition waits until that region has a leader, as new changes do.

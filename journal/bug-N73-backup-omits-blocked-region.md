@@ -10,7 +10,18 @@ without that region, and `status` did not name it.
 **Fix.** A replica without a leader reports its region's shape too. The directory lists the region, which is then blocked until it is
 recovered. A first attempt reported lagging and unhealthy replicas instead, but a follower whose leader is lost is neither.
 
-**Test.** `discarded_addition_without_a_quorum_blocks_backups_until_its_recovery`.
+That left a region without a running replica unknown, because the directory waited only 2.5 s for silent nodes. It now waits until every member
+has listed its replicas, or is removed. Its own lost nodes are exempt: the recovery has given up their disks, and a cluster of three could
+otherwise take no backup until both were replaced. Reading the regions from the nodes' discarded views was rejected, because a region whose
+replicas are all lost would block backups without a remedy.
 
-**Cost.** During a failover, a node's report has the borders of its leaderless regions that have taken part in a topology change; unmeasured.
-A region that has no running replica stays unknown; `discarded_addition_without_a_running_replica_blocks_backups` is expected to fail.
+**Tests.** `discarded_addition_without_a_quorum_blocks_backups_until_its_recovery`, `discarded_addition_without_a_running_replica_blocks_backups`,
+`silent_node_blocks_backups_and_additions_until_it_returns_or_is_removed` and `lost_nodes_of_the_directory_block_no_backup`.
+
+**Cost.** After a lossy recovery of the directory, backups, exports, and additions and removals of regions get 503 while any other member is silent;
+`status` names it. That also applies once after the upgrade of a world that has had such a recovery. In such worlds, a report has one more set of
+region IDs; unmeasured. Three directory commands and one snapshot field in format 3.
+
+**Open.** If the recovery also discarded the registration of every node of the region, and those are silent, no reachable disk names them.
+`discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups` is expected to fail. A plain audit has only the known regions, also
+while the directory waits for a node.

@@ -7,13 +7,24 @@
 **Cause.** The heir of the first region still named the ID. The directory took that for a discarded removal, and a cut's list of regions
 omitted the ID too.
 
-**Fix.** If a change was accepted after the latest lossy recovery, a listed region counts as removed only once it reports that it is
-sealed. A cut lists every region that reports unsealed.
+**Fix.** In a world of format 2, an heir's report of an ID removes the listed region only with further evidence:
 
-**Tests.** `region_that_format_2_may_have_added_again_is_not_removed` and `cut_includes_an_unsealed_region_with_an_inherited_id`.
+| The region | Evidence |
+|---|---|
+| Has no replica | Every member has listed its replicas, so nothing is deleted |
+| Is sealed | The reporter is its heir, and has reached that removal's last phase |
+| Is unsealed | It has had a lossy recovery itself, and the heir has executed a step that the directory lacks |
+| Has no leader | The heir has executed such a step, and no earlier recovery can have freed the ID |
 
-**Cost.** The upgrade no longer repairs a world of 0.2.0 that has a discarded removal, no replica of that region, and a later change. Its
-audits stay incomplete, as in 0.2.0, and topology changes get 503.
+A cut lists every region that reports unsealed. A first fix asked only whether a change followed the latest recovery, so a further recovery deleted the region.
 
-**Open.** A further lossy recovery of the directory deletes such a region.
-`region_that_format_2_added_again_survives_a_further_recovery` is expected to fail. It calls the planner, because the cluster harness cannot write format 2.
+**Tests.** In `recovery::tests`, `region_that_format_2_may_have_added_again_is_not_removed`, `region_that_format_2_added_again_survives_a_further_recovery` and
+`discarded_removal_is_recorded_in_a_world_of_format_2`. They call the planner, because the cluster harness cannot write format 2.
+Also `cut_includes_an_unsealed_region_with_an_inherited_id`.
+
+**Cost.** Two fields in a region's status. After a second lossy recovery of an upgraded world, an outdated replica of a removed region needs
+`region recover`, and can serve for about a second before it is deleted.
+
+**Open.** Format 2 does not store when an heir inherited an ID. If the region with the reused ID has had a lossy recovery too, and the first heir took part in
+a discarded change, the reports equal those of a real removal, whose region must be deleted.
+`recovered_region_that_format_2_added_again_survives_a_discarded_step_of_the_first_heir` is expected to fail.

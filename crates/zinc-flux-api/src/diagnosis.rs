@@ -66,6 +66,10 @@ impl ClusterStatus {
         problems.extend(self.iter_start_problems());
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
+        if self.directory.state == GroupState::Serving {
+            let causes = self.directory.blocked_cause.iter();
+            problems.extend(causes.map(|cause| ClusterProblem::new(Severity::Warning, cause)));
+        }
         problems.extend(
             self.iter_link_problems()
                 .chain(self.iter_delivery_problems()),

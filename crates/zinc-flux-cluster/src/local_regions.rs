@@ -16,6 +16,8 @@ pub(crate) trait LocalRegions {
     fn transfer_region(&mut self, context: &mut Context, region: RegionId, successor: NodeId);
     fn count_replicas(&self) -> usize;
     fn get_status(&self, region: RegionId) -> Option<RegionStatus>;
+    /// Returns whether this node's replica of `region` holds a step of a topology change, committed or not.
+    fn holds_step(&self, context: &Context, region: RegionId) -> bool;
     /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.
     fn get_epoch(&self, region: RegionId) -> u64;
     /// Returns the tail of the time from a fast tick's due time to its commit.

@@ -298,17 +298,20 @@ impl Agent {
         groups.extend(context.replication.iter_groups());
         groups.sort_unstable();
         groups.dedup();
+        let has_recovered = LogId::count_lossy_recoveries(report.view_version.term) > 0;
         for group in groups {
             let replica = summarize_replica(context, group);
             report.replica_count += u32::from(replica.is_some() && is_region_group(group));
             let (region, route) = (RegionId(group.0), context.replication.get_route(group));
-            if route.is_some_and(|route| route.leader.is_none())
-                && let Some(status) = regions.get_status(region)
-                && status.step_version > 0
-            {
-                report
-                    .leaderless_regions
-                    .push((region, status.build_shape()));
+            if has_recovered && regions.holds_step(context, region) {
+                report.changed_regions.insert(region);
+                if route.is_some_and(|route| route.leader.is_none())
+                    && let Some(status) = regions.get_status(region)
+                {
+                    report
+                        .leaderless_regions
+                        .push((region, status.build_shape()));
+                }
             }
             let demotion = replica.as_ref().and_then(|replica| replica.demotion);
             report

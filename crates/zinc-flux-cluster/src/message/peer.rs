@@ -98,8 +98,10 @@ pub struct NodeReport {
     pub(crate) lagging_groups: Vec<GroupId>,
     /// In ascending order, the groups whose replica on this node votes, but is no healthy voter.
     pub(crate) unhealthy_groups: Vec<GroupId>,
-    /// The regions whose replica on this node has no leader and has executed a step of a topology
-    /// change. No other report would show that a lossy recovery has discarded their addition.
+    /// If the view follows a lossy recovery, the regions whose replica on this node holds a step of a
+    /// topology change, such as its activation.
+    pub(crate) changed_regions: RegionSet,
+    /// Those of `changed_regions` that have no leader. No other report would show their shape.
     pub(crate) leaderless_regions: Vec<(RegionId, RegionShape)>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
     pub(crate) has_hung_disk: bool,

@@ -39,6 +39,10 @@ pub struct RegionStatus {
     pub has_discarded_history: bool,
     /// The topology version of the latest step that the region has executed.
     pub step_version: u64,
+    /// The index of that step within its change.
+    pub step_index: u32,
+    /// The heir for which the region is sealed, unless format 2 has sealed it.
+    pub heir: Option<RegionId>,
     /// All borders, unless `step_version` is 0.
     pub changed_borders: BTreeMap<RegionId, BorderShape>,
     /// The removed regions that this one has inherited. A report omits those that its view has as removed.

@@ -564,6 +564,10 @@ impl LocalRegions for RegionHost {
         })
     }
 
+    fn holds_step(&self, context: &Context, region: RegionId) -> bool {
+        (self.replicas.get(region)).is_some_and(|replica| replica.holds_step(context))
+    }
+
     fn get_epoch(&self, region: RegionId) -> u64 {
         self.get_state(region).map_or(0, RegionState::get_epoch)
     }

@@ -139,6 +139,23 @@ impl Replica {
         Ok(())
     }
 
+    /// Returns whether the region has executed a step. A staged one also counts an activation that only
+    /// its log holds, because the other replicas may have committed that and served.
+    pub fn holds_step(&self, context: &Context) -> bool {
+        if !matches!(self.state.get_phase(), RegionPhase::Staged { .. }) {
+            return self.state.get_step_version() > 0;
+        }
+        let Some(mut state) = self.get_current_state() else {
+            return true;
+        };
+        let group = get_group_id(state.get_id());
+        let mut entries = context.replication.iter_undelivered_entries(group);
+        state.get_step_version() > 0
+            || entries.any(|(index, record)| {
+                state.to_mut().apply_record(index, record).is_err() || state.get_step_version() > 0
+            })
+    }
+
     /// Returns the state with its backlog, or `None` if a record of that is invalid.
     pub fn get_current_state(&self) -> Option<Cow<'_, RegionState>> {
         self.backlog.apply_to_copy(&self.state)

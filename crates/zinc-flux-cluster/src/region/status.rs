@@ -28,6 +28,8 @@ impl RegionStatus {
             changed_borders: state.list_changed_borders(),
             inherited_regions: state.list_inherited_regions(),
             step_version: state.get_step_version(),
+            step_index: state.get_step_index(),
+            heir: state.get_removal().map(|removal| removal.heir),
             has_discarded_history: state.has_discarded_history(),
             degraded_links: Vec::new(),
             undeliverable_accounts: Vec::new(),

@@ -141,6 +141,11 @@ impl RegionState {
         self.topology.position.version
     }
 
+    /// Returns the index of that step within its change.
+    pub fn get_step_index(&self) -> u32 {
+        self.topology.position.step_index
+    }
+
     /// Returns the region's borders, if it has executed a step.
     pub fn list_changed_borders(&self) -> BTreeMap<RegionId, BorderShape> {
         match self.get_step_version() {

@@ -30,9 +30,13 @@ pub(super) struct Consensus {
     unlisted_senders: Vec<Member>,
 }
 
+fn is_internal_entry(entry: &Entry) -> bool {
+    is_membership_entry(entry) || entry.data.is_empty()
+}
+
 /// Delivers `entry` unless it is internal.
 pub(super) fn deliver_entry(context: &mut Context, group: GroupId, entry: &Entry) {
-    if !is_membership_entry(entry) && !entry.data.is_empty() {
+    if !is_internal_entry(entry) {
         let id = LogId {
             term: entry.term,
             index: entry.index,
@@ -158,6 +162,14 @@ impl Consensus {
         let log = &self.raft.raft_log;
         let entry = (log.store.iter_after(log.applied)).rfind(|entry| is_membership_entry(entry));
         entry.map_or_else(|| self.membership.clone(), decode_membership_entry)
+    }
+
+    /// Iterates over the written entries that [`deliver_entry`] would deliver once they are committed.
+    pub fn iter_undelivered_entries(&self) -> impl Iterator<Item = (u64, &Bytes)> {
+        let log = &self.raft.raft_log;
+        (log.store.iter_after(log.applied))
+            .filter(|entry| !is_internal_entry(entry))
+            .map(|entry| (entry.index, &entry.data))
     }
 
     /// Describes the written state. The caller holds it back until that state is synced.

@@ -127,6 +127,10 @@ impl Replica {
         }
     }
 
+    pub fn iter_undelivered_entries(&self) -> impl Iterator<Item = (u64, &Bytes)> {
+        self.consensus.iter_undelivered_entries()
+    }
+
     pub fn set_host_ready(&mut self, is_ready: bool) {
         self.is_host_ready = is_ready;
     }

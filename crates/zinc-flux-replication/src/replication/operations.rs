@@ -363,6 +363,12 @@ impl Replication {
         )
     }
 
+    /// Iterates over the index and data of each entry that this node's replica of `group` holds, and
+    /// does not know to be committed.
+    pub fn iter_undelivered_entries(&self, group: GroupId) -> impl Iterator<Item = (u64, &Bytes)> {
+        (self.groups.get_initialized(group).into_iter()).flat_map(Replica::iter_undelivered_entries)
+    }
+
     /// Iterates over the groups of which this node holds a replica, in no particular order.
     pub fn iter_groups(&self) -> impl Iterator<Item = GroupId> {
         self.groups

@@ -185,7 +185,12 @@ impl AuditCoordinator {
     }
 
     /// Queues the postponed callers once a cut would hold the whole world, or else refuses the late ones.
-    pub fn release_postponed_callers(&mut self, context: &mut Context, state: &DirectoryState) {
+    pub fn release_postponed_callers(
+        &mut self,
+        context: &mut Context,
+        state: &DirectoryState,
+        observations: &Observations,
+    ) {
         if !self.awaits_additions() {
             return;
         }
@@ -193,6 +198,8 @@ impl AuditCoordinator {
             format!("topology change {version} has added only a part of its contents")
         } else if needs_recovery(state) {
             "the directory has not heard from every region since its lossy recovery".to_owned()
+        } else if let Some(cause) = state.changes.describe_node_check(&state.view, observations) {
+            cause
         } else {
             let callers = self.queued_callers.get_or_insert_default();
             return callers

@@ -71,6 +71,8 @@ impl DirectoryLeader {
             // This creates the page of the removals, which only a discarded view may have so far.
             let command = TopologyCommand::DropHeirs(Default::default());
             propose_command(context, &DirectoryCommand::Topology(command));
+            let command = TopologyCommand::BeginNodeCheck(context.config.node_id);
+            propose_command(context, &DirectoryCommand::Topology(command));
         }
         propose_command(context, &DirectoryCommand::BeginTerm);
         let now = context.now.monotonic;
@@ -173,14 +175,19 @@ impl DirectoryLeader {
         }
         let now = context.now.monotonic;
         self.observations.now = now;
-        self.audits.release_postponed_callers(context, state);
+        self.audits
+            .release_postponed_callers(context, state, &self.observations);
         // A region whose addition was discarded may become reachable at any later time.
         if self.recovery_count > 0
             && now >= self.next_round_time
-            && let Some(command) =
-                state
-                    .changes
-                    .plan_recovery(&state.view, &self.observations, !needs_recovery(state))
+            && let Some(command) = state
+                .changes
+                .plan_recovery(&state.view, &self.observations, !needs_recovery(state))
+                .or_else(|| {
+                    state
+                        .changes
+                        .plan_node_check(&state.view, &self.observations)
+                })
         {
             propose_command(context, &DirectoryCommand::Topology(command));
         }

@@ -137,9 +137,11 @@ impl QuantityCoordinator {
         // Any node may lead a region whose addition was discarded.
         has_all_reports &= now >= start_time + LIVENESS_TIMEOUT
             || observations.count_live_members(view) == view.iter_members().count();
-        let command = (state.changes.plan_recovery(view, observations, false)).or_else(|| {
-            has_all_reports.then(|| state.changes.plan_border_recovery(view, observations))?
-        });
+        let command = (state.changes.plan_recovery(view, observations, false))
+            .or_else(|| state.changes.plan_node_check(view, observations))
+            .or_else(|| {
+                has_all_reports.then(|| state.changes.plan_border_recovery(view, observations))?
+            });
         if let Some(command) = command {
             self.pending_command = propose_command(context, &DirectoryCommand::Topology(command));
         } else if has_all_reports {

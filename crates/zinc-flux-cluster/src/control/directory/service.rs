@@ -278,6 +278,16 @@ impl DirectoryLeader {
                         "after its lossy recovery, the directory has not heard from every region yet".to_owned(),
                     ));
                 }
+                // An unknown region may have the ID of a new one, or a border with a removed one.
+                let changes_regions = match &*change {
+                    TopologyChange::Add { regions, .. } => !regions.is_empty(),
+                    change => matches!(change, TopologyChange::RemoveRegion { .. }),
+                };
+                if changes_regions
+                    && let Some(cause) = state.changes.describe_node_check(view, &self.observations)
+                {
+                    return Err(ControlError::Unavailable(cause));
+                }
                 Ok(DirectoryCommand::Topology(TopologyCommand::Accept {
                     key,
                     change,
@@ -354,6 +364,8 @@ impl DirectoryLeader {
             topology_changes: self.topology.list_pending_changes(&state.changes),
             ..build_status(observations, view, context.config.node_id)
         };
+        let cause = &mut status.directory.blocked_cause;
+        *cause = (cause.take()).or_else(|| state.changes.describe_node_check(view, observations));
         for region in &mut status.regions {
             let borders = state
                 .changes

@@ -149,10 +149,12 @@ impl DirectoryState {
                 &view.move_sources,
                 &self.changes.unverified_regions,
             ),
+            &self.changes.node_check,
         ))
     }
 
     /// Decodes a snapshot. One of format 1 ends before the shards, and one of format 2 after `changes`.
+    /// An early one of format 3 lacks `node_check`.
     pub(super) fn decode_snapshot(snapshot: &[u8]) -> postcard::Result<Self> {
         let (mut state, remainder) = postcard::take_from_bytes::<Self>(snapshot)?;
         let view = &mut state.view;
@@ -160,13 +162,17 @@ impl DirectoryState {
             let (format_2_fields, remainder) = postcard::take_from_bytes(remainder)?;
             (view.shards, view.regions, view.removals, state.changes) = format_2_fields;
             if !remainder.is_empty() {
+                let (format_3_fields, remainder) = postcard::take_from_bytes(remainder)?;
                 (
                     state.request_keys,
                     state.initial_totals,
                     state.quantity_recovery_count,
                     view.move_sources,
                     state.changes.unverified_regions,
-                ) = postcard::from_bytes(remainder)?;
+                ) = format_3_fields;
+                if !remainder.is_empty() {
+                    state.changes.node_check = postcard::from_bytes(remainder)?;
+                }
             }
         } else if let Some(plan) = &state.plan {
             view.regions = (0..)

@@ -130,6 +130,10 @@ impl TopologyCoordinator {
             let command = run.advance(context, input, (version, pending), may_be_rewound)?;
             // An heir may report a region that this addition would activate again.
             if may_be_rewound && pending.get_phase() == Some(Phase::Stage) {
+                if let Some(obstacle) = state.describe_node_check(input.view, input.observations) {
+                    run.schedule_round(now, obstacle);
+                    return None;
+                }
                 if let Some(region) = state.unverified_regions.first() {
                     let obstacle = format!(
                         "region {region} has had no leader since the directory's lossy recovery"

@@ -5,6 +5,7 @@
 
 mod coordinator;
 mod inheritance;
+mod node_check;
 mod phases;
 mod recovery;
 mod removal_check;

@@ -11,6 +11,9 @@ use crate::message::{MAX_BATCH_COMMAND_COUNT, ReplicaNodes, TopologyChange};
 /// The terms that separate two attempts to create a region.
 const TERM_COUNT_PER_ATTEMPT: u64 = 1 << 10;
 
+/// The index of a removal's first attempt of `Inherit`.
+pub(super) const INHERIT_STEP_INDEX: u32 = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     /// Replicates the new regions, which are in no view and no cut yet.

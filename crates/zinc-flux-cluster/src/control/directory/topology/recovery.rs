@@ -32,24 +32,9 @@ pub(in super::super) struct DiscardedChanges {
 }
 
 impl TopologyState {
-    fn is_unused_id(&self, region: RegionId) -> bool {
+    pub(super) fn is_unused_id(&self, region: RegionId) -> bool {
         let topology = &self.topology;
         !topology.regions.contains_key(&region) && !topology.removed_regions.contains(region)
-    }
-
-    /// Returns whether `region` may be a later one than its heir has inherited. In format 2, a change
-    /// after a recovery could take the ID of a region whose addition and removal were discarded.
-    fn may_be_added_again(
-        &self,
-        view: &ClusterView,
-        observations: &Observations,
-        region: RegionId,
-    ) -> bool {
-        let status = observations.get_region_status(get_group_id(region));
-        self.recovery_count == LogId::count_lossy_recoveries(view.version.term)
-            && self.topology.regions.contains_key(&region)
-            && !self.unverified_regions.contains(&region)
-            && status.is_none_or(|status| status.phase != RegionPhase::Sealed)
     }
 
     /// Iterates over the unremoved regions whose addition is in its staging and precedes a lossy recovery.
@@ -84,9 +69,11 @@ impl TopologyState {
             let (region, Some(status)) = (RegionId(report.group.0), &report.status) else {
                 continue;
             };
-            if matches!(status.phase, RegionPhase::Staged { .. })
-                || view.removals.regions.contains(region)
-            {
+            let is_staged = matches!(status.phase, RegionPhase::Staged { .. });
+            if is_staged && status.is_leader && self.unverified_regions.contains(&region) {
+                return Some(TopologyCommand::DropStagedRegion(region));
+            }
+            if is_staged || view.removals.regions.contains(region) {
                 continue;
             }
             if self.is_unused_id(region) || self.unverified_regions.contains(&region) {
@@ -104,16 +91,15 @@ impl TopologyState {
                 // A sealed region's own heir may report the same inheritance.
                 let is_superseded = status.phase == RegionPhase::Sealed
                     && changes.heirs.contains_key(&inherited_region);
-                // In any phase, because the report may name an earlier region with that ID.
-                let is_pending = is_recovered
-                    && (self.pending_changes.values())
-                        .any(|pending| pending.get_removed_region() == Some(inherited_region));
-                let may_be_in_use = (is_pending
-                    || self.may_be_added_again(view, observations, inherited_region))
-                    && (self.iter_rewound_regions(view)).all(|id| id != inherited_region);
-                if !(is_superseded
-                    || may_be_in_use
-                    || view.removals.regions.contains(inherited_region))
+                if !is_superseded
+                    && !view.removals.regions.contains(inherited_region)
+                    && self.is_inherited(
+                        view,
+                        observations,
+                        is_recovered,
+                        inherited_region,
+                        (region, status),
+                    )
                 {
                     changes.heirs.insert(inherited_region, region);
                 }
@@ -294,17 +280,18 @@ impl TopologyState {
 
 #[cfg(test)]
 mod tests {
+    use zinc_flux_ledger::audit::CutAuditor;
     use zinc_flux_ledger::{RegionDefinition, RegionState, TickRate};
     use zinc_flux_replication::NodeId;
 
     use super::*;
     use crate::message::peer::{GroupReport, NodeReport};
-    use crate::message::{Member, MemberState, NodeDescriptor, RegionStatus};
+    use crate::message::{Member, MemberState, NodeDescriptor, RegionStatus, WorldSummary};
 
     const HEIR: RegionId = RegionId(0);
     const REGION: RegionId = RegionId(1);
 
-    fn build_report(id: RegionId, phase: RegionPhase) -> GroupReport {
+    fn build_state(id: RegionId) -> RegionState {
         let definition = RegionDefinition {
             id,
             cell_count: 1,
@@ -313,7 +300,11 @@ mod tests {
             links: Vec::new(),
             host_parameters: Default::default(),
         };
-        let state = RegionState::new(&definition, Default::default()).unwrap();
+        RegionState::new(&definition, Default::default()).unwrap()
+    }
+
+    fn build_report(id: RegionId, phase: RegionPhase) -> GroupReport {
+        let state = build_state(id);
         GroupReport {
             group: get_group_id(id),
             term: 1,
@@ -394,14 +385,187 @@ mod tests {
         assert!(records_removal(false, None));
     }
 
-    /// An open bug. After a further lossy recovery, the second addition precedes the latest recovery,
-    /// so `has_later_change` is false.
+    /// The step of a region in a world of format 2, as its version and index, and its group's term.
+    struct Progress(u64, u32, u64);
+
+    const SECOND_ADDITION: u64 = (1 << 20) + 1;
+    const REMOVAL: u64 = SECOND_ADDITION + 5;
+    const RECOVERED_TERM: u64 = LogId::FORCED_TERM_INCREMENT + 1;
+
+    /// Returns a directory of format 2 that added `REGION` after its first lossy recovery, and has had
+    /// `recovery_count` of them. `HEIR` reports that ID. `region` is `None` if it has no leader.
+    fn build_format_2_directory(
+        recovery_count: u64,
+        heir: Progress,
+        region: Option<(RegionPhase, Progress)>,
+    ) -> (TopologyState, ClusterView, Observations) {
+        let (mut changes, mut view, mut observations) = build_directory(true, None);
+        Arc::make_mut(&mut changes.topology).version = REMOVAL - 1;
+        view.version.term = recovery_count * LogId::FORCED_TERM_INCREMENT + 1;
+        view.world = Some(WorldSummary {
+            name: String::new(),
+            is_running: true,
+            format_version: 2,
+            quantities: Vec::new(),
+            escrow_bounds: Vec::new(),
+            grid: None,
+            host_parameters: Default::default(),
+        });
+        view.regions = [HEIR, REGION].map(|id| (id, Default::default())).into();
+        let groups = [(HEIR, (RegionPhase::Active, heir))]
+            .into_iter()
+            .chain(region.map(|region| (REGION, region)))
+            .map(|(id, (phase, Progress(version, index, term)))| {
+                let mut report = GroupReport {
+                    term,
+                    ..build_report(id, phase)
+                };
+                let status = report.status.as_mut().unwrap();
+                (status.step_version, status.step_index) = (version, index);
+                report
+            });
+        let report = NodeReport {
+            view_version: view.version,
+            led_groups: groups.collect(),
+            changed_regions: [HEIR, REGION].into_iter().collect(),
+            ..NodeReport::default()
+        };
+        observations.record_report(NodeId(0), report);
+        (changes, view, observations)
+    }
+
+    fn enqueue_removal(changes: &mut TopologyState, phase_index: u32) {
+        (Arc::make_mut(&mut changes.topology).remove_region(REGION, HEIR)).unwrap();
+        let removal = TopologyChange::RemoveRegion {
+            region: REGION,
+            heir: HEIR,
+        };
+        let mut pending = PendingChange::new(0, removal.into(), Vec::new());
+        pending.phase_index = phase_index;
+        let log_id = LogId {
+            term: RECOVERED_TERM,
+            index: 1,
+        };
+        changes.enqueue_change(log_id, pending);
+    }
+
+    fn plans_removal(directory: &(TopologyState, ClusterView, Observations)) -> bool {
+        let (changes, view, observations) = directory;
+        changes.plan_recovery(view, observations, false).is_some()
+    }
+
+    #[test]
+    fn region_that_format_2_added_again_survives_a_further_recovery() {
+        for heir_version in [2, REMOVAL] {
+            for region in [
+                Some((RegionPhase::Active, Progress(SECOND_ADDITION, 2, 1))),
+                None,
+            ] {
+                let directory = build_format_2_directory(2, Progress(heir_version, 4, 1), region);
+                assert!(
+                    !plans_removal(&directory),
+                    "the directory removes a serving region"
+                );
+            }
+        }
+        let region = (
+            RegionPhase::Active,
+            Progress(SECOND_ADDITION, 2, RECOVERED_TERM),
+        );
+        assert!(!plans_removal(&build_format_2_directory(
+            2,
+            Progress(2, 4, 1),
+            Some(region)
+        )));
+    }
+
+    /// An open bug. These reports are also those of a discarded removal whose seal the region has lost.
     #[test]
     #[should_panic(expected = "the directory removes a serving region")]
-    fn region_that_format_2_added_again_survives_a_further_recovery() {
+    fn recovered_region_that_format_2_added_again_survives_a_discarded_step_of_the_first_heir() {
+        let region = (
+            RegionPhase::Active,
+            Progress(SECOND_ADDITION, 2, RECOVERED_TERM),
+        );
+        let directory = build_format_2_directory(2, Progress(REMOVAL, 0, 1), Some(region));
         assert!(
-            !records_removal(false, Some(RegionPhase::Active)),
+            !plans_removal(&directory),
             "the directory removes a serving region"
         );
+    }
+
+    #[test]
+    fn upgrade_completes_no_removal_of_a_region_that_format_2_added_again() {
+        for recovery_count in [1, 2] {
+            for phase in [
+                RegionPhase::Active,
+                RegionPhase::Stopped,
+                RegionPhase::Sealed,
+            ] {
+                // As a neighbor, the heir has retired its link.
+                let (heir, region) = (Progress(REMOVAL, 1, 1), Progress(REMOVAL, 3, 1));
+                let mut directory =
+                    build_format_2_directory(recovery_count, heir, Some((phase, region)));
+                enqueue_removal(&mut directory.0, 3);
+                assert!(!plans_removal(&directory), "{recovery_count} {phase:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn discarded_removal_is_recorded_in_a_world_of_format_2() {
+        for region in [
+            (RegionPhase::Sealed, Progress(REMOVAL, 3, 1)),
+            (
+                RegionPhase::Active,
+                Progress(SECOND_ADDITION, 2, RECOVERED_TERM),
+            ),
+        ] {
+            let directory = build_format_2_directory(2, Progress(REMOVAL, 4, 1), Some(region));
+            assert!(plans_removal(&directory));
+        }
+        // No node has a replica, and a later change has hidden that the heir's step was discarded.
+        let mut directory = build_format_2_directory(1, Progress(2, 4, 1), None);
+        let report = NodeReport {
+            view_version: directory.1.version,
+            led_groups: vec![build_report(HEIR, RegionPhase::Active)],
+            ..NodeReport::default()
+        };
+        directory.2.record_report(NodeId(0), report);
+        assert!(plans_removal(&directory));
+    }
+
+    #[test]
+    fn cut_is_incomplete_until_the_first_heir_has_inherited_an_id_again() {
+        for (step_index, is_missing) in [(1, true), (4, false)] {
+            let (mut changes, view, observations) =
+                build_format_2_directory(1, Progress(REMOVAL, step_index, 1), None);
+            enqueue_removal(&mut changes, 4);
+            let mut auditor = CutAuditor::for_regions(0, [HEIR, REGION].into_iter());
+            changes.restrict_inheritances(&view, &observations, false, &mut auditor);
+            let mut report = build_state(HEIR).build_cut_report();
+            report.topology.last_inherited_region = Some(REGION);
+            auditor.add_report(report, None);
+            assert_eq!(
+                auditor.finish().missing_regions.contains(&REGION),
+                is_missing
+            );
+        }
+    }
+
+    #[test]
+    fn unverified_region_is_dropped_if_its_leader_is_staged() {
+        let (mut changes, mut view, mut observations) = build_directory(false, None);
+        changes.unverified_regions.insert(REGION);
+        let mut group = build_report(REGION, RegionPhase::Staged { attempt: 1 });
+        group.status.as_mut().unwrap().is_leader = true;
+        let report = NodeReport {
+            led_groups: vec![group],
+            ..NodeReport::default()
+        };
+        observations.record_report(NodeId(0), report);
+        let command = changes.plan_recovery(&view, &observations, true).unwrap();
+        (changes.apply_command(&mut view, LogId::default(), command)).unwrap();
+        assert!(changes.unverified_regions.is_empty() && changes.is_unused_id(REGION));
     }
 }

@@ -192,7 +192,11 @@ impl Round {
     ) {
         let election_deadline = self.election_deadline.take();
         let members = Vec::from_iter(input.view.iter_members().map(|(node, _)| node));
-        let is_silent = |node: &&NodeId| input.observations.get_live_report(**node).is_none();
+        // A node with a discarded view does not report its replicas.
+        let is_silent = |node: &&NodeId| {
+            (input.observations.get_live_report(**node))
+                .is_none_or(|report| report.view_version.term != input.view.version.term)
+        };
         if let Some(node) = members.iter().find(is_silent) {
             self.obstacle = Some(format!(
                 "node {node} may hold a region whose staging the directory's lossy recovery has discarded; start or remove that node"
@@ -231,19 +235,20 @@ impl Round {
         let mut absent_regions = Vec::new();
         for (&region, &term) in &search.terms {
             let report = input.observations.get_group_report(get_group_id(region));
+            let served_node = find_served_replica(input, region);
             match term {
-                None => absent_regions.push(region),
+                None if served_node.is_none() => absent_regions.push(region),
                 Some(term) if report.is_some_and(|report| report.term >= term) => {
                     self.adopt_attempts(input, pending, [region].into_iter())
                 }
-                Some(_) => {
+                _ => {
                     let now = context.now.monotonic;
                     let deadline = search.election_deadline.unwrap_or(now + ELECTION_TIMEOUT);
                     self.election_deadline = Some(deadline);
                     if now < deadline {
                         self.obstacle =
                             Some(format!("region {region} has replicas, but no leader"));
-                    } else if let Some(node) = find_served_replica(input, region) {
+                    } else if let Some(node) = served_node {
                         // Only a region of the view can be recovered.
                         self.adopt_group(input, pending, region, None, &[node]);
                     } else {
@@ -579,15 +584,11 @@ impl Round {
     }
 }
 
-/// Returns a node whose replica of `region` has no leader and has been activated.
+/// Returns a node whose replica of `region` holds its activation.
 fn find_served_replica(input: RoundInput, region: RegionId) -> Option<NodeId> {
     let mut nodes = input.view.iter_members().map(|(node, _)| node);
     nodes.find(|&node| {
-        (input.observations.get_live_report(node)).is_some_and(|report| {
-            report
-                .leaderless_regions
-                .iter()
-                .any(|(id, _)| *id == region)
-        })
+        (input.observations.get_live_report(node))
+            .is_some_and(|report| report.changed_regions.contains(region))
     })
 }

@@ -11,8 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, TopologyError, WorldTopology};
 use zinc_flux_ledger::{AccountId, CommandKey, RegionId, Removal, StepPosition};
-use zinc_flux_replication::LogId;
+use zinc_flux_replication::{LogId, NodeId};
 
+use super::node_check::NodeCheck;
 use super::phases::{Attempt, ChangeKey, PendingChange, Phase};
 use super::recovery::DiscardedChanges;
 use crate::message::view_pages::PageKey;
@@ -61,6 +62,12 @@ pub(in super::super) enum TopologyCommand {
     /// Gives a later position to the inheritance that its heir has excluded at this one, unless a
     /// replacement was accepted first.
     RenewInheritance(StepPosition),
+    /// Begins the check of the nodes, once per lossy recovery. It names the proposing leader.
+    BeginNodeCheck(NodeId),
+    /// Ends the check that follows this many lossy recoveries.
+    FinishNodeCheck(u64),
+    /// Forgets an unverified region whose leader shows that its activation was never committed.
+    DropStagedRegion(RegionId),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -75,6 +82,8 @@ pub(in super::super) struct TopologyState {
     /// The regions of discarded additions whose borders are unknown until their leaders report.
     #[serde(skip)]
     pub unverified_regions: BTreeSet<RegionId>,
+    #[serde(skip)]
+    pub node_check: NodeCheck,
 }
 
 impl TopologyState {
@@ -227,6 +236,19 @@ impl TopologyState {
                 }
             }
             TopologyCommand::Recover(changes) => self.recover_changes(view, log_id, changes),
+            TopologyCommand::BeginNodeCheck(survivor) => {
+                self.node_check.begin(view, log_id, survivor)
+            }
+            TopologyCommand::FinishNodeCheck(recovery_count) => {
+                self.node_check.finish(recovery_count)
+            }
+            TopologyCommand::DropStagedRegion(region) => {
+                if self.unverified_regions.remove(&region) {
+                    Arc::make_mut(&mut self.topology).regions.remove(&region);
+                    view.regions.remove(&region);
+                    view.mark_changed(PageKey::for_region(region), log_id);
+                }
+            }
             TopologyCommand::DropHeirs(regions) => {
                 view.removals.drop_heirs(&regions);
                 view.mark_changed(PageKey::Removals, log_id);

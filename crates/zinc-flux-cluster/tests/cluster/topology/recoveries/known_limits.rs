@@ -1,9 +1,10 @@
 //! Lossy recoveries of the directory while regions are silent. Each expected failure asserts the promise.
 
+use zinc_flux_cluster::control::MemberState;
+
 use super::*;
 
 #[test]
-#[should_panic(expected = "the backup omits the added region")]
 fn discarded_addition_without_a_running_replica_blocks_backups() {
     let mut cluster = start_world_with_separate_directory();
     cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
@@ -22,6 +23,176 @@ fn discarded_addition_without_a_running_replica_blocks_backups() {
             "the backup omits the added region: {record:?}"
         );
     }
+}
+
+#[test]
+fn silent_node_blocks_backups_and_additions_until_it_returns_or_is_removed() {
+    for is_removed in [false, true] {
+        let mut cluster = start_world_with_separate_directory();
+        let silent_node = cluster.add_node();
+        cluster.run_for(Duration::from_secs(2));
+        cluster
+            .recover_without_changes(DIRECTORY_NODES, |cluster| cluster.kill_process(silent_node));
+        cluster.run_for(Duration::from_secs(10));
+        // The wait survives a change of the directory's leader.
+        cluster.kill_process(0);
+        cluster.start_node(0);
+        cluster.run_for(Duration::from_secs(10));
+        let cause = cluster
+            .get_status(3)
+            .directory
+            .blocked_cause
+            .clone()
+            .unwrap();
+        assert!(cause.starts_with("nodes [6] may hold a region"), "{cause}");
+        let backup = ControlRequest::Audit {
+            retains_state: true,
+        };
+        for request in [backup, cluster.build_change_request(add_dungeon(DUNGEON))] {
+            let error = cluster.expect_refusal(3, request).to_string();
+            assert!(error.contains(&cause), "{error}");
+        }
+        if is_removed {
+            let request = ControlRequest::SetMemberState {
+                node: NodeId(silent_node),
+                state: MemberState::Removed,
+            };
+            cluster.execute_control(3, request).unwrap();
+        } else {
+            cluster.start_node(silent_node);
+        }
+        assert_eq!(cluster.take_backup().len(), 2);
+        assert_eq!(cluster.get_status(3).directory.blocked_cause, None);
+    }
+}
+
+#[test]
+fn lost_nodes_of_the_directory_block_no_backup() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |_| {});
+    cluster.kill_process(1);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.take_backup().len(), 2);
+}
+
+/// An open bug. No reachable disk has a trace of the region or of its nodes.
+#[test]
+#[should_panic(expected = "the backup omits the added region")]
+fn discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        let region_nodes = [(); 3].map(|()| cluster.add_node());
+        cluster.run_for(Duration::from_secs(2));
+        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        cluster.complete_move(3, DUNGEON, region_nodes);
+        cluster.run_for(Duration::from_secs(2));
+        for node in region_nodes {
+            cluster.kill_process(node);
+        }
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let region_count = cluster.take_backup().len();
+    assert_eq!(region_count, 3, "the backup omits the added region");
+}
+
+fn recover_region(cluster: &mut TestCluster, region: RegionId) {
+    let request = ControlRequest::RecoverGroup {
+        group: GroupId(region.0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: Vec::new(),
+        known_nodes: Vec::new(),
+    };
+    cluster.execute_control(3, request).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+}
+
+/// The only remaining replica stops before it learns that its activation is committed.
+#[test]
+fn region_is_kept_if_only_its_log_holds_its_activation() {
+    for (is_rewound, kept_index) in [(true, 1), (true, 2), (false, 1), (false, 2)] {
+        let mut cluster = start_world_with_separate_directory();
+        let addition = build_addition(vec![build_region(DUNGEON)], &[]);
+        if is_rewound {
+            cluster.begin_change(addition.clone());
+            while cluster.get_topology().version == 0 {}
+        }
+        cluster.kill_process(2);
+        if !is_rewound {
+            cluster.run_for(Duration::from_secs(4));
+            cluster.begin_change(addition);
+        }
+        let nodes = cluster.wait_for(|cluster| {
+            let view = cluster.get_core(3).get_cluster_view();
+            Some(view.regions.get(&DUNGEON)?.nodes.clone())
+        });
+        let kept_node = nodes[kept_index].0;
+        // The kept replica is needed for the commit.
+        cluster.kill_process(nodes[3 - kept_index].0);
+        cluster.wait_for(|cluster| {
+            let state = cluster.get_core(nodes[0].0).get_region_state(DUNGEON)?;
+            (state.get_phase() == RegionPhase::Active).then_some(())
+        });
+        for node in (0..2).chain(REGION_1_NODES) {
+            cluster.kill_node(node);
+        }
+        for node in REGION_1_NODES {
+            if node != kept_node {
+                cluster.wipe_node(node);
+            }
+            cluster.start_node(node);
+        }
+        cluster.start_node(2);
+        cluster.recover_without_changes([2, 1, 0], |_| {});
+        cluster.run_for(Duration::from_secs(30));
+        let status = cluster.get_status(2);
+        assert!(status.regions.iter().any(|region| region.id == DUNGEON));
+        recover_region(&mut cluster, REGION_0);
+        recover_region(&mut cluster, DUNGEON);
+        let result = cluster.run_audit(3, true).result;
+        assert_eq!(
+            (result.region_count, result.quantities[0].source_total),
+            (3, REGION_TOTAL),
+            "is_rewound {is_rewound}, kept_index {kept_index}"
+        );
+    }
+}
+
+#[test]
+fn rewound_addition_waits_for_the_silent_nodes_of_a_discarded_heir() {
+    let mut cluster = start_world_with_separate_directory();
+    let heir_nodes = [(); 3].map(|()| cluster.add_node());
+    let (sibling, heir) = (RegionId(DUNGEON.0 + 1), RegionId(DUNGEON.0 + 2));
+    cluster.run_for(Duration::from_secs(2));
+    cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    while cluster.get_topology().version == 0 {}
+    cluster.kill_process(2);
+    cluster.recover_without_changes([2, 1, 0], |cluster| {
+        cluster.wait_for_version(1);
+        let regions = [sibling, heir].map(build_region).into();
+        cluster.apply_change(build_addition(regions, &[]));
+        cluster.complete_move(3, heir, heir_nodes);
+        cluster.apply_change(build_removal(DUNGEON, heir));
+        cluster.apply_change(build_removal(sibling, heir));
+        cluster.run_for(Duration::from_secs(2));
+        for node in heir_nodes {
+            cluster.kill_process(node);
+        }
+    });
+    cluster.run_for(Duration::from_secs(20));
+    // This addition would take an ID that the heir reports.
+    let request = cluster.build_change_request(add_dungeon(sibling));
+    cluster.expect_refusal(3, request);
+    for node in heir_nodes {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(10));
+    let result = cluster.run_audit(3, true).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, 3 * REGION_TOTAL)
+    );
 }
 
 /// Asserts that a rewound addition completes, and keeps a source that its region has acknowledged.
@@ -187,15 +358,7 @@ fn rewound_addition_waits_for_a_discarded_heir_without_a_leader() {
     cluster.apply_change(TopologyChange::CloseBorder(BORDER));
     cluster.start_node(heir_nodes[0]);
     cluster.run_for(Duration::from_secs(10));
-    let request = ControlRequest::RecoverGroup {
-        group: GroupId(heir.0),
-        is_dry_run: false,
-        requires_quorum: false,
-        stopped_nodes: Vec::new(),
-        known_nodes: Vec::new(),
-    };
-    cluster.execute_control(3, request).unwrap();
-    cluster.run_for(Duration::from_secs(10));
+    recover_region(&mut cluster, heir);
     let result = cluster.run_audit(3, true).result;
     assert_eq!(
         (result.region_count, result.quantities[0].source_total),
