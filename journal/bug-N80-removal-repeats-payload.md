@@ -1,4 +1,4 @@
-# N80: a removal sent its region's contents many times (partly fixed)
+# N80: a removal sent its region's contents many times
 
 **Found by** an independent model tester of the registry (`removal_repeats_large_payload.py`).
 
@@ -12,15 +12,18 @@ the directory leader's node, each retransmission cloned the payload, and then di
 **Fix.** A node ignores copies of the request while its response may be in transit at 1 MB/s. Steps are retransmitted by the same
 estimate. A local request in progress is not cloned. In one run each, the two removals took 6 s with 13 MB, and 20 s with 252 MB.
 
+A payload that needed over 30 s still never arrived: the round timed out and discarded it, and copies were sent faster than the path carried them.
+The round now waits for an hour, `status` names the wait after 30 s, and each further copy waits twice as long as the previous one.
+A transfer in chunks would also remove the limits below, but needs a resumable state in both regions, and was not attempted.
+
 **What remains.** The payload is still one message and one record.
 
-- If it needs over 30 s to arrive, the removal never completes, and the region stays sealed. A longer timeout would also lengthen
-  the wait after a lost payload, so this needs a transfer in chunks, which was not attempted.
+- A path below 1 MB/s gets one further copy per halving of its rate, and other messages wait behind them. A payload that needs over an hour never arrives.
 - It can cause detours and failovers, each of which sends it again. Those were the further copies of the 48 MB.
-- Building, decoding and applying it holds a node's lock. With a million accounts, on a machine with two to four runnable threads per core,
-  other regions' commands stalled for up to a minute, before and after this fix.
+- It [stalls other regions](bug-N83-large-removal-stalls-node.md).
 
-**Test.** `topology::heirs::merge_payload_crosses_each_slow_path_once` counts further copies without the fix.
-`removal_completes_if_its_payload_takes_36_seconds` is expected to fail.
+**Tests.** In `topology::heirs`, `merge_payload_crosses_each_slow_path_once` counts further copies without the fix.
+`removal_completes_if_its_payload_takes_36_seconds` failed without the second fix, and `_to_the_heir` covers the other path.
 
-**Cost.** A lost payload or large step is repeated after 1 s per MB, or with the next round after 30 s. No format or protocol changes.
+**Cost.** A lost payload or large step is repeated after 1 s per MB, at most 30 s, and then at doubling intervals. After an outage without a change of leader,
+a large removal can thus wait about as long again. No format or protocol changes.

@@ -21,9 +21,19 @@ pub(crate) use outbound::{OutboundRequests, Requester};
 
 pub(crate) use crate::backoff::compute_backoff;
 
-/// Returns how long `byte_count` bytes take on a path of 1 MB/s.
-fn estimate_slow_transfer_duration(byte_count: usize) -> Duration {
-    Duration::from_micros(byte_count as u64)
+/// Returns how long copy `copy_count` of `byte_count` bytes may be in transit. The first assumes a path of
+/// 1 MB/s, and each further one half of the previous rate, so that copies cannot outpace a slow path.
+fn estimate_slow_transfer_duration(byte_count: usize, copy_count: u32) -> Duration {
+    /// Limits the wait after a lost first copy.
+    const MAX_FIRST_DURATION: Duration = Duration::from_secs(30);
+    /// The slowest assumed path has 8 kB/s.
+    const MAX_SLOWDOWN: u32 = 128;
+    let duration = Duration::from_micros(byte_count as u64);
+    compute_backoff(
+        duration.min(MAX_FIRST_DURATION),
+        duration * MAX_SLOWDOWN,
+        copy_count,
+    )
 }
 
 /// A message on the request channel. The parameters let a sender serialize from references.

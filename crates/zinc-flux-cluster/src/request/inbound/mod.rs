@@ -51,9 +51,9 @@ pub(crate) struct InboundRequests {
     /// no flag, may still arrive.
     partial_batches: FxHashSet<ReplyTo>,
     partial_batch_order: VecDeque<ReplyTo>,
-    /// The requests that got a merge payload, each with the time until which that may be in transit.
-    /// A retransmission would build and send the whole region again, so it is ignored until then.
-    payload_deadlines: FxHashMap<ReplyTo, Duration>,
+    /// The requests that got a merge payload, each with the time until which that may be in transit, and
+    /// the number of copies. A retransmission would send the whole region again, so it is ignored until then.
+    payload_deadlines: FxHashMap<ReplyTo, (Duration, u32)>,
 }
 
 impl InboundRequests {

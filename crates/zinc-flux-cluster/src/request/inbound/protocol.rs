@@ -1,6 +1,7 @@
 //! Accepts requests, and sends their responses.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use zinc_flux_replication::GroupId;
 
@@ -8,6 +9,9 @@ use super::{InboundRequest, MAX_IN_PROGRESS_COUNT, ReplyTo, is_cached};
 use crate::context::Context;
 use crate::message::{RegionResponse, RequestError, RequestResult, Response};
 use crate::request::{RequestMessage, estimate_slow_transfer_duration};
+
+/// Exceeds the time from the deadline of a payload to the next copy of its request.
+const COPY_COUNT_RETENTION: Duration = Duration::from_secs(30);
 
 impl Context {
     /// Completes an inbound request. `Err(NotLeader)` makes its origin retry.
@@ -24,8 +28,10 @@ impl Context {
         } else if let Ok(Response::Region(RegionResponse::MergePayload(..))) = result {
             let now = self.now.monotonic;
             let deadlines = &mut self.inbound_requests.payload_deadlines;
-            deadlines.retain(|_, deadline| now < *deadline);
-            deadlines.insert(reply_to, now + estimate_slow_transfer_duration(byte_count));
+            let copy_count = deadlines.get(&reply_to).map_or(1, |entry| entry.1 + 1);
+            let duration = estimate_slow_transfer_duration(byte_count, copy_count);
+            deadlines.retain(|_, entry| now < entry.0 + COPY_COUNT_RETENTION);
+            deadlines.insert(reply_to, (now + duration, copy_count));
         }
     }
 
@@ -51,7 +57,7 @@ impl Context {
     pub(in crate::request) fn accept_request(&mut self, inbound: InboundRequest, is_resent: bool) {
         let requests = &mut self.inbound_requests;
         if (requests.payload_deadlines.get(&inbound.reply_to))
-            .is_some_and(|&deadline| self.now.monotonic < deadline)
+            .is_some_and(|&(deadline, _)| self.now.monotonic < deadline)
         {
             return;
         }

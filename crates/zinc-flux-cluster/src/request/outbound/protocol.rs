@@ -39,11 +39,15 @@ fn build_delivery_probe(request: &AnyRequest) -> Option<AnyRequest> {
 }
 
 /// Returns how much later `request`, of `byte_count` bytes, is retransmitted than an empty one.
-fn estimate_transfer_duration(request: &AnyRequest, byte_count: usize) -> Duration {
+fn estimate_transfer_duration(
+    request: &AnyRequest,
+    byte_count: usize,
+    copy_count: u32,
+) -> Duration {
     match request {
         // A step can hold a whole region, so a needless copy blocks a path for seconds.
         AnyRequest::Region(_, AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(_))) => {
-            estimate_slow_transfer_duration(byte_count)
+            estimate_slow_transfer_duration(byte_count, copy_count)
         }
         _ => Duration::from_nanos(byte_count as u64 * RETRANSMIT_NANOSECONDS_PER_BYTE),
     }
@@ -300,7 +304,8 @@ impl Context {
                 request: probe.as_ref().unwrap_or(&pending.request),
             };
             let byte_count = self.send_request_message(peer, &message);
-            delay += estimate_transfer_duration(&pending.request, byte_count);
+            delay +=
+                estimate_transfer_duration(&pending.request, byte_count, pending.unanswered_count);
         }
         let start_time = self.now.monotonic
             + target.map_or(Duration::ZERO, |peer| self.get_relay_allowance(peer));

@@ -26,6 +26,8 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long new regions wait for the live nodes to learn of them. A node without that view would
 /// answer that they do not exist.
 const MAX_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
+/// After this time, a round that still awaits a response counts as blocked.
+const SLOW_ROUND_DURATION: Duration = Duration::from_secs(30);
 
 /// The progress of one change since its latest command.
 #[derive(Default)]
@@ -33,6 +35,7 @@ struct Run {
     start_time: Duration,
     view_version: LogId,
     round_count: u32,
+    round_start_time: Duration,
     /// `None` during a round, and after it has produced a command.
     next_round_time: Option<Duration>,
     round: Option<Round>,
@@ -251,6 +254,7 @@ impl Run {
                 self.view_version = input.view.version;
             }
             self.round_count += 1;
+            self.round_start_time = now;
             if pending.get_phase() == Some(Phase::AddLinks)
                 && now < self.start_time + MAX_PROPAGATION_DELAY
                 && let Some(node) = input
@@ -277,6 +281,14 @@ impl Run {
             let renews_attempts =
                 now >= self.start_time + timeout + 4 * context.get_commit_allowance();
             round.send_requests(context, input, change, renews_attempts, may_be_rewound);
+        }
+        if now >= self.round_start_time + SLOW_ROUND_DURATION
+            && let Some(region) =
+                (self.round.iter()).find_map(|round| round.pending_requests.values().next())
+        {
+            self.obstacle = Some(format!(
+                "region {region} has not answered for {SLOW_ROUND_DURATION:?}; it is unreachable, or the contents are still in transit"
+            ));
         }
         let mut round = self
             .round
