@@ -207,7 +207,7 @@ impl Control {
         }
         let (view, region) = (self.agent.get_view(), staged.region);
         if region.0 <= MAX_REGION_ID
-            && !view.regions.contains_key(&region)
+            && (view.version <= staged.view_version || !view.regions.contains_key(&region))
             && !view.removals.regions.contains(region)
         {
             log_refusal(context.replication.supersede_group(

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::limits::MAX_RECENT_REMOVAL_COUNT;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{AccountId, RegionContents, RegionId, TickRate};
-use zinc_flux_replication::{GroupId, NodeId};
+use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 /// The size of one encoded [`TopologyChange`]. The directory stores it until it is complete.
 pub const MAX_TOPOLOGY_CHANGE_BYTES: usize = 32 << 20;
@@ -155,6 +155,8 @@ pub(crate) struct StagedRegion {
     pub region: RegionId,
     /// The only process that may create this attempt's group.
     pub boot_id: u64,
+    /// That of the directory's view, which lacks the region. An older view has it only from a discarded history.
+    pub view_version: LogId,
     /// Above every term of the earlier attempts.
     pub term: u64,
     pub nodes: Vec<NodeId>,

@@ -233,10 +233,42 @@ fn merge_payload_crosses_each_slow_path_once() {
 }
 
 #[test]
-#[should_panic(expected = "the heir lacks the removed region's state")]
 fn removal_completes_if_its_payload_takes_36_seconds() {
     let paths = (6..9).flat_map(|sender| (0..6).map(move |receiver| (sender, receiver)));
-    let (mut cluster, _) = begin_slow_removal(&Vec::from_iter(paths), Duration::from_micros(30));
+    check_slow_removal(&Vec::from_iter(paths));
+}
+
+#[test]
+fn removal_completes_if_its_payload_takes_36_seconds_to_the_heir() {
+    let senders = (0..3).chain(6..9);
+    let paths = senders.flat_map(|sender| (3..6).map(move |receiver| (sender, receiver)));
+    check_slow_removal(&Vec::from_iter(paths));
+}
+
+/// An open bug. A node applies an inheritance as one record, and serves no other region meanwhile.
+/// Virtual time omits that work, so this counts the accounts that one step of the harness applies.
+#[test]
+#[should_panic(expected = "one step applies every inherited account")]
+fn heir_applies_the_accounts_of_a_large_region_in_parts() {
+    const ACCOUNT_COUNT: usize = 20_000;
+    let mut cluster = TestCluster::with_world(3, 2, 60.0);
+    let mut region = build_region(DUNGEON);
+    let ids = (0..ACCOUNT_COUNT as u64).map(AccountId);
+    region.contents.accounts = ids.map(|id| (id, Account::default())).collect();
+    cluster.begin_change(build_addition(vec![region], &[]));
+    cluster.wait_for_version(1);
+    cluster.begin_change(build_removal(DUNGEON, REGION_0));
+    let account_count = cluster.wait_for(|cluster| {
+        Some(cluster.get_leader_state(REGION_0).get_accounts().len()).filter(|&count| count > 0)
+    });
+    assert!(
+        account_count < ACCOUNT_COUNT,
+        "one step applies every inherited account"
+    );
+}
+
+fn check_slow_removal(paths: &[(usize, u32)]) {
+    let (mut cluster, _) = begin_slow_removal(paths, Duration::from_micros(30));
     cluster.run_for(Duration::from_secs(120));
     let response = cluster.execute_request(
         4,

@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{AccountId, LinkDefinition, RegionId, StepAction};
+use zinc_flux_replication::LogId;
 
 use crate::message::{MAX_BATCH_COMMAND_COUNT, ReplicaNodes, TopologyChange};
 
 /// The terms that separate two attempts to create a region.
 const TERM_COUNT_PER_ATTEMPT: u64 = 1 << 10;
+/// The attempts that a lossy recovery of the directory may have discarded: over 10 minutes of failures.
+const ATTEMPT_COUNT_PER_RECOVERY: u32 = 64;
 
 /// The index of a removal's first attempt of `Inherit`.
 pub(super) const INHERIT_STEP_INDEX: u32 = 4;
@@ -43,6 +46,12 @@ pub(in super::super) struct Attempt {
 }
 
 impl Attempt {
+    /// Returns the lowest number of an attempt that begins at `view_version`. A discarded addition of
+    /// the same ID may have left staged replicas with other contents, which must yield to it.
+    pub fn get_first_number(view_version: LogId) -> u32 {
+        LogId::count_lossy_recoveries(view_version.term) as u32 * ATTEMPT_COUNT_PER_RECOVERY + 1
+    }
+
     pub fn get_first_term(&self) -> u64 {
         u64::from(self.number) * TERM_COUNT_PER_ATTEMPT
     }

@@ -25,8 +25,10 @@ use crate::message::{
 };
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
-/// The timeout of a request that carries a whole region.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// The timeout of a request that carries a whole region. It is retransmitted meanwhile, and a new
+/// round would discard a response that is still in transit.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A group has lost its quorum if it has no leader for this long while every node answers.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of regions of one change that are replicated at a time.
@@ -397,7 +399,9 @@ impl Round {
             .remove(&region)
             .or(restarted_attempt.map(|attempt| attempt.nodes.clone()))
         {
-            let number = latest_attempt.map_or(1, |attempt| attempt.number + 1);
+            let first_number = Attempt::get_first_number(input.view.version);
+            let number =
+                latest_attempt.map_or(first_number, |attempt| first_number.max(attempt.number + 1));
             self.attempts.push((
                 region,
                 Attempt {
@@ -431,6 +435,7 @@ impl Round {
             let request = PeerRequest::StageRegion(StagedRegion {
                 region,
                 boot_id: attempt.boot_id,
+                view_version: input.view.version,
                 term,
                 nodes: attempt.nodes.to_vec(),
                 snapshot: state.encode_snapshot().into(),
@@ -535,7 +540,7 @@ impl Round {
                 let id = context.send_request(
                     Destination::Leader(shard.get_group()),
                     request,
-                    TRANSFER_TIMEOUT,
+                    REPORT_TIMEOUT,
                 );
                 self.pending_requests.insert(id, heir);
             }

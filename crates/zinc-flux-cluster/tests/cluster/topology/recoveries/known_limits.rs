@@ -146,9 +146,10 @@ fn region_is_kept_if_only_its_log_holds_its_activation() {
         cluster.start_node(2);
         cluster.recover_without_changes([2, 1, 0], |_| {});
         cluster.run_for(Duration::from_secs(30));
+        recover_region(&mut cluster, REGION_0);
+        cluster.run_for(Duration::from_secs(10));
         let status = cluster.get_status(2);
         assert!(status.regions.iter().any(|region| region.id == DUNGEON));
-        recover_region(&mut cluster, REGION_0);
         recover_region(&mut cluster, DUNGEON);
         let result = cluster.run_audit(3, true).result;
         assert_eq!(
@@ -364,4 +365,44 @@ fn rewound_addition_waits_for_a_discarded_heir_without_a_leader() {
         (result.region_count, result.quantities[0].source_total),
         (3, 2 * REGION_TOTAL)
     );
+}
+
+/// Adds `DUNGEON` with other contents than those of its discarded addition.
+fn check_second_addition(cluster: &mut TestCluster) {
+    cluster.run_for(Duration::from_secs(10));
+    cluster.run_audit(3, true);
+    let mut region = build_region(DUNGEON);
+    region.contents.columns[0][0] += 7;
+    let id = cluster.begin_change(build_addition(vec![region], &[]));
+    let version = cluster.wait_for_progress(id).version;
+    cluster.wait_for_version(version);
+    let result = cluster.run_audit(3, true).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, REGION_TOTAL + 7)
+    );
+}
+
+#[test]
+fn id_of_a_discarded_region_without_a_replica_can_be_added_again() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        let lost_node = cluster.add_node();
+        cluster.run_for(Duration::from_secs(2));
+        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        cluster.complete_move(3, DUNGEON, [1, 2, lost_node]);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.wipe_node(lost_node);
+    });
+    check_second_addition(&mut cluster);
+}
+
+#[test]
+fn addition_takes_no_staged_replica_of_a_discarded_addition() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.begin_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        cluster.wait_for(|cluster| cluster.get_core(3).get_region_state(DUNGEON).map(drop));
+    });
+    check_second_addition(&mut cluster);
 }
