@@ -8,12 +8,16 @@ partition (`disk_from_before_recovery_forks_region.py`).
 
 **Cause.** Neither disk holds a trace of the recovery, so the two rejoin through each other.
 
-**Fix.** None; this stays open. They have the same disks and messages as two voters that restart while every other node is down, which must
-serve. Requiring a third node would stop those groups. Emptying the lost voter's data directory before it returns prevents the fork, as the manual now says.
+**Open in a partition.** They have the same disks and messages as two voters that restart while every other node is down, which must
+serve. Requiring a third node would stop those groups. No earlier write helps: the lost voter is down throughout the recovery, and the old disk
+undoes all that the survivor wrote. Emptying the lost voter's data directory before it returns prevents the fork.
 
-The partition only lengthens the fork. Without one, a second tester read the outdated balance in 3 of 10 runs, before a new replica
-reached the two. The argument above does not cover that case, but waiting for other nodes would only narrow it.
+**Fix without a partition.** A second tester read the outdated balance in 3 of 10 runs without one, before a new replica reached the two
+(`disk_from_before_recovery_serves_without_partition.py`). Voters that have all restarted, and of which one could have been recovered alone, now ask every node that they have
+been connected to, and wait 0.5 s. A new replica that answers deletes theirs. The wait is a timeout, so a slower answer counts as a partition. So does a history that has
+left both nodes, for nodes that neither disk knows.
 
 **Test.** `recovery::histories::a_disk_from_before_a_recovery_does_not_serve_with_the_excluded_voter` is expected to fail.
+`a_disk_from_before_a_recovery_does_not_serve_while_a_new_replica_is_reachable` failed before the fix.
 
-**Cost.** None.
+**Cost.** A group resumes 0.5 s later if both of two voters restart together, or all voters during their change. A peer message gains a field.

@@ -237,8 +237,18 @@ impl Replica {
         self.is_initialized().then(|| self.consensus.build_report())
     }
 
-    pub fn handle_probe_reply(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
-        self.rejoin.record_reports(node, round, reports);
+    pub fn is_probing(&self) -> bool {
+        self.rejoin.is_probing()
+    }
+
+    pub fn handle_probe_reply(
+        &mut self,
+        node: NodeId,
+        round: u64,
+        reports: Vec<ReplicaReport>,
+        is_probing: bool,
+    ) {
+        self.rejoin.record_reports(node, round, reports, is_probing);
     }
 
     pub fn handle_replica_created(&mut self, learner: Member, membership_id: LogId) {

@@ -20,6 +20,10 @@ use crate::membership::{Member, Membership, collect_nodes};
 use crate::message::{GroupMessage, ReplicaReport};
 use crate::{GroupError, GroupId, LogId, NodeId, Quorums, RejoinStatus, ReplicaId};
 
+/// The time in which other nodes can announce a recovery to voters that have all restarted. Those
+/// must also serve while every other node is down.
+const RECOVERY_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// The default value is a finished rejoin.
 #[derive(Debug, Default)]
 pub(super) struct Rejoin {
@@ -40,6 +44,9 @@ struct Probe {
     query_targets: BTreeSet<NodeId>,
     /// Each node's latest reports, and the round that they answer.
     replies: BTreeMap<NodeId, (u64, Vec<ReplicaReport>)>,
+    /// The nodes whose replica was also probing at their latest reply.
+    probing_nodes: BTreeSet<NodeId>,
+    recovery_query_deadline: Option<Duration>,
     retry_at: Duration,
     attempt_count: u32,
 }
@@ -56,6 +63,8 @@ struct RequiredPeers {
     queried_nodes: Vec<NodeId>,
     /// Whether the state of `nodes` suffices.
     is_sufficient: bool,
+    /// Whether one old disk could hide a lossless recovery from all voters.
+    may_hide_recovery: bool,
 }
 
 impl Rejoin {
@@ -127,9 +136,20 @@ impl Rejoin {
         }
     }
 
-    pub fn record_reports(&mut self, node: NodeId, round: u64, reports: Vec<ReplicaReport>) {
+    pub fn record_reports(
+        &mut self,
+        node: NodeId,
+        round: u64,
+        reports: Vec<ReplicaReport>,
+        is_probing: bool,
+    ) {
         if let Some(probe) = self.probe.as_mut().filter(|probe| probe.round == round) {
             probe.replies.insert(node, (round, reports));
+            if is_probing {
+                probe.probing_nodes.insert(node);
+            } else {
+                probe.probing_nodes.remove(&node);
+            }
         }
     }
 
@@ -213,7 +233,11 @@ impl Rejoin {
             .filter(|node| *node != context.config.node_id && is_required(node));
         let nodes = (voters.iter().map(|voter| voter.node).chain(planned_nodes)).collect();
         let is_sufficient = !voters.is_empty() || !is_only_voter(context, consensus);
-        let queried_nodes = if is_sufficient {
+        // A lossless recovery restarts a group in which the loss of one voter leaves no quorum.
+        let may_hide_recovery = self.log_floor.is_none()
+            && (latest.is_joint() || latest.voters.len() == 2)
+            && (voters.iter()).all(|voter| probe.probing_nodes.contains(&voter.node));
+        let queried_nodes = if is_sufficient && !may_hide_recovery {
             let mut nodes = collect_nodes(&latest.learners);
             nodes.extend(
                 latest
@@ -230,6 +254,7 @@ impl Rejoin {
             nodes,
             queried_nodes,
             is_sufficient,
+            may_hide_recovery,
         }
     }
 
@@ -251,7 +276,11 @@ impl Rejoin {
         let mut voters = Vec::new();
         if let Some(mut probe) = self.probe.take() {
             let required = self.find_required_peers(context, consensus, &probe);
-            if !required.is_sufficient || !probe.list_missing_nodes(&required).is_empty() {
+            if !required.is_sufficient
+                || !probe.list_missing_nodes(&required).is_empty()
+                || (required.may_hide_recovery
+                    && !probe.poll_recovery_query(context, consensus.group))
+            {
                 probe.send_requests(context, consensus.group, &required);
                 self.probe = Some(probe);
             } else if self.finish_probe(context, consensus, &probe, &required) {
@@ -326,6 +355,15 @@ impl Probe {
                     .any(|voter| voter.node == *node && self.find_report(voter).is_none())
         };
         required.nodes.iter().copied().filter(is_missing).collect()
+    }
+
+    /// Starts the wait for announcements of a recovery, and returns whether it has ended.
+    fn poll_recovery_query(&mut self, context: &mut Context, group: GroupId) -> bool {
+        let deadline = *self.recovery_query_deadline.get_or_insert_with(|| {
+            (self.retry_at, self.attempt_count) = (Duration::ZERO, 0);
+            context.set_timer(group, RECOVERY_QUERY_TIMEOUT)
+        });
+        context.now >= deadline
     }
 
     fn send_requests(&mut self, context: &mut Context, group: GroupId, required: &RequiredPeers) {

@@ -144,6 +144,7 @@ impl Replication {
                 self.reject_message(node, group, to, &message)
             }
             (GroupMessage::Probe { round }, replica) => {
+                let is_probing = replica.as_ref().is_some_and(|replica| replica.is_probing());
                 let report = replica.and_then(|replica| replica.answer_probe(&mut self.context));
                 let reports = report
                     .into_iter()
@@ -154,7 +155,11 @@ impl Replication {
                     batch,
                     node,
                     group,
-                    GroupMessage::ProbeReply { round, reports },
+                    GroupMessage::ProbeReply {
+                        round,
+                        reports,
+                        is_probing,
+                    },
                 );
                 self.send_committed_membership(node, group, LogId::default());
             }
@@ -183,9 +188,14 @@ impl Replication {
             (GroupMessage::CommittedMembership(membership), _) => {
                 self.learn_membership(node, group, &membership)
             }
-            (GroupMessage::ProbeReply { round, reports }, Some(replica)) => {
-                replica.handle_probe_reply(node, round, reports)
-            }
+            (
+                GroupMessage::ProbeReply {
+                    round,
+                    reports,
+                    is_probing,
+                },
+                Some(replica),
+            ) => replica.handle_probe_reply(node, round, reports, is_probing),
             (
                 GroupMessage::ReplicaCreated {
                     membership_id,

@@ -132,3 +132,38 @@ fn disk_from_the_creation_does_not_replace_the_only_voter_of_a_recovery() {
     .unwrap();
     cluster.wait_until(Cluster::is_healthy);
 }
+
+/// Nodes 1 and 2 see a restart beside a node without its replica, and only one member's disk is faulty.
+#[test]
+fn old_disk_and_a_paused_former_voter_do_not_serve_beside_an_emptied_former_voter() {
+    let mut cluster = Cluster::start(1, 5, 1, Duration::ZERO);
+    let old_disk = cluster.get_machine(NODES[1]).disk.capture_image();
+    let paused_process = cluster.get_machine(NODES[2]).process.take();
+    let new_nodes = [1, 3, 4].map(NodeId);
+    cluster.wait_until(|cluster| has_voters(cluster, &NODES[..2]));
+    (cluster
+        .get_replication(NODES[0])
+        .set_target_nodes(GROUP, &new_nodes))
+    .unwrap();
+    cluster.wait_until(|cluster| has_voters(cluster, &new_nodes));
+    cluster.wait_for_commits(10);
+    restart_with_disk(&mut cluster, NODES[0], SimulatedFileSystem::new());
+
+    cluster.isolate_nodes(0b11000);
+    restart_with_disk(
+        &mut cluster,
+        NODES[1],
+        SimulatedFileSystem::from_image(old_disk),
+    );
+    cluster.get_machine(NODES[2]).process = paused_process;
+    for _ in 0..100 {
+        cluster.run_for(100);
+        assert!((NODES[..3].iter()).all(|&node| !cluster.get_replication(node).is_leader(GROUP)));
+    }
+    assert!((NODES[1..3].iter()).all(|&node| {
+        cluster
+            .get_replication(node)
+            .get_group_status(GROUP)
+            .is_some()
+    }));
+}

@@ -430,6 +430,28 @@ fn a_recovery_keeps_the_commits_of_a_demoted_replica_that_an_old_voter_lacks() {
     assert_eq!(read_balance(&mut cluster, 2), Some(11));
 }
 
+#[test]
+fn a_disk_from_before_a_recovery_does_not_serve_while_a_new_replica_is_reachable() {
+    for delay_ms in [0, 10, 50, 100] {
+        println!("delay_ms {delay_ms}");
+        let mut cluster = start_funded_world(5);
+        stop_in_turn(&mut cluster, &[2, 1]);
+        let old_disk = cluster.nodes[0].disk.capture_image();
+        recover_all(&mut cluster, 0, false).unwrap();
+        cluster.execute_operation(REGION_0, mine_ore(10));
+        cluster.kill_process(0);
+        cluster.nodes[0].disk = SimulatedFileSystem::from_image(old_disk);
+        for node in &mut cluster.nodes[3..] {
+            let delay = Duration::from_millis(delay_ms);
+            node.peer_delays.extend([(0, delay), (1, delay)]);
+        }
+        (0..2).for_each(|node| cluster.start_node(node));
+        assert_ne!(read_balance(&mut cluster, 0), Some(1));
+        cluster.start_node(2);
+        assert_one_history(&mut cluster, 11);
+    }
+}
+
 /// Nodes 0 and 1 cannot tell this execution from a restart of both voters, after which they must serve.
 #[test]
 #[should_panic(expected = "the replaced history serves")]
