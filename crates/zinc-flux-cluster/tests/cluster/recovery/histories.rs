@@ -61,6 +61,19 @@ fn an_emptied_voter_does_not_rule_out_an_earlier_recovery() {
     assert_needs_accepted_loss(recover_all(&mut cluster, 1, false));
 }
 
+/// The survey equals that after a power loss which destroys node 0, when node 3 is a new spare.
+#[test]
+#[should_panic(expected = "the recovery has discarded a command")]
+fn an_emptied_partner_does_not_hide_an_earlier_recovery() {
+    let mut cluster = start_recovered_world(4);
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.wipe_node(3);
+    swap_nodes(&mut cluster, &[0], &[1, 2, 3]);
+    drop(recover_all(&mut cluster, 1, false));
+    let balance = read_balance(&mut cluster, 1);
+    assert_ne!(balance, Some(1), "the recovery has discarded a command");
+}
+
 #[test]
 fn a_restarted_quorum_does_not_discard_what_two_silent_nodes_committed() {
     let mut cluster = start_funded_world(4);
