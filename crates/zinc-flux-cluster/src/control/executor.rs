@@ -52,7 +52,7 @@ impl DirectiveExecutor {
                     self.handovers.cancel_handover(group);
                     self.queued_changes.push_back((group, nodes));
                 }
-                Directive::CreateShard(_) => {}
+                Directive::CreateShard(_) | Directive::AwaitReplacement(_) => {}
                 Directive::TransferLeadership(group, node) if !is_region_group(group) => {
                     log_refusal(context.replication.hand_over_leadership(group, Some(node)));
                 }

@@ -3,6 +3,7 @@
 //! Invariant: observations are volatile and may be stale. They steer placement and `status`, and no
 //! safety property depends on them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -214,6 +215,18 @@ impl Observations {
     ) -> &'a ReplicaNodes {
         self.get_group_report(group)
             .map_or(target_nodes, |report| &report.voter_nodes)
+    }
+
+    /// Returns the groups that report `node` as demoted, and that `view` places on other nodes.
+    pub fn list_pending_replacements(&self, view: &ClusterView, node: NodeId) -> BTreeSet<GroupId> {
+        let reports = (self.nodes.keys()).filter_map(|&other| self.get_live_report(other));
+        (reports.flat_map(|report| &report.demotions))
+            .filter(|(_, demotion)| demotion.node == node)
+            .map(|&(group, _)| group)
+            .filter(|&group| {
+                (view.find_group_nodes(group)).is_some_and(|nodes| !nodes.contains(&node))
+            })
+            .collect()
     }
 
     /// Returns the demotion that the leader of `group` reports, or without one any of `nodes`, with

@@ -4,17 +4,19 @@
 //! that was paused or cut off does not know of its demotion.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use zinc_flux_replication::GroupId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::Control;
 use super::inspection::collect_observations;
+use super::observations::Observations;
 use super::operation::{BroadcastPurpose, BroadcastResult};
 use super::protocol::{Outcome, describe_group};
 use crate::context::Context;
 use crate::message::ControlResponse;
-use crate::message::peer::PeerRequest;
+use crate::message::peer::{Directive, PeerRequest};
 use crate::request::ReplyTo;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,9 +30,20 @@ pub(super) struct RequiredGroups {
     groups: BTreeSet<GroupId>,
     /// From then on, a replica that is placed here is required only after its promotion.
     has_been_ready: bool,
+    /// The groups that were placed elsewhere, and may have only two voters until this node is replaced.
+    departed_groups: BTreeSet<GroupId>,
 }
 
 impl RequiredGroups {
+    /// Adds the departures that only the directory knows of, as after the loss of this node's disk.
+    pub fn record_departures(&mut self, directives: &[Directive]) {
+        for directive in directives {
+            if let Directive::AwaitReplacement(group) = directive {
+                self.departed_groups.insert(*group);
+            }
+        }
+    }
+
     /// Follows the placement, and returns why the local replicas are not ready.
     pub fn check_replicas(
         &mut self,
@@ -48,6 +61,7 @@ impl RequiredGroups {
                 lagging_groups.extend((!is_healthy).then_some(group));
             }
         }
+        (self.departed_groups).extend(previous_groups.difference(&self.groups));
         self.has_been_ready |= lagging_groups.is_empty();
         describe_lagging_groups(lagging_groups.into_iter())
     }
@@ -98,6 +112,12 @@ impl Control {
             let voters = status.route.voters.iter();
             nodes.extend(voters.filter(|node| !status.unreachable_voters.contains(node)));
         }
+        let view = self.agent.get_view();
+        let groups = self.agent.required_groups.departed_groups.iter();
+        nodes.extend(
+            (groups.flat_map(|&group| view.iter_candidate_nodes(group)))
+                .filter(|&node| !context.replication.has_peer_failed(node)),
+        );
         self.operations.start_broadcast(
             context,
             &Vec::from_iter(nodes),
@@ -114,14 +134,24 @@ impl Control {
         broadcast: BroadcastResult,
     ) {
         let mut blockers = self.agent.check_readiness(context);
+        let observations = collect_observations(broadcast);
         if blockers.is_empty() {
-            let observations = collect_observations(broadcast);
             let groups = self.agent.required_groups.groups.iter().copied();
             blockers = describe_lagging_groups(groups.filter(|&group| {
                 observations.get_leader(group).is_none()
                     || !observations.is_healthy(group, context.config.node_id)
             }));
         }
+        let view = Arc::clone(self.agent.get_view());
+        let departed_groups = &mut self.agent.required_groups.departed_groups;
+        departed_groups.retain(|&group| {
+            view.find_group_nodes(group).is_some()
+                && may_lack_replacement(&observations, group, context.config.node_id)
+        });
+        blockers.extend(departed_groups.first().map(|&group| {
+            let (name, other_count) = (describe_group(group), departed_groups.len() - 1);
+            format!("{name} and {other_count} other groups have not finished replacing this node")
+        }));
         let (checks, now) = (&mut self.readiness_checks, context.now.monotonic);
         checks.is_broadcasting = false;
         for (reply_to, deadline) in waiters {
@@ -135,6 +165,15 @@ impl Control {
         }
         self.start_readiness_broadcast(context);
     }
+}
+
+/// Whether no leader confirms that `node` is still a healthy voter of `group`, or has been replaced.
+fn may_lack_replacement(observations: &Observations, group: GroupId, node: NodeId) -> bool {
+    let report = (observations.get_leader(group)).and(observations.get_group_report(group));
+    report.is_none_or(|report| {
+        report.unhealthy_nodes.contains(&node)
+            || (report.is_reconfiguring && !report.voter_nodes.contains(&node))
+    })
 }
 
 fn describe_lagging_groups(mut groups: impl Iterator<Item = GroupId>) -> Vec<String> {

@@ -146,6 +146,8 @@ pub enum Directive {
     TransferLeadership(GroupId, NodeId),
     /// For the first of a new shard's nodes.
     CreateShard(ShardPlan),
+    /// For a demoted node that the group's placement no longer names.
+    AwaitReplacement(GroupId),
 }
 
 /// What the first replica of a registry shard is created from.

@@ -6,7 +6,7 @@ mod random_schedules;
 use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
-use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupOverview};
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupOverview, MemberState};
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
@@ -66,6 +66,49 @@ fn a_reconnected_node_is_ready_only_once_it_can_replace_another() {
         cluster.nodes[2].partition_index = 0;
         check_failure_after_readiness(&mut cluster, failed_node);
     }
+}
+
+#[test]
+fn a_returned_node_is_ready_only_once_its_replicas_are_replaced() {
+    for fault in ["kill", "partition", "empty disk"] {
+        println!("fault {fault}");
+        let mut cluster = start_world(4, 8);
+        cluster.wait_until(10, |cluster| is_ready(cluster, 2));
+        cluster.nodes[3].sync_latency = Duration::from_millis(900);
+        match fault {
+            "kill" => cluster.kill_process(2),
+            "partition" => cluster.nodes[2].partition_index = 1,
+            _ => cluster.wipe_node(2),
+        }
+        cluster.run_for(Duration::from_secs(11));
+        cluster.nodes[2].partition_index = 0;
+        if fault != "partition" {
+            cluster.start_node(2);
+        }
+        cluster.wait_for(|cluster| {
+            cluster.run_step();
+            is_ready(cluster, 2).then_some(())
+        });
+        cluster.kill_process(1);
+        cluster.nodes[3].sync_latency = Duration::ZERO;
+        cluster.run_for(Duration::from_secs(2));
+        cluster.wait_for_ticks(5);
+    }
+}
+
+#[test]
+fn a_node_stays_ready_while_its_replicas_are_drained() {
+    let mut cluster = start_world(4, 8);
+    cluster.wait_until(10, |cluster| is_ready(cluster, 2));
+    let (node, state) = (NodeId(2), MemberState::Draining);
+    (cluster.execute_control(0, ControlRequest::SetMemberState { node, state })).unwrap();
+    cluster.wait_for(|cluster| {
+        cluster.run_step();
+        assert!(is_ready(cluster, 2));
+        let replication = cluster.get_core(2).get_replication();
+        replication.iter_groups().next().is_none().then_some(())
+    });
+    assert!(is_ready(&mut cluster, 2));
 }
 
 #[test]

@@ -19,7 +19,7 @@ use super::topology::{RemovalChecks, RoundInput, TopologyCommand, TopologyCoordi
 use crate::context::Context;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
 use crate::control::protocol::{Outcome, send_outcome};
-use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
+use crate::message::peer::{Directive, NodeReport, PeerRequest, PeerResponse};
 use crate::message::view_pages::ViewUpdate;
 use crate::message::{
     AnyControlRequest, ClusterView, ControlRequest, NodeDescriptor, ReplicaNodes, RequestError,
@@ -346,12 +346,12 @@ impl DirectoryLeader {
             self.scheduler
                 .plan_directive(view, &self.observations, group)
         });
+        let replacements = self.observations.list_pending_replacements(view, node);
+        let directives = directives
+            .chain(plan_shard_creation(view, node))
+            .chain(replacements.into_iter().map(Directive::AwaitReplacement));
         Ok(Some(
-            PeerResponse::Directives(
-                update,
-                directives.chain(plan_shard_creation(view, node)).collect(),
-            )
-            .into(),
+            PeerResponse::Directives(update, directives.collect()).into(),
         ))
     }
 
