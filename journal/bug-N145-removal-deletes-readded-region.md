@@ -9,7 +9,8 @@ received nothing, and later audits balanced.
 had sealed the region, the directory took the first heir's report of the ID for its completion.
 
 **Fix.** No report completes a pending removal that has lost no progress. One that precedes a lossy recovery needs the evidence of N74. A first fix
-applied only once the directory had heard from every region, so an upgrade during the removal could still delete the region.
+applied only once the directory had heard from every region, so an upgrade during the removal could still delete the region. Only the planner showed that;
+one run with processes did not.
 
 **Tests.** `earlier_inheritance_of_an_id_completes_no_pending_removal` and `upgrade_completes_no_removal_of_a_region_that_format_2_added_again`.
 

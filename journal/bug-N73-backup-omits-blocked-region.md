@@ -10,7 +10,8 @@ without that region, and `status` did not name it.
 **Fix.** A replica without a leader reports its region's shape too. The directory lists the region, which is then blocked until it is
 recovered. A first attempt reported lagging and unhealthy replicas instead, but a follower whose leader is lost is neither.
 
-That left a region without a running replica unknown, because the directory waited only 2.5 s for silent nodes. It now waits until every member
+That left a region without a running replica unknown, because the directory waited only 2.5 s for silent nodes
+(`backup_omits_silent_discarded_region.py`). It now waits until every member
 has listed its replicas, or is removed. Its own lost nodes are exempt: the recovery has given up their disks, and a cluster of three could
 otherwise take no backup until both were replaced. Reading the regions from the nodes' discarded views was rejected, because a region whose
 replicas are all lost would block backups without a remedy.
@@ -22,6 +23,7 @@ replicas are all lost would block backups without a remedy.
 `status` names it. That also applies once after the upgrade of a world that has had such a recovery. In such worlds, a report has one more set of
 region IDs; unmeasured. Three directory commands and one snapshot field in format 3.
 
-**Open.** If the recovery also discarded the registration of every node of the region, and those are silent, no reachable disk names them.
+**Open.** If the recovery also discarded the registration of every node of the region, and those are silent, the directory does not know whom to ask.
+Backups omit the region until one returns, and an addition that takes its ID meanwhile deletes it. Other nodes' discarded views may still name those nodes; using them was not attempted.
 `discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups` is expected to fail. A plain audit has only the known regions, also
 while the directory waits for a node.

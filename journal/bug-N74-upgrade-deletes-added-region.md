@@ -16,7 +16,8 @@ omitted the ID too.
 | Is unsealed | It has had a lossy recovery itself, and the heir has executed a step that the directory lacks |
 | Has no leader | The heir has executed such a step, and no earlier recovery can have freed the ID |
 
-A cut lists every region that reports unsealed. A first fix asked only whether a change followed the latest recovery, so a further recovery deleted the region.
+A cut lists every region that reports unsealed. A first fix asked only whether a change followed the latest recovery, so a further recovery deleted the region
+(`further_recovery_deletes_readded_region.py`).
 
 **Tests.** In `recovery::tests`, `region_that_format_2_may_have_added_again_is_not_removed`, `region_that_format_2_added_again_survives_a_further_recovery` and
 `discarded_removal_is_recorded_in_a_world_of_format_2`. They call the planner, because the cluster harness cannot write format 2.

@@ -76,7 +76,7 @@ fn lost_nodes_of_the_directory_block_no_backup() {
     assert_eq!(cluster.take_backup().len(), 2);
 }
 
-/// An open bug. No reachable disk has a trace of the region or of its nodes.
+/// An open bug. The recovered directory knows neither the region nor its nodes.
 #[test]
 #[should_panic(expected = "the backup omits the added region")]
 fn discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups() {
