@@ -13,6 +13,11 @@ of at most four per node. Commands without gets are never blocked by gets; gets 
 are unavailable. A window per region in the node would have removed the bound on a stream's results, and a cap per region in the
 client fails when several regions are unavailable.
 
+**A later attempt at the remainder.** We removed the limit of four streams, so that no region shares one. The limit is also what bounds a
+client's results in transit, though. With 15,360 gets of 8 KB for 48 healthy regions, the Python client's streams then failed 51 and 78 times in two
+runs, against none with the limit, probably because the results exceeded the node's `max_buffered_bytes`. Exempting only silent streams would
+have the same effect whenever large results are slow (reasoned, not tried). We kept the limit.
+
 **Test.** `gets_of_a_silent_region_block_no_other_region`, in Rust and in Python. In Rust, `gets_of_three_silent_regions_block_no_other_get`
 passes, and `gets_of_four_silent_regions_block_no_other_get` is expected to fail.
 

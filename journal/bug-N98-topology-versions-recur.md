@@ -9,7 +9,7 @@
 **Fix.** A restore continues at the time in microseconds, and at least 2^20 above the backup. A version that is neither pending
 nor among the latest 1,024 gets 404.
 
-**Test.** `topology::restores::restored_world_reuses_no_version_and_calls_no_omitted_change_complete` failed without the first
-fix.
+**Test.** `topology::restores::restored_world_reuses_no_version_and_calls_no_omitted_change_complete` failed without each
+of the two fixes.
 
 **Cost.** Versions of a restored world have 16 digits, and stay below 2^53.

@@ -9,7 +9,7 @@ may use.
 
 **Fix.** A move of any other group gets 404. Beyond the limit, the next ID is the lowest unused one.
 
-**Test.** `request_keys::directory_and_shards_cannot_be_moved_as_regions` failed without the fix;
-`next_region_id_stays_usable_after_the_greatest_id`.
+**Test.** `request_keys::directory_and_shards_cannot_be_moved_as_regions` and
+`next_region_id_stays_usable_after_the_greatest_id` failed without their fixes.
 
 **Cost.** None.

@@ -70,6 +70,18 @@ fn snapshots_beyond_the_rate_are_refused_before_their_requests_time_out() {
     assert_eq!(results[19].0, Some(RequestError::Overloaded));
 }
 
+/// An open bug: the readers' lines wait for the rate.
+#[test]
+#[should_panic(expected = "a reader got no line within a second")]
+fn each_reader_of_a_large_region_gets_a_line_per_second() {
+    for (error, duration) in read_snapshots(vec![None; 8]) {
+        assert!(
+            error.is_none() && duration <= Duration::from_secs(1),
+            "a reader got no line within a second: {error:?} after {duration:?}"
+        );
+    }
+}
+
 /// Executes 3 MiB of commands, `command_interval` apart, while 14 readers wait for their snapshots.
 /// Returns the cursor of the last snapshot.
 fn check_waiting_readers(

@@ -25,6 +25,7 @@ use zinc_flux_api::Scope;
 use zinc_flux_api::limits::MAX_BODY_BYTES;
 
 use super::connections::Connection;
+use super::limits::BodyReservation;
 use super::problem::{ApiError, ApiResult, PROBLEM_CONTENT_TYPE};
 use super::session::{ServerState, Session};
 
@@ -34,6 +35,10 @@ const MIN_TRACKED_RESPONSE_BYTES: u64 = 64 << 10;
 
 /// An upload, whose size is that of a region, has `io_timeout_ms` for each part of this size.
 const UPLOAD_STEP_BYTES: usize = 64 << 10;
+
+/// A larger body for an endpoint of the `read` scope takes only its token's reserve. With the default
+/// limits, a body of this size on every connection takes a quarter of `max_buffered_bytes`.
+const MAX_SHARED_READ_BODY_BYTES: usize = 1 << 10;
 
 /// An isolated node still serves these, because they are how an operator finds the cause.
 const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/status"];
@@ -115,6 +120,13 @@ impl AdmissionPolicy {
         Ok(())
     }
 
+    fn reserve_body(&self, session: &Session, byte_count: usize) -> ApiResult<BodyReservation> {
+        if self.scopes.contains(&Scope::Read) && byte_count > MAX_SHARED_READ_BODY_BYTES {
+            return session.reserve_unshared_body(byte_count);
+        }
+        session.reserve_body(byte_count)
+    }
+
     /// Reserves the declared length at once, and the memory of a chunked body as it arrives.
     async fn read_body(
         &self,
@@ -126,7 +138,7 @@ impl AdmissionPolicy {
             _ => Err(ApiError::from_size_limit("body", self.max_body_bytes)),
         };
         let declared_length = check_length(body.size_hint().lower())?;
-        let mut reservation = session.reserve_body(declared_length)?;
+        let mut reservation = self.reserve_body(session, declared_length)?;
         let mut bytes = Vec::with_capacity(declared_length);
         let io_timeout = self.server.limits.get_io_timeout();
         let mut deadline = Instant::now() + io_timeout;
@@ -137,7 +149,7 @@ impl AdmissionPolicy {
                 let length = check_length((bytes.len() + chunk.len()) as u64)?;
                 if length > declared_length {
                     drop(reservation);
-                    reservation = session.reserve_body(length)?;
+                    reservation = self.reserve_body(session, length)?;
                 }
                 let is_upload = self.max_body_bytes > MAX_BODY_BYTES;
                 if is_upload && length / UPLOAD_STEP_BYTES > bytes.len() / UPLOAD_STEP_BYTES {

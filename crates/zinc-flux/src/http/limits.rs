@@ -160,6 +160,26 @@ impl RequestQuota {
         })
     }
 
+    /// Like [`reserve_body`](Self::reserve_body), but from the token's reserve alone. A body that is
+    /// larger than the reserve takes all of it.
+    pub fn reserve_unshared_body(
+        &self,
+        token_hash: [u8; 32],
+        byte_count: usize,
+    ) -> ApiResult<BodyReservation> {
+        let capacity = self.reserve_capacity;
+        let memory =
+            (self.take_from_reserve(token_hash, byte_count.min(capacity))).ok_or_else(|| {
+                ApiError::from_unavailable(format!(
+                    "other bodies fill the token's reserve of {capacity} bytes"
+                ))
+            })?;
+        Ok(BodyReservation {
+            memory,
+            _incomplete_share: None,
+        })
+    }
+
     fn take_from_reserve(
         &self,
         token_hash: [u8; 32],
@@ -271,6 +291,27 @@ mod tests {
         assert!(quota.reserve_body([20; 32], 101).is_err());
         assert!(quota.reserve_body([20; 32], 100).is_ok());
         assert!(quota.all_bytes.reserve_amount(200).is_ok());
+    }
+
+    #[test]
+    fn unshared_bodies_take_only_the_reserve_of_their_token() {
+        let quota = RequestQuota::new(NonZeroU32::new(800).unwrap());
+        let _reservation = quota.reserve_unshared_body([0; 32], 1000).unwrap();
+        assert!(quota.reserve_unshared_body([0; 32], 1).is_err());
+        assert!(quota.reserve_body([1; 32], 600).is_ok());
+    }
+
+    /// An open bug: each token's reserve is outside the quota.
+    #[test]
+    #[should_panic(expected = "the bodies exceed max_buffered_bytes")]
+    fn bodies_of_many_tokens_stay_within_max_buffered_bytes() {
+        let quota = RequestQuota::new(NonZeroU32::new(800).unwrap());
+        let reservations = (0..20).filter_map(|token| quota.reserve_body([token; 32], 100).ok());
+        let reservations = Vec::from_iter(reservations);
+        assert!(
+            reservations.len() <= 8,
+            "the bodies exceed max_buffered_bytes"
+        );
     }
 
     #[test]

@@ -26,9 +26,6 @@ use super::session::ServerState;
 
 const _: () = assert!(MAX_UPLOAD_BYTES >= zinc_flux_cluster::MAX_PACKET_BYTES);
 
-/// With the default limits, such a body on every connection takes a quarter of `max_buffered_bytes`.
-const MAX_READ_BODY_BYTES: usize = 1 << 10;
-
 type Endpoints = OpenApiRouter<Arc<ServerState>>;
 
 #[derive(OpenApi)]
@@ -40,9 +37,9 @@ pub(super) fn build_router(server: &Arc<ServerState>) -> Router {
         (
             list_overview_endpoints(),
             &[Scope::Read, Scope::Admin][..],
-            MAX_READ_BODY_BYTES,
+            MAX_BODY_BYTES,
         ),
-        (list_read_endpoints(), &[Scope::Read], MAX_READ_BODY_BYTES),
+        (list_read_endpoints(), &[Scope::Read], MAX_BODY_BYTES),
         (list_command_endpoints(), &[Scope::Command], MAX_BODY_BYTES),
         (list_admin_endpoints(), &[Scope::Admin], MAX_BODY_BYTES),
         (list_upload_endpoints(), &[Scope::Admin], MAX_UPLOAD_BYTES),

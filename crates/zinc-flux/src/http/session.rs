@@ -177,6 +177,10 @@ impl Session {
             .reserve_body(self.token_hash, byte_count)
     }
 
+    pub fn reserve_unshared_body(&self, byte_count: usize) -> ApiResult<BodyReservation> {
+        (self.server.request_bytes).reserve_unshared_body(self.token_hash, byte_count)
+    }
+
     pub fn check_rate(&self) -> ApiResult<()> {
         self.server
             .rate_limiter

@@ -73,6 +73,16 @@ async fn refuses_oversized_bodies_and_batches() {
 }
 
 #[tokio::test]
+async fn read_scope_has_the_same_body_limit() {
+    let cluster = HttpCluster::start(1);
+    for (length, expected_status) in [(MAX_BODY_BYTES, 200), (MAX_BODY_BYTES + 1, 413)] {
+        let request = cluster.build_request(Method::GET, "/v1/world");
+        let (status, body) = fetch_json(request.body(" ".repeat(length))).await;
+        assert_eq!(status, expected_status, "{body}");
+    }
+}
+
+#[tokio::test]
 async fn refuses_oversized_headers() {
     let cluster = HttpCluster::start(1);
     let build_long_header = |size_kib: usize| format!("Padding: {}", "x".repeat(size_kib << 10));
