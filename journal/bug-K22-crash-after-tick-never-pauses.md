@@ -12,6 +12,12 @@ Three consecutive leaders that fail during it pause the region like other physic
 The first version paused regions in the handover tests with 5% packet loss, because a lost retraction looked like a crash. A former leader now repeats
 its history when it loses the leadership, and a late copy still resets the count. Counting only closed connections was rejected: a core dump keeps them open.
 
+**What remains.** For any probation, a host can crash just after it. No threshold separates the cases: kill each leader's process at the same times
+from outside, and every node has the same log, messages and disk as if the region's physics had crashed it. Every other region of those nodes has the same
+history too. A rule that pauses the first execution therefore pauses healthy regions under repeated kills, in which the manual promises that they run.
+A probation of 2 s already did that twice (N125, N126). Only a signal handler inside the host's process could name the region, and a library
+must not take the signals of a game engine or of .NET; it would also miss the kernel's kill for lack of memory.
+
 **Test.** `crashes_after_committed_ticks_pause_the_region_until_a_host_survives`. For later crashes,
 `crashes_after_the_probation_pause_the_region` is expected to fail.
 

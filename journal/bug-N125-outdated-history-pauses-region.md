@@ -10,6 +10,10 @@
 **Fix.** A new leader discards that score if the region has since committed the ticks of five probations: 10 s, plus five ticks. A lower threshold would
 restart the count whenever a restarted node has missed a leader's announcement. A panic no longer consults that score.
 
-**Test.** `a_node_that_missed_the_end_of_the_crashes_pauses_no_region`.
+That left failovers within those ticks. The leader that ends a series now repeats its announcement until then, at most every 100 ms, so a node learns it
+as it returns.
 
-**Cost.** None. A failover within those ticks can still repeat the pause.
+**Test.** `a_node_that_missed_the_end_of_the_crashes_pauses_no_region`, with failovers 1, 5 and 10 s after the return.
+
+**Cost.** Up to 20 small messages per second and region, for 10 s after a series of crashes. A slow region repeats only when it has other work, and a
+leader's successor does not continue the repetition.

@@ -10,6 +10,9 @@
 **Fix.** That score pauses a region only once a restarted node has found its own probation open on its disk. The history carries this confirmation.
 Three consecutive crashes always produce it, because a group cannot elect a third leader until one of the crashed nodes has restarted.
 
-**Test.** `partitions_of_consecutive_leaders_pause_no_region`.
+**What remains.** If a series of three failed probations has a real crash and ends with a partition, the region pauses for 2 s. Its new leader sees the
+same as after three crashes: the silent leader cannot tell it which happened. Waiting for that answer would let a crashing host take the next node.
 
-**Cost.** Up to 12 bytes per history. One real crash in a probation, directly followed by two such partitions, still pauses the region for 2 s.
+**Test.** `partitions_of_consecutive_leaders_pause_no_region`. `a_partition_after_two_crashes_pauses_no_region` is expected to fail.
+
+**Cost.** Up to 12 bytes per history.

@@ -32,6 +32,8 @@ const PROBATION_DURATION: Duration = Duration::from_secs(2);
 /// A replica that was absent may hold an outdated probation. It is obsolete once the region has committed
 /// the ticks of this many more probations.
 const OBSOLETE_PROBATION_COUNT: f64 = 5.0;
+/// Until then, the leader that ended a series of crashes repeats its history at this interval.
+const SURVIVAL_REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The first pause is short, because unrelated crashes look alike. Later ones are longer.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 const MAX_PAUSE_DURATION: Duration = Duration::from_mins(10);
@@ -67,6 +69,9 @@ pub(super) struct FailureHistory {
     /// When the probation of this node's host ends, once it has run a tick.
     #[serde(skip)]
     probation_end_time: Option<Duration>,
+    /// When this node next repeats that its host has survived a series of crashes.
+    #[serde(skip)]
+    survival_repeat_time: Option<Duration>,
 }
 
 impl FailureHistory {
@@ -111,12 +116,13 @@ impl FailureHistory {
         (self.tick, self.has_open_attempt) = (self.tick.max(tick), true);
         (self.is_in_probation, self.probation_end_time) = (true, None);
         (self.probation_tick, self.is_local_probation) = (tick, true);
+        self.survival_repeat_time = None;
         self.publish_history(context, state.get_id());
     }
 
     /// Times the probation of this node's host, whose latest tick is `tick`, and announces its success.
-    pub fn advance_probation(&mut self, context: &mut Context, region: RegionId, tick: u64) {
-        let now = context.now.monotonic;
+    pub fn advance_probation(&mut self, context: &mut Context, state: &RegionState, tick: u64) {
+        let (now, region) = (context.now.monotonic, state.get_id());
         if self.is_in_probation
             && tick >= self.tick
             && now
@@ -125,8 +131,13 @@ impl FailureHistory {
                     .get_or_insert(now + PROBATION_DURATION)
         {
             self.end_probation();
+            self.survival_repeat_time = (self.probation_score > 0).then_some(now);
             self.reset_probation_score();
             self.publish_history(context, region);
+        } else if self.survival_repeat_time.is_some_and(|time| time <= now) {
+            self.survival_repeat_time =
+                (!self.is_probation_obsolete(state)).then_some(now + SURVIVAL_REPEAT_INTERVAL);
+            self.send_history(context, region);
         }
     }
 
@@ -204,11 +215,15 @@ impl FailureHistory {
         (self.probation_score, self.has_confirmed_crash) = (0, false);
     }
 
-    fn discard_obsolete_probation(&mut self, state: &RegionState) {
+    fn is_probation_obsolete(&self, state: &RegionState) -> bool {
         let probation_tick_count =
             1.0 + state.get_tick_rate().get_hz() * PROBATION_DURATION.as_secs_f64();
         let tick_count = state.get_tick().saturating_sub(self.probation_tick);
-        if tick_count as f64 > OBSOLETE_PROBATION_COUNT * probation_tick_count {
+        tick_count as f64 > OBSOLETE_PROBATION_COUNT * probation_tick_count
+    }
+
+    fn discard_obsolete_probation(&mut self, state: &RegionState) {
+        if self.is_probation_obsolete(state) {
             self.end_probation();
             self.reset_probation_score();
         }

@@ -82,7 +82,8 @@ impl RegionHost {
     ) -> Result<CommitId, TickError> {
         let Checkout { region, term, .. } = sealed.checkout;
         let error = TickError::NotLeader { region };
-        self.checkouts.end_checkout(sealed.checkout);
+        self.checkouts
+            .end_checkout(context.now.monotonic, sealed.checkout);
         let Some(tick) = sealed.tick else {
             self.discard_leader(context, sealed.checkout);
             return Err(error);
@@ -107,7 +108,7 @@ impl RegionHost {
 
     pub fn abort_tick(&mut self, context: &mut Context, open_tick: RegionTick, has_panicked: bool) {
         let RegionTick { checkout, tick } = open_tick;
-        self.checkouts.end_checkout(checkout);
+        self.checkouts.end_checkout(context.now.monotonic, checkout);
         if tick.is_poisoned() {
             self.discard_leader(context, checkout);
         } else if let Some(replica) = self.find_leader(checkout)
@@ -386,9 +387,16 @@ impl RegionHost {
     /// A hung tick usually blocks the loop that ticks the node's other regions too, so the node
     /// becomes unelectable for all of them, and hands them over with their deferred flow.
     fn detect_hung_ticks(&mut self, context: &mut Context) {
+        let now = context.now.monotonic;
         while let Some(checkout) = self.checkouts.poll_hung_tick(context) {
+            // If no other host is ready, discarding every slow tick would stop the region.
+            let may_commit = self.checkouts.is_expected_to_return(now, checkout)
+                && !has_successor(context, checkout.region, None);
             if let Some(replica) = self.find_leader(checkout) {
-                replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
+                if !may_commit {
+                    replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
+                }
+                replica.set_electable(context, false);
                 self.replicas.mark_dirty(checkout.region);
             }
             for region in self.get_region_ids() {
@@ -402,6 +410,7 @@ impl RegionHost {
         for checkout in self.checkouts.list_hung_ticks() {
             let group = get_group_id(checkout.region);
             if self.find_leader(checkout).is_some()
+                && !self.checkouts.is_expected_to_return(now, checkout)
                 && (context.replication.get_group_status(group))
                     .is_some_and(|status| status.route.voters.len() > 1)
                 && !has_successor(context, checkout.region, None)

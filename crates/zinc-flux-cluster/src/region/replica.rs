@@ -223,9 +223,6 @@ impl Replica {
         if let Some((deadline, leadership)) = deadline.zip(self.leadership.as_mut()) {
             leadership.schedule.pause_deadline = Some(deadline);
         }
-        if failure == TickFailure::Hang {
-            self.set_electable(context, false);
-        }
     }
 
     pub fn set_host_ready(&mut self, is_ready: bool) {
@@ -343,7 +340,7 @@ impl Replica {
         }
         let (term, tick, tick_rate) = (leadership.term, leader.get_tick(), leader.get_tick_rate());
         if schedule.tick_rate.is_some() {
-            (self.failures).advance_probation(context, self.state.get_id(), tick);
+            (self.failures).advance_probation(context, &self.state, tick);
         }
         let event = match schedule.tick_rate.replace(tick_rate) {
             None => {
@@ -387,7 +384,7 @@ impl Replica {
         self.set_electable(context, is_electable);
     }
 
-    fn set_electable(&mut self, context: &mut Context, is_electable: bool) {
+    pub fn set_electable(&mut self, context: &mut Context, is_electable: bool) {
         if std::mem::replace(&mut self.is_electable, is_electable) != is_electable {
             context
                 .replication

@@ -152,6 +152,8 @@ pub(super) struct Checkouts {
     /// Ordered by ID, and therefore by start time.
     open: VecDeque<Checkout>,
     hung: BTreeMap<u64, Checkout>,
+    /// By region, the duration of its latest tick, if that returned after `open_tick_timeout`.
+    slow_tick_durations: BTreeMap<RegionId, Duration>,
 }
 
 impl Checkouts {
@@ -173,12 +175,19 @@ impl Checkouts {
         RegionCheckout { checkout, leader }
     }
 
-    pub fn end_checkout(&mut self, checkout: Checkout) {
+    pub fn end_checkout(&mut self, now: Duration, checkout: Checkout) {
         if let Ok(index) = self.open.binary_search_by_key(&checkout.id, |open| open.id) {
             self.open.remove(index);
-        } else {
-            self.hung.remove(&checkout.id);
+            self.slow_tick_durations.remove(&checkout.region);
+        } else if self.hung.remove(&checkout.id).is_some() {
+            (self.slow_tick_durations).insert(checkout.region, now - checkout.start.time);
         }
+    }
+
+    /// Returns whether the region's previous tick was slow, and `checkout` has taken less than twice as long.
+    pub fn is_expected_to_return(&self, now: Duration, checkout: Checkout) -> bool {
+        (self.slow_tick_durations.get(&checkout.region))
+            .is_some_and(|&duration| now - checkout.start.time < 2 * duration)
     }
 
     /// Returns a tick that has newly exceeded `open_tick_timeout`.

@@ -41,6 +41,33 @@ fn partitions_of_consecutive_leaders_pause_no_region() {
 
 #[test]
 fn a_node_that_missed_the_end_of_the_crashes_pauses_no_region() {
+    for delay_s in [1, 5, 10] {
+        fail_over_to_returned_node(Duration::from_secs(delay_s));
+    }
+}
+
+/// An open bug: the successor cannot learn whether the last of three leaders has crashed.
+#[test]
+#[should_panic(expected = "a partition has completed the count of crashes")]
+fn a_partition_after_two_crashes_pauses_no_region() {
+    let mut cluster = TestCluster::with_world(3, 1, 60.0);
+    cluster.run_for(Duration::from_secs(3));
+    // The first of these leaders has survived its probation.
+    for _ in 0..3 {
+        let leader = wait_for_first_ticks(&mut cluster);
+        cluster.kill_process(leader);
+        cluster.start_node(leader);
+    }
+    let leader = wait_for_first_ticks(&mut cluster) as usize;
+    cluster.nodes[leader].partition_index = 1;
+    assert!(
+        measure_takeover(&mut cluster) < Duration::from_secs(2),
+        "a partition has completed the count of crashes"
+    );
+}
+
+/// Kills the leader `delay` after the return of a node that has missed the end of a series of crashes.
+fn fail_over_to_returned_node(delay: Duration) {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     cluster.run_for(Duration::from_secs(3));
     let mut absent_node = 0;
@@ -57,7 +84,7 @@ fn a_node_that_missed_the_end_of_the_crashes_pauses_no_region() {
     cluster.start_node(absent_node);
     cluster.run_for(Duration::from_millis(10));
     set_host_ready(&mut cluster, absent_node, false);
-    cluster.run_for(Duration::from_secs(10));
+    cluster.run_for(delay);
 
     set_host_ready(&mut cluster, absent_node, true);
     cluster.kill_process(leader);

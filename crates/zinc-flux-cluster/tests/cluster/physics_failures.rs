@@ -164,6 +164,32 @@ fn second_hang_pauses_the_region_before_it_reaches_the_third_host() {
 }
 
 #[test]
+fn slow_ticks_commit_if_no_other_host_is_ready() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    cluster.is_ticking = false;
+    let leader = cluster.wait_for_leader(REGION_0);
+    for node in (0..3).filter(|&node| node != leader) {
+        let now = cluster.get_now();
+        (cluster.get_core(node)).set_region_ready(now, REGION_0, false);
+    }
+    cluster.run_for(Duration::from_secs(1));
+    let mut run_tick = |duration_s| {
+        let (node, tick) = begin_tick_on_leader(&mut cluster, None);
+        cluster.run_for(Duration::from_secs(duration_s));
+        let now = cluster.get_now();
+        let result = (cluster.get_core(node)).commit_tick(now, tick.seal(Duration::ZERO));
+        cluster.run_for(Duration::from_secs(1));
+        result.is_ok()
+    };
+    // The first one cannot be told from a hang.
+    assert_eq!([6, 7, 6, 9].map(&mut run_tick), [false, true, true, true]);
+
+    let _hung_tick = begin_tick_on_leader(&mut cluster, None);
+    cluster.run_for(Duration::from_secs(19));
+    cluster.execute_operation(REGION_0, mine_ore(5));
+}
+
+#[test]
 fn crashes_before_the_first_tick_pause_the_region_for_a_while() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     cluster.is_ticking = false;

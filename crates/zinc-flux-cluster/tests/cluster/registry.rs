@@ -247,6 +247,20 @@ fn failed_search_for_a_closed_account_stores_no_result() {
     );
 }
 
+/// An open bug: the account's last known region may have closed it, and the refusal would be stored.
+#[test]
+#[should_panic(expected = "the registry answers, but the command got")]
+fn command_on_an_account_in_a_silent_region_gets_account_moved() {
+    let (mut cluster, account) = (start_cluster(), find_shard_account(1));
+    cluster.apply_operations(8, &[build_put(account)]);
+    cluster.set_partition(6..9, 1);
+    let outcome = cluster.execute_operations(0, &[build_put(account)]);
+    assert!(
+        matches!(outcome, Ok(Some(Refusal::AccountMoved { .. }))),
+        "the registry answers, but the command got {outcome:?}"
+    );
+}
+
 #[test]
 fn deposed_leader_does_not_confirm_a_closed_account() {
     let (mut cluster, account) = (start_cluster(), find_shard_account(1));
