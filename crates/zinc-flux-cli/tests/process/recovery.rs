@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{
     Cluster, FAST_REGION, SLOW_REGION, build_carry, build_source, list_elements, wait_until,
@@ -213,10 +213,8 @@ fn replicas_of_a_lost_node_are_replaced() {
     players.stop_and_verify(&mut cluster);
 }
 
-#[test]
-fn recover_and_reconcile_log_what_a_loss_of_all_current_replicas_duplicated() {
-    let mut cluster = Cluster::start("world.toml --nodes 6");
-    let api = cluster.connect_api();
+/// Moves `FAST_REGION` to three of six nodes that have neither the directory nor another region, and returns them.
+fn isolate_fast_region(cluster: &Cluster) -> Vec<usize> {
     let status = cluster.workspace.run_json_command("status");
     let is_directory_node =
         |node: &usize| list_elements(&status["directory"]["replicas"]).contains(&json!(node));
@@ -232,6 +230,89 @@ fn recover_and_reconcile_log_what_a_loss_of_all_current_replicas_duplicated() {
             nodes[0], nodes[1], nodes[2]
         ));
     }
+    failing_nodes
+}
+
+#[test]
+fn reconcile_deliveries_ends_a_lost_offer_and_no_other() {
+    let mut cluster = Cluster::start("world.toml --nodes 6");
+    let api = cluster.connect_api();
+    let failing_nodes = isolate_fast_region(&cluster);
+    api.apply_command(SLOW_REGION, json!([build_source(41, "gold", 10, "quest")]));
+    api.apply_command(FAST_REGION, json!([build_source(42, "gold", 1, "quest")]));
+    api.apply_command(0, json!([build_source(40, "gold", 1, "quest")]));
+    let list_offers = |region: u64, account: u64, field: &str| {
+        let (_, body) = api.get_resource(&format!("/v1/regions/{region}/accounts/{account}"));
+        Vec::from_iter(
+            list_elements(&body[field])
+                .iter()
+                .map(|offer| offer["offer"].clone()),
+        )
+    };
+    let make_offer = |offer: &str, to_account: &str| {
+        let operation = json!({
+            "type": "offer", "account": "41", "offer": offer, "to_account": to_account,
+            "give": { "gold": "5" }, "timeout_s": 86_400,
+        });
+        api.apply_command(SLOW_REGION, json!([operation]));
+    };
+    // Once its sender has released a delivery, no recovery repeats it.
+    let wait_for_release = |cluster: &Cluster| {
+        wait_until("no delivery is pending", || {
+            let workspace = &cluster.workspace;
+            workspace
+                .try_command("audit --export cut.jsonl")
+                .status
+                .success()
+                && (fs::read_to_string(workspace.get_path("cut.jsonl"))
+                    .unwrap()
+                    .lines())
+                .map(|line| serde_json::from_str::<Value>(line).unwrap())
+                .all(|line| {
+                    (line["deliveries"]["pending"].get("gold")).is_none_or(|gold| gold == "0")
+                })
+        });
+    };
+    let survivor = failing_nodes[0];
+    make_offer("1", "40");
+    cluster.stop_nodes(&[survivor], Signal::TERM);
+    make_offer("2", "42");
+    wait_for_release(&cluster);
+    cluster.stop_nodes(&failing_nodes[1..], Signal::KILL);
+    cluster.restart_nodes(&[survivor]);
+
+    let workspace = &cluster.workspace;
+    wait_until("status names the recovery command", || {
+        workspace.run_command("status").contains("region recover 4")
+    });
+    wait_until("the region is recovered", || {
+        workspace
+            .try_command("region recover 4 --accept-data-loss")
+            .status
+            .success()
+    });
+    let mut output = String::new();
+    wait_until("the lost offer has ended", || {
+        for peer in list_elements(&api.get_region(FAST_REGION)["neighbors"]) {
+            workspace.try_command(&format!("link reconcile 4 {peer}"));
+        }
+        let stdout = workspace.try_command("link reconcile-deliveries").stdout;
+        output += &String::from_utf8(stdout).unwrap();
+        list_offers(SLOW_REGION, 41, "made_offers").len() < 2
+    });
+    assert!(
+        output.contains("Offer 2 of account 41 was lost"),
+        "{output}"
+    );
+    assert_eq!(list_offers(SLOW_REGION, 41, "made_offers"), ["1"]);
+    assert_eq!(list_offers(0, 40, "offers"), ["1"]);
+}
+
+#[test]
+fn recover_and_reconcile_log_what_a_loss_of_all_current_replicas_duplicated() {
+    let mut cluster = Cluster::start("world.toml --nodes 6");
+    let api = cluster.connect_api();
+    let failing_nodes = isolate_fast_region(&cluster);
     api.apply_command(FAST_REGION, json!([build_source(42, "gold", 5, "quest")]));
     let survivor = failing_nodes[0];
     cluster.stop_nodes(&[survivor], Signal::TERM);
