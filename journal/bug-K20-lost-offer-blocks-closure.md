@@ -11,5 +11,6 @@
 It omits the offers of duplicate accounts until those are merged.
 
 **Test.** `a_lost_offer_ends_once_and_its_account_can_then_close`, and `an_offer_is_not_lost_in_transit_or_at_its_recipient_or_while_its_refund_returns`.
+`reconcile_deliveries_ends_a_lost_offer_and_no_other` runs the command line after a lossy recovery of real processes.
 
 **Cost.** The command downloads a backup to the temporary directory. The API has one more `admin` request and one more notice event.

@@ -279,11 +279,14 @@ impl Context {
 
         let group = pending.get_group();
         let mut local_request = None;
-        let mut delay = compute_backoff(
-            MIN_RETRANSMIT_TIMEOUT,
-            MAX_RETRANSMIT_TIMEOUT,
-            pending.unanswered_count,
-        );
+        // A search needs several round trips before its deadline. With a backoff, their copies can
+        // miss every interval in which an intermittent path works.
+        let max_delay = match (pending.requester, &pending.request) {
+            (Requester::AccountLocator, AnyRequest::Shard(..)) => MIN_RETRANSMIT_TIMEOUT,
+            _ => MAX_RETRANSMIT_TIMEOUT,
+        };
+        let mut delay =
+            compute_backoff(MIN_RETRANSMIT_TIMEOUT, max_delay, pending.unanswered_count);
         if target == Some(node) {
             // A copy of a request in progress would be discarded, and may be large.
             let is_in_progress = self.inbound_requests.is_in_progress(ReplyTo { node, id });

@@ -49,7 +49,6 @@ fn claim_whose_response_is_lost_is_not_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "a creation has waited for 15 s")]
 fn creations_finish_while_each_node_is_isolated_in_turn() {
     // Whether one schedule starves a creation depends on its phase.
     for period_ms in (400..=1000).step_by(100) {
