@@ -26,6 +26,9 @@ That fix left four gaps, which its author listed or a model review found.
 | Changes of borders were lost | The directory takes the borders of each region whose latest step it does not know. If the ends differ, it closes or removes the border | `directory_records_discarded_changes_of_borders_again`, `directory_repairs_a_border_*` |
 | A rewound addition staged a region again that had served | The directory adopts the reported groups | `rewound_addition_keeps_the_region_that_has_served` |
 
+The tests fail with the recording of heirs, the stored inheritances or the recovery of borders disabled. The last one fails only if the search for a
+rewound addition's replicas is disabled together with the adoption, because either suffices there.
+
 Filtering the reports first hid every inheritance: a node kept the removals of its discarded view if the recovered directory had no
 page for them. The directory now creates that page.
 
