@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplicationState, RegionState, SkippedRange};
+use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
 const MAX_SKIPPED_RANGE_COUNT: usize = 16;
@@ -123,6 +123,11 @@ impl RegionState {
 impl NumberSkip {
     /// Returns the skip with which a new leader of `state` must begin, if any.
     pub(crate) fn for_new_leader(state: &RegionState, context: HistoryContext) -> Option<Self> {
+        // A sealed region issues no further number. Its heir may already have its state version, and
+        // would lag behind the pointers of a later merge payload.
+        if state.get_phase() == RegionPhase::Sealed {
+            return None;
+        }
         let last_sequence = if state.history.is_restored
             || state.history.recovery_count != context.recovery_count
         {

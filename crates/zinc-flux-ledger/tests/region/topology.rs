@@ -86,6 +86,37 @@ fn heir_confirms_only_an_inheritance_that_it_executed() {
 }
 
 #[test]
+fn repeated_merge_payload_has_no_pointer_version_above_the_heir() {
+    // A restart of a one-node world, and a lossy recovery.
+    for (is_unreplicated, recovery_count) in [(true, 0), (false, 1)] {
+        let [mut heir, mut removed_region] = [0, 1].map(|id| create_region(id, 1));
+        removed_region.get_leader().add_claim(PLAYER, false);
+        commit_step(&mut removed_region, build_import()).unwrap();
+        let seal = StepAction::Seal { heir: RegionId(0) };
+        commit_step(&mut removed_region, build_step(2, seal)).unwrap();
+        commit_step(&mut heir, build_inheritance(2, &removed_region)).unwrap();
+
+        let mut removed_region = Region::new(removed_region.state, LedgerConfig::default());
+        let context = HistoryContext {
+            recovery_count,
+            is_unreplicated,
+            unix_time: std::time::Duration::from_millis(UNIX_TIME_MS),
+            random_bits: 0,
+        };
+        removed_region.get_leader().continue_history(context);
+        removed_region.commit_all();
+        commit_step(&mut heir, build_inheritance(2, &removed_region)).unwrap();
+        let payload = removed_region.state.build_merge_payload();
+        let (_, pointer) = payload.list_pointers(RegionId(0)).next().unwrap();
+        let heir_version = heir.state.get_pointer_version();
+        assert!(
+            pointer.version <= heir_version,
+            "{pointer:?}, {heir_version}"
+        );
+    }
+}
+
+#[test]
 fn inherited_entry_has_no_version_that_the_heir_used() {
     let [mut heir, mut removed_region] = [0, 1].map(|id| create_region(id, 1));
     let deletion = Operation::Delete {
