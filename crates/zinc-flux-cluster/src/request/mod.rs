@@ -23,7 +23,7 @@ pub(crate) use crate::backoff::compute_backoff;
 
 /// Returns how long copy `copy_count` of `byte_count` bytes may be in transit. The first assumes a path of
 /// 1 MB/s, and each further one half of the previous rate, so that copies cannot outpace a slow path.
-fn estimate_slow_transfer_duration(byte_count: usize, copy_count: u32) -> Duration {
+pub(crate) fn estimate_slow_transfer_duration(byte_count: usize, copy_count: u32) -> Duration {
     /// Limits the wait after a lost first copy.
     const MAX_FIRST_DURATION: Duration = Duration::from_secs(30);
     /// The slowest assumed path has 8 kB/s.

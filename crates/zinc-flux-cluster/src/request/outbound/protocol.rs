@@ -13,9 +13,10 @@ use super::{
 };
 use crate::backoff::compute_backoff;
 use crate::context::{Channel, Context};
+use crate::message::peer::PeerRequest;
 use crate::message::{
-    AnyRegionRequest, AnyRequest, Destination, RegionPeerRequest, RegionResponse, RequestError,
-    RequestId, RequestResult, Response, get_group_id,
+    AnyControlRequest, AnyRegionRequest, AnyRequest, Destination, RegionPeerRequest,
+    RegionResponse, RequestError, RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::removal::redirect_to_heir;
 use crate::request::{InboundRequest, ReplyTo, RequestMessage, estimate_slow_transfer_duration};
@@ -45,8 +46,9 @@ fn estimate_transfer_duration(
     copy_count: u32,
 ) -> Duration {
     match request {
-        // A step can hold a whole region, so a needless copy blocks a path for seconds.
-        AnyRequest::Region(_, AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(_))) => {
+        // These can hold a whole region, so a needless copy blocks a path for seconds.
+        AnyRequest::Region(_, AnyRegionRequest::Peer(RegionPeerRequest::ExecuteStep(_)))
+        | AnyRequest::Control(AnyControlRequest::Peer(PeerRequest::StageRegion(_))) => {
             estimate_slow_transfer_duration(byte_count, copy_count)
         }
         _ => Duration::from_nanos(byte_count as u64 * RETRANSMIT_NANOSECONDS_PER_BYTE),

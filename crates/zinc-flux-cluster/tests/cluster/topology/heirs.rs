@@ -219,6 +219,39 @@ fn begin_slow_removal(paths: &[(usize, u32)], byte_duration: Duration) -> (TestC
 }
 
 #[test]
+fn added_region_crosses_the_slow_path_to_its_creator_once() {
+    const REGION_BYTES: usize = 4_000_000;
+    // The new region takes the nodes of region 0, which have no replica of the directory.
+    let mut cluster = TestCluster::with_world(6, 1, 20.0);
+    let view = cluster.get_core(0).get_cluster_view().clone();
+    let (senders, nodes): (Vec<_>, Vec<_>) =
+        (view.members.keys().copied()).partition(|node| view.directory_nodes.contains(node));
+    let paths = Vec::from_iter(
+        (senders.iter()).flat_map(|sender| nodes.iter().map(|node| (sender.0 as usize, node.0))),
+    );
+    let region = REGION_0;
+    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+    for &(sender, receiver) in &paths {
+        let path = SlowPath {
+            byte_duration: Duration::from_nanos(800),
+            ..SlowPath::default()
+        };
+        cluster.nodes[sender].slow_paths.insert(receiver, path);
+    }
+    let (mut region, mut random) = (build_region(DUNGEON), fastrand::Rng::with_seed(1));
+    region.cell_count = REGION_BYTES as u32 / 8;
+    region.contents.columns[0] = Vec::from_iter((0..region.cell_count).map(|_| random.u64(..)));
+    let id = cluster.begin_change(build_addition(vec![region], &[]));
+    let version = cluster.wait_for_progress(id).version;
+    cluster.wait_for_version(version);
+    let sent_byte_count: usize = (paths.iter())
+        .map(|(sender, receiver)| cluster.nodes[*sender].slow_paths[receiver].sent_byte_count)
+        .sum();
+    assert_eq!(sent_byte_count / REGION_BYTES, 1, "{sent_byte_count}");
+}
+
+#[test]
 fn merge_payload_crosses_each_slow_path_once() {
     // The payload takes 1 s from node 8 to the directory's leader, and 1 s from there to node 4,
     // also through a relay.

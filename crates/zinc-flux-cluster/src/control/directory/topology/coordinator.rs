@@ -41,6 +41,8 @@ struct Run {
     round: Option<Round>,
     replicated_regions: BTreeSet<RegionId>,
     election_deadline: Option<Duration>,
+    /// The greatest `transfer_duration` of its rounds.
+    transfer_duration: Duration,
     obstacle: Option<String>,
 }
 
@@ -278,6 +280,8 @@ impl Run {
                 MAX_ATTEMPT_TIMEOUT,
                 attempt_count.unwrap_or(0),
             );
+            // A region crosses the path to its creator, and then those to the other replicas.
+            let timeout = timeout + 2 * self.transfer_duration;
             let renews_attempts =
                 now >= self.start_time + timeout + 4 * context.get_commit_allowance();
             round.send_requests(context, input, change, renews_attempts, may_be_rewound);
@@ -295,6 +299,7 @@ impl Run {
             .take_if(|round| round.pending_requests.is_empty())?;
         self.replicated_regions = std::mem::take(&mut round.replicated_regions);
         self.election_deadline = round.election_deadline;
+        self.transfer_duration = self.transfer_duration.max(round.transfer_duration);
         round
             .finish(pending)
             .map_err(|obstacle| self.schedule_round(now, obstacle))

@@ -23,6 +23,7 @@ use crate::message::{
     RegionPeerRequest, RegionResponse, ReplicaNodes, RequestId, RequestResult, Response, ShardId,
     ShardRequest, StagedRegion, TopologyChange, get_group_id,
 };
+use crate::request::estimate_slow_transfer_duration;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a request that carries a whole region. It is retransmitted meanwhile, and a new
@@ -68,6 +69,8 @@ pub(super) struct Round {
     search: Option<ReplicaSearch>,
     /// Set while consecutive searches find a group without a leader.
     pub election_deadline: Option<Duration>,
+    /// The time that one copy of the largest region which this round has staged may need on a slow path.
+    pub transfer_duration: Duration,
 }
 
 /// The probes of all members for the groups of an addition that may be rewound.
@@ -432,18 +435,21 @@ impl Round {
             let mut state = build_state(input.view, new_region)?;
             state.stage_for_addition(reason, attempt.number);
             continue_history(context, input.view, input.observations, &mut state)?;
+            let snapshot = state.encode_snapshot();
+            let transfer_duration = estimate_slow_transfer_duration(snapshot.len(), 1);
+            self.transfer_duration = self.transfer_duration.max(transfer_duration);
             let request = PeerRequest::StageRegion(StagedRegion {
                 region,
                 boot_id: attempt.boot_id,
                 view_version: input.view.version,
                 term,
                 nodes: attempt.nodes.to_vec(),
-                snapshot: state.encode_snapshot().into(),
+                snapshot: snapshot.into(),
             });
             let id = context.send_control_request(
                 Destination::Node(attempt.nodes[0]),
                 request,
-                STEP_TIMEOUT,
+                STEP_TIMEOUT + transfer_duration,
             );
             self.pending_requests.insert(id, region);
         }
