@@ -256,6 +256,17 @@ impl AnyRegionRequest {
 }
 
 impl RegionRequest {
+    /// Returns a quantity that the request reads, and whose ID is not below `quantity_count`.
+    pub(crate) fn find_unknown_quantity(&self, quantity_count: usize) -> Option<QuantityId> {
+        let (Self::ReadCells { quantities, .. }
+        | Self::SampleCells { quantities, .. }
+        | Self::ReadChanges { quantities, .. }) = self
+        else {
+            return None;
+        };
+        (quantities.iter().flatten().copied()).find(|id| usize::from(id.0) >= quantity_count)
+    }
+
     /// Returns whether this is `ReconcileLink`, which the receiving node coordinates.
     pub(crate) fn is_reconciliation(&self) -> bool {
         match self {

@@ -1,12 +1,13 @@
 //! Sends the driver's requests to the nodes that serve them.
 //!
-//! Invariant: a request fails with `UnknownRegion` only on a view that was read from the directory
-//! after the request was submitted. A change of a token succeeds only once the view includes it.
+//! Invariant: a request fails for an unknown region or quantity only on a view that was read from
+//! the directory after the request was submitted. A change of a token succeeds only once the view
+//! includes it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinc_flux_ledger::world::MAX_REGION_ID;
-use zinc_flux_ledger::{CommandKey, RegionId};
+use zinc_flux_ledger::{CommandKey, QuantityId, Refusal, RegionId};
 use zinc_flux_replication::GroupId;
 
 use super::NodeCore;
@@ -17,7 +18,7 @@ use crate::message::{
 };
 use crate::request::Requester;
 
-/// The requests whose region the view lacked when they were submitted.
+/// The requests whose region or quantity the view lacked when they were submitted.
 #[derive(Default)]
 pub(super) struct DeferredRequests {
     /// By the ID of its `RefreshView`, which is the ID that the driver has.
@@ -55,7 +56,9 @@ impl NodeCore {
             self.deferred_requests.token_changes.insert(id);
             return id;
         }
-        if (self.find_unknown_region(&request)).is_none_or(|region| region.0 > MAX_REGION_ID) {
+        if (self.find_unknown_region(&request)).is_none_or(|region| region.0 > MAX_REGION_ID)
+            && self.find_unknown_quantity(&request).is_none()
+        {
             return self.send_driver_request(request);
         }
         let id = self.send_driver_request(Request::Control(ControlRequest::RefreshView));
@@ -101,9 +104,21 @@ impl NodeCore {
         (self.context.routes.is_unknown_region(region)).then_some(region)
     }
 
+    /// Returns a quantity that `request` reads, if the view lacks it.
+    fn find_unknown_quantity(&self, request: &Request) -> Option<QuantityId> {
+        let Request::Region(_, request) = request else {
+            return None;
+        };
+        request.find_unknown_quantity(self.context.routes.get_view().get_quantities().len())
+    }
+
     fn send_driver_request(&mut self, request: Request) -> RequestId {
         if let Some(region) = self.find_unknown_region(&request) {
             let error = RequestError::UnknownRegion(region);
+            return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
+        }
+        if let Some(quantity) = self.find_unknown_quantity(&request) {
+            let error = RequestError::from_invalid(Refusal::UnknownQuantity { quantity });
             return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
         }
         let (destination, timeout) = match &request {
