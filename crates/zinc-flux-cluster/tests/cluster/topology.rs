@@ -1,5 +1,6 @@
 //! Regions and borders that change while the world runs. Durations are in virtual time.
 
+mod drains;
 mod feeds;
 mod heirs;
 mod quantities;

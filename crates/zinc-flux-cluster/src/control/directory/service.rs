@@ -296,9 +296,10 @@ impl DirectoryLeader {
             ControlRequest::RefuseTopologyChange { error, .. } => {
                 view.require_running().and(Err(error))
             }
-            ControlRequest::SetMemberState { node, state } => {
-                self.plan_member_state(view, node, state)
-            }
+            ControlRequest::SetMemberState {
+                node,
+                state: requested_state,
+            } => self.plan_member_state(state, node, requested_state),
             ControlRequest::MoveRegion { region, .. } if !is_region_group(GroupId(region.0)) => {
                 Err(TopologyError::UnknownRegion(region).into())
             }
@@ -448,7 +449,7 @@ impl DirectoryLeader {
             }
             Public(ControlRequest::SetMemberState { node, .. }) => ControlResponse::Member {
                 state: view.get_member(*node)?.state,
-                replica_count: self.count_replicas(view, *node),
+                replica_count: self.count_replicas(state, *node),
             },
             Public(ControlRequest::MoveRegion { region, .. }) => {
                 let nodes = view.get_group_nodes(GroupId(region.0))?;
@@ -478,7 +479,8 @@ impl DirectoryLeader {
     }
 
     /// Counts the groups that may have a replica on `node`. A group without a report may.
-    fn count_replicas(&self, view: &ClusterView, node: NodeId) -> u32 {
+    fn count_replicas(&self, state: &DirectoryState, node: NodeId) -> u32 {
+        let view = &state.view;
         let groups = view.iter_groups().filter(|&(group, target_nodes)| {
             target_nodes.contains(&node)
                 || self
@@ -486,26 +488,28 @@ impl DirectoryLeader {
                     .get_group_report(group)
                     .is_none_or(|report| report.voter_nodes.contains(&node))
         });
-        groups.count() as u32
+        let is_live = self.observations.get_live_report(node).is_some();
+        (groups.count() + state.changes.count_staged_replicas(view, node, is_live)) as u32
     }
 
     fn plan_member_state(
         &self,
-        view: &ClusterView,
+        state: &DirectoryState,
         node: NodeId,
         requested_state: MemberState,
     ) -> Result<DirectoryCommand, ControlError> {
+        let view = &state.view;
         view.require_running()?;
-        let state = match (view.get_member(node)?.state, requested_state) {
+        let next_state = match (view.get_member(node)?.state, requested_state) {
             (MemberState::Removed, MemberState::Draining | MemberState::Removed) => {
                 MemberState::Removed
             }
-            (_, MemberState::Removed) if self.count_replicas(view, node) > 0 => {
+            (_, MemberState::Removed) if self.count_replicas(state, node) > 0 => {
                 MemberState::Draining
             }
             _ => requested_state,
         };
-        Ok(DirectoryCommand::SetMemberState(node, state))
+        Ok(DirectoryCommand::SetMemberState(node, next_state))
     }
 
     fn plan_move(

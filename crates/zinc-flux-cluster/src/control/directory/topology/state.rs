@@ -120,6 +120,19 @@ impl TopologyState {
         })
     }
 
+    /// Counts the new regions that are staged on `node`, and so are in no view yet. An addition that
+    /// may be rewound waits for the removal of a silent node, so it counts only if `is_live`.
+    pub fn count_staged_replicas(&self, view: &ClusterView, node: NodeId, is_live: bool) -> usize {
+        (self.pending_changes.iter())
+            .filter(|&(&version, pending)| {
+                pending.get_phase() == Some(Phase::Stage)
+                    && (is_live || !self.may_be_rewound(view, version))
+            })
+            .flat_map(|(_, pending)| pending.attempts.values())
+            .filter(|attempt| attempt.nodes.contains(&node))
+            .count()
+    }
+
     /// Iterates over the incomplete changes, each with its version, in their order.
     pub fn iter_pending_changes(&self) -> impl Iterator<Item = (u64, &TopologyChange)> {
         (self.pending_changes.iter()).map(|(&version, pending)| (version, &*pending.change))
