@@ -96,7 +96,10 @@ impl RecordWriter<'_> {
     fn write_world(&mut self, backup: &Backup, expected_totals: &[u128]) -> Result<()> {
         let (definition, topology) = (self.definition, &backup.topology);
         let (host_parameters, host_parameters_base64) = encode_value(&definition.host_parameters);
-        let has_gaps = topology.get_next_region_id().0 as usize != topology.regions.len();
+        let has_gaps = topology.removed_regions != Default::default()
+            || (0..)
+                .zip(topology.regions.keys())
+                .any(|(index, id)| id.0 != index);
         self.write_record(Record::World(WorldRecord {
             name: definition.name.clone(),
             host_parameters,

@@ -1,4 +1,5 @@
 use super::*;
+use crate::backup_file::{Backup, BackupHeader};
 
 const EXAMPLE: &str = include_str!("../../examples/import.jsonl");
 
@@ -225,10 +226,34 @@ fn export_may_exceed_the_limits_of_commands_as_arrivals_and_merges_do() {
     );
 }
 
+fn export_world(world: &ImportedWorld) -> Result<Vec<u8>> {
+    let encode_region = |&region| {
+        let snapshot = world.build_region(region).unwrap().encode_snapshot();
+        (region, snapshot.into())
+    };
+    let backup = Backup {
+        header: BackupHeader {
+            world_id: "1".to_owned(),
+            epoch: 0,
+            unix_time_ms: 0,
+            definition: world.stored_definition.clone(),
+            topology_version: 0,
+            regions: None,
+            removed_regions: Default::default(),
+        },
+        snapshots: world.region_indexes.keys().map(encode_region).collect(),
+        topology: world.topology.clone(),
+    };
+    let mut text = Vec::new();
+    let result = write_export(&backup, &mut |line| {
+        text.extend_from_slice(line);
+        Ok(())
+    });
+    result.map(|()| text)
+}
+
 #[test]
 fn export_refuses_two_offers_of_one_account_with_one_id() {
-    use crate::backup_file::{Backup, BackupHeader};
-
     let export_offers = |second_id| {
         let offer = r#"{"offer": {"id": 1, "account": 42, "to_account": 2, "expiry_unix_ms": 0}}"#;
         let mut world = read_import(format!("{EXAMPLE}{offer}").as_bytes()).unwrap();
@@ -238,29 +263,7 @@ fn export_refuses_two_offers_of_one_account_with_one_id() {
             (offer.0, message.to_account) = (second_id, AccountId(3));
         }
         messages.push(message);
-        let encode_region = |&region| {
-            let snapshot = world.build_region(region).unwrap().encode_snapshot();
-            (region, snapshot.into())
-        };
-        let backup = Backup {
-            header: BackupHeader {
-                world_id: "1".to_owned(),
-                epoch: 0,
-                unix_time_ms: 0,
-                definition: world.stored_definition.clone(),
-                topology_version: 0,
-                regions: None,
-                removed_regions: Default::default(),
-            },
-            snapshots: world.region_indexes.keys().map(encode_region).collect(),
-            topology: world.topology.clone(),
-        };
-        let mut text = Vec::new();
-        let result = write_export(&backup, &mut |line| {
-            text.extend_from_slice(line);
-            Ok(())
-        });
-        result.map(|()| text)
+        export_world(&world)
     };
     read_import(&export_offers(2).unwrap()[..]).unwrap();
     let message = export_offers(1).map(drop).unwrap_err().to_string();
@@ -268,4 +271,24 @@ fn export_refuses_two_offers_of_one_account_with_one_id() {
         message.contains("account 42 has two offers with id 1"),
         "{message}"
     );
+}
+
+#[test]
+fn export_keeps_the_region_ids_of_a_world_that_has_used_the_greatest_one() {
+    for (ids, removed_regions) in [
+        (&[0, 2, 99_999_999][..], "[[1, 1]]"),
+        (&[0, 1], "[[99999999, 99999999]]"),
+        (&[0, 99_999_999], "[]"),
+    ] {
+        let mut lines = vec![
+            format!(r#"{{"world": {{"name": "w", "removed_regions": {removed_regions}}}}}"#),
+            r#"{"quantity": {"name": "ore"}}"#.to_owned(),
+        ];
+        let format_region =
+            |id| format!(r#"{{"region": {{"id": {id}, "cell_count": 1, "tick_hz": 1}}}}"#);
+        lines.extend(ids.iter().map(format_region));
+        let world = read_import(lines.join("\n").as_bytes()).unwrap();
+        let copy = read_import(&export_world(&world).unwrap()[..]).unwrap();
+        assert_eq!(copy.topology, world.topology);
+    }
 }
