@@ -44,11 +44,11 @@ pub use ids::*;
 pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologyStep};
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
-    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction, FeedCopy,
-    FrozenFeeds, HaltCause, HistoryContext, KnownAccount, LazySnapshot, LinkCounters, MergePayload,
-    Message, MessageKind, MessageScan, MigrationError, Occupancy, ParcelId, ReceiverState,
-    ReconcileError, Reconciliation, RecordError, RegionOutline, RegionPhase, RegionState, Removal,
-    SettledCut, StepPosition, StreamId,
+    BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction,
+    EvictedCommands, FrozenFeeds, HaltCause, HistoryContext, KnownAccount, LazySnapshot,
+    LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError, Occupancy,
+    ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionOutline,
+    RegionPhase, RegionState, Removal, SettledCut, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use zinc_flux_ledger::limits::MAX_FEED_BYTES;
-use zinc_flux_ledger::{AccountId, FeedCopy, FeedPage, QuantityId, RegionState};
+use zinc_flux_ledger::{AccountId, EvictedCommands, QuantityId, RegionState};
 
 use super::cell_reads::select_quantities;
 use crate::context::Context;
@@ -40,11 +40,10 @@ const MAX_DEFERRAL: Duration = Duration::from_secs(4);
 const MAX_DEFERRED_FEED_BYTES: usize = MAX_FEED_BYTES / 8;
 /// A scan builds no further large set for such readers once their sets hold this many values.
 const MAX_URGENT_VALUE_COUNT: usize = 1 << 20;
-/// While a reader is deferred, the feed is copied after this many bytes, so consecutive copies overlap.
-const FEED_COPY_INTERVAL_BYTES: usize = MAX_FEED_BYTES / 2;
-const MAX_FEED_COPY_COUNT: usize = 16;
-/// A copy outlasts a reader's deferral and the transfer of its set.
-const FEED_COPY_RETENTION: Duration = MAX_DEFERRAL.saturating_mul(2);
+/// One record may log this much, and readers take about a second for it.
+const MAX_EVICTED_BYTES: usize = 32 << 20;
+/// An evicted command outlasts a reader's deferral and the transfer of its set.
+const EVICTED_COMMAND_RETENTION: Duration = MAX_DEFERRAL.saturating_mul(2);
 
 struct Reader {
     reply_to: ReplyTo,
@@ -84,8 +83,11 @@ pub(super) struct ChangeTracker {
     large_set_time: Duration,
     /// A reader whose cursor is before this command does not wait for `large_set_time`.
     urgent_sequence: Option<u64>,
-    /// Copies for the deferred readers, each with its expiry time, oldest first.
-    feed_copies: VecDeque<(Duration, FeedCopy)>,
+    evicted_commands: EvictedCommands,
+    /// The expiry time and the size of each record's evicted commands, oldest first.
+    evictions: VecDeque<(Duration, usize)>,
+    /// The sum of the sizes in `evictions`.
+    unexpired_byte_count: usize,
     next_timeout: Duration,
 }
 
@@ -100,7 +102,9 @@ impl ChangeTracker {
             next_scan_time: context.now.monotonic,
             large_set_time: context.now.monotonic,
             urgent_sequence: None,
-            feed_copies: VecDeque::new(),
+            evicted_commands: EvictedCommands::default(),
+            evictions: VecDeque::new(),
+            unexpired_byte_count: 0,
             next_timeout: context.now.monotonic,
         }
     }
@@ -154,7 +158,7 @@ impl ChangeTracker {
             self.run_scan(context, state, latest);
         }
         self.urgent_sequence = urgent_sequence;
-        self.update_feed_copies(now, state);
+        self.expire_commands(now);
         let due_time = (self.readers.iter())
             .map(|reader| self.get_due_time(reader, latest))
             .min();
@@ -164,32 +168,18 @@ impl ChangeTracker {
         now < self.next_timeout
     }
 
-    /// Retains the commands that the feed evicts before the scans have served every deferred reader.
-    fn update_feed_copies(&mut self, now: Duration, state: &RegionState) {
-        self.feed_copies.retain(|&(time, _)| now < time);
-        let is_copy_due = |(_, copy): &(_, FeedCopy)| {
-            Some(copy.get_last_sequence())
-                < state.find_feed_sequence_at_offset(FEED_COPY_INTERVAL_BYTES)
-        };
-        if self.readers.iter().any(|reader| reader.is_deferred)
-            && self.feed_copies.back().is_none_or(is_copy_due)
-        {
-            if self.feed_copies.len() == MAX_FEED_COPY_COUNT {
-                self.feed_copies.pop_front();
-            }
-            (self.feed_copies).push_back((now + FEED_COPY_RETENTION, state.copy_feed()));
-        }
+    /// Retains `commands`, because a burst or a deferral puts readers behind the feed.
+    pub fn retain_commands(&mut self, now: Duration, commands: &EvictedCommands) {
+        self.evicted_commands.append_commands(commands);
+        self.evicted_commands.limit_size(MAX_EVICTED_BYTES);
+        self.unexpired_byte_count += commands.measure_bytes();
+        (self.evictions).push_back((now + EVICTED_COMMAND_RETENTION, commands.measure_bytes()));
     }
 
-    /// Returns the commands above `after_sequence`, from a copy if the feed has evicted the first.
-    fn read_commands(&self, state: &RegionState, after_sequence: u64) -> FeedPage {
-        let is_evicted =
-            || state.read_feed(after_sequence, 0).first_retained_sequence > after_sequence + 1;
-        let mut copies = self.feed_copies.iter().map(|(_, copy)| copy);
-        match copies.find(|copy| copy.get_last_sequence() > after_sequence) {
-            Some(copy) if is_evicted() => state.read_feed_copy(copy, after_sequence),
-            // Only its size limits the page, or a busy region would evict commands between two scans.
-            _ => state.read_feed(after_sequence, usize::MAX),
+    fn expire_commands(&mut self, now: Duration) {
+        while let Some((_, byte_count)) = self.evictions.pop_front_if(|(time, _)| *time <= now) {
+            self.unexpired_byte_count -= byte_count;
+            self.evicted_commands.limit_size(self.unexpired_byte_count);
         }
     }
 
@@ -367,7 +357,8 @@ impl ChangeTracker {
             .iter()
             .filter(|&&(index, _)| base_index.is_some_and(|base| index > base));
         let after_sequence = cursor.unwrap_or(latest).feed_sequence;
-        let commands = self.read_commands(state, after_sequence);
+        // Only its size limits the page, or a reader could not keep up with a busy region.
+        let commands = state.read_extended_feed(&self.evicted_commands, after_sequence);
         let feed_sequence = commands
             .entries
             .last()

@@ -206,8 +206,18 @@ impl Leadership {
         has_responses
     }
 
-    /// Reports the contents of the record at `index`, which the committed state has applied.
-    pub fn handle_applied(&mut self, context: &mut Context, index: u64, applied: &AppliedRecord) {
+    /// Reports the contents of the record that the committed `state` has just applied.
+    pub fn handle_applied(
+        &mut self,
+        context: &mut Context,
+        state: &mut RegionState,
+        applied: &AppliedRecord,
+    ) {
+        if let Some(tracker) = &mut self.change_tracker
+            && let Some(commands) = state.take_evicted_commands()
+        {
+            tracker.retain_commands(context.now.monotonic, &commands);
+        }
         context.metrics.committed_command_count += applied.command_count as u64;
         for &(peer, state) in &applied.border_changes {
             context.emit_event(self.region, HostEventKind::BorderChanged { peer, state });
@@ -228,7 +238,7 @@ impl Leadership {
             self.writes.account_gate.handle_arrival(account);
             self.writes.message_router.handle_arrival(account);
             if let Some(tracker) = &mut self.change_tracker {
-                tracker.record_arrival(index, account);
+                tracker.record_arrival(state.get_applied_index(), account);
             }
         }
         for &(account, kind, sequence) in &applied.notices {

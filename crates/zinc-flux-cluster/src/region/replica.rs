@@ -118,6 +118,8 @@ impl Replica {
         // A follower's snapshot only lets an export survive a failover.
         let omits_snapshots = self.elected_term.is_none() && is_large_region(&self.state);
         self.state.set_omits_cut_snapshots(omits_snapshots);
+        let has_readers = (self.leadership.as_deref()).is_some_and(Leadership::has_change_readers);
+        self.state.set_collects_evicted_commands(has_readers);
         (self.backlog).apply_records(&mut shared.backlogs, &mut self.state, |state, applied| {
             if let Some(marker) = applied.marker.filter(|marker| marker.retains_state) {
                 let (now, is_leader) = (context.now.monotonic, self.leadership.is_some());
@@ -130,7 +132,7 @@ impl Replica {
                 );
             }
             if let Some(leadership) = &mut self.leadership {
-                leadership.handle_applied(context, state.get_applied_index(), &applied);
+                leadership.handle_applied(context, state, &applied);
             }
         })?;
         if let Some(leadership) = &mut self.leadership {

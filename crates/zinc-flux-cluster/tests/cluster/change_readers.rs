@@ -157,3 +157,47 @@ fn readers_lose_no_command_that_the_feed_evicts_before_their_scan() {
         cursor = Some(changes.cursor);
     }
 }
+
+#[test]
+fn reader_loses_no_command_of_a_burst_that_exceeds_the_feed() {
+    const COMMAND_COUNT: u64 = 100;
+    let mut cluster = TestCluster::new(3, |_| {});
+    let plan = build_sized_plan(3, 1, 0.1, 64);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    let leader = cluster.wait_for_leader(REGION_0);
+    let read_changes = |cluster: &mut TestCluster, cursor| {
+        let request = RegionRequest::ReadChanges {
+            cursor,
+            quantities: None,
+        };
+        let id = cluster.submit_request(leader, Request::Region(REGION_0, request));
+        wait_for_changes(cluster, id)
+    };
+    let mut cursor = read_changes(&mut cluster, None).cursor;
+    let put = Operation::Put {
+        account: None,
+        key: "save".to_owned(),
+        value: vec![0; 64 << 10].into(),
+        expected_version: None,
+    };
+    // One record evicts most of its own commands.
+    let commands = (0..COMMAND_COUNT).map(|index| cluster.build_command(index.into(), put.clone()));
+    let request = RegionRequest::ExecuteCommands(commands.collect());
+    cluster.execute_region_request(REGION_0, request).unwrap();
+    let (first_cursor, mut sequences) = (cursor, Vec::new());
+    while cursor.feed_sequence < COMMAND_COUNT {
+        let changes = read_changes(&mut cluster, Some(cursor));
+        sequences.extend(changes.commands.entries.iter().map(|entry| entry.sequence));
+        cursor = changes.cursor;
+    }
+    assert_eq!(sequences, Vec::from_iter(1..=COMMAND_COUNT));
+
+    // The leader frees the evicted commands although it still has a reader.
+    let end_time = cluster.time + Duration::from_secs(10);
+    while cluster.time < end_time {
+        cursor = read_changes(&mut cluster, Some(cursor)).cursor;
+    }
+    let page = read_changes(&mut cluster, Some(first_cursor)).commands;
+    assert!(page.entries[0].sequence > 1);
+    assert_eq!(page.entries[0].sequence, page.first_retained_sequence);
+}

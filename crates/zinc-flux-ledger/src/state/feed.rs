@@ -17,16 +17,29 @@ use crate::{
 pub(crate) struct Feed {
     archive: EntryQueue,
     recent: EntryQueue,
+    /// Collects the entries that leave `recent`. It is local to one replica.
+    #[serde(skip)]
+    pub(super) evicted: Option<EvictedCommands>,
 }
 
-/// A region's feed at one time. It shares its entries with the feed, and retains them after their eviction.
-#[derive(Debug)]
-pub struct FeedCopy(pub(super) Feed);
+/// The consecutive commands that a region's feed has evicted last.
+#[derive(Clone, Debug, Default)]
+pub struct EvictedCommands(EntryQueue);
 
-impl FeedCopy {
-    /// Returns the sequence number of the copy's latest entry, or 0.
-    pub fn get_last_sequence(&self) -> u64 {
-        self.0.get_last_sequence()
+impl EvictedCommands {
+    /// Returns the size by the feed's measure.
+    pub fn measure_bytes(&self) -> usize {
+        self.0.measure_bytes()
+    }
+
+    /// Appends `later_commands`, which the feed has evicted next.
+    pub fn append_commands(&mut self, later_commands: &Self) {
+        (later_commands.0.iterate_after(0)).for_each(|entry| self.0.push_entry(entry));
+    }
+
+    /// Removes the oldest commands while the size exceeds `max_byte_count`.
+    pub fn limit_size(&mut self, max_byte_count: usize) {
+        self.0.evict_entries(max_byte_count, |_| ());
     }
 }
 
@@ -41,6 +54,9 @@ impl Feed {
         self.recent.evict_entries(MAX_FEED_BYTES, |evicted| {
             if evicted.has_source_or_sink {
                 self.archive.push_entry(evicted);
+            }
+            if let Some(commands) = &mut self.evicted {
+                commands.0.push_entry(evicted);
             }
         });
         self.archive.evict_entries(MAX_FEED_ARCHIVE_BYTES, |_| ());
@@ -79,10 +95,27 @@ impl Feed {
         max_entry_count: usize,
         skipped_ranges: &[SkippedRange],
     ) -> FeedPage {
+        let evicted = EvictedCommands::default();
+        self.read_extended_page(&evicted, after_sequence, max_entry_count, skipped_ranges)
+    }
+
+    /// Like [`read_page`](Self::read_page), as if the feed still had `evicted`.
+    pub fn read_extended_page(
+        &self,
+        evicted: &EvictedCommands,
+        after_sequence: u64,
+        max_entry_count: usize,
+        skipped_ranges: &[SkippedRange],
+    ) -> FeedPage {
+        let first_retained_sequence = (evicted.0.get_first_sequence())
+            .or(self.recent.get_first_sequence())
+            .unwrap_or(1);
         let skipped_ranges =
             (skipped_ranges.iter()).filter(|range| range.last_sequence >= after_sequence);
         let mut byte_count = 0;
         let entries = (self.archive.iterate_after(after_sequence))
+            .take_while(|entry| entry.sequence < first_retained_sequence)
+            .chain(evicted.0.iterate_after(after_sequence))
             .chain(self.recent.iterate_after(after_sequence))
             .take(max_entry_count)
             .take_while(|entry| {
@@ -93,7 +126,7 @@ impl Feed {
             .filter_map(|entry| postcard::from_bytes(entry.bytes).ok());
         FeedPage {
             entries: entries.collect(),
-            first_retained_sequence: self.recent.get_first_sequence().unwrap_or(1),
+            first_retained_sequence,
             last_sequence: self.get_last_sequence(),
             skipped_ranges: skipped_ranges.copied().collect(),
         }

@@ -51,7 +51,7 @@ pub(crate) use deliveries::{Delivery, Payload};
 pub use departures::{AccountPointer, AccountPresence, AccountTrace, KnownAccount, ParcelId};
 pub use dispatch::{DeliveryBatch, DeliveryReceipt};
 pub(crate) use execution::{Execution, LeaderParts, RegistryFacts};
-pub use feed::FeedCopy;
+pub use feed::EvictedCommands;
 pub(crate) use format_1_account::Format1Parcel;
 pub use frozen_feeds::FrozenFeeds;
 pub use held_messages::MessageScan;
@@ -243,17 +243,21 @@ impl RegionState {
         )
     }
 
-    /// Returns a copy of the feed, without copying its entries.
-    pub fn copy_feed(&self) -> FeedCopy {
-        FeedCopy(self.feed.clone())
+    /// Sets whether later records collect the commands that they evict from the feed.
+    pub fn set_collects_evicted_commands(&mut self, collects_commands: bool) {
+        self.feed.evicted = collects_commands.then(EvictedCommands::default);
     }
 
-    /// Returns a page of the commands above `after_sequence` in an earlier `copy` of the region's feed.
-    pub fn read_feed_copy(&self, copy: &FeedCopy, after_sequence: u64) -> FeedPage {
-        FeedPage {
-            last_sequence: self.get_command_count(),
-            ..(copy.0).read_page(after_sequence, usize::MAX, &self.history.skipped_ranges)
-        }
+    /// Removes the commands that were collected since the previous call, if there are any.
+    pub fn take_evicted_commands(&mut self) -> Option<EvictedCommands> {
+        let commands = self.feed.evicted.as_mut();
+        (commands.filter(|commands| commands.measure_bytes() > 0)).map(std::mem::take)
+    }
+
+    /// Returns a page of the commands above `after_sequence`, from `evicted` and from the feed.
+    pub fn read_extended_feed(&self, evicted: &EvictedCommands, after_sequence: u64) -> FeedPage {
+        let skipped_ranges = &self.history.skipped_ranges;
+        (self.feed).read_extended_page(evicted, after_sequence, usize::MAX, skipped_ranges)
     }
 
     /// Returns the first and the last date of the next range of expired keys that ends at or after
