@@ -64,6 +64,15 @@ fn encode_command(command: &Command) -> Result<Arc<EncodedCommand>, ClientError>
     }))
 }
 
+/// Returns whether an attempt that ended with `error` may have executed its command.
+fn is_outcome_unknown(error: &ClientError) -> bool {
+    match error {
+        ClientError::Problem(problem) => matches!(problem.status, 410 | 500..),
+        ClientError::Invalid(_) => false,
+        _ => true,
+    }
+}
+
 impl Client {
     /// Executes `operations` atomically in `region`, under a new key.
     ///
@@ -98,12 +107,7 @@ impl Client {
                 Err(error) if !error.as_problem().is_some_and(Problem::is_final_outcome) => error,
                 result => return result,
             };
-            may_have_executed |= was_repeated;
-            may_have_executed |= match &error {
-                ClientError::Problem(problem) => matches!(problem.status, 410 | 500..),
-                ClientError::Invalid(_) => false,
-                _ => true,
-            };
+            may_have_executed |= was_repeated || is_outcome_unknown(&error);
             match backoff.wait_for_retry(error).await {
                 Err(cause) if may_have_executed => {
                     return Err(ClientError::OutcomeUnknown {
@@ -117,13 +121,22 @@ impl Client {
     }
 
     /// Makes one attempt at `command`, for callers with their own retry policy.
+    ///
+    /// After any error except [`ClientError::OutcomeUnknown`], this call had no effect.
     pub async fn send_command_once(&self, command: &Command) -> Result<CommandResult, ClientError> {
         let encoded = encode_command(command)?;
         let attempt = self.submit_command(encoded, self.command_queue.acquire_permit()?, None);
-        match timeout(self.transport.config.command_attempt_timeout, attempt).await {
+        let result = match timeout(self.transport.config.command_attempt_timeout, attempt).await {
             Ok((result, _)) => result,
             Err(error) => Err(create_region_error(command.region, error)),
-        }
+        };
+        result.map_err(|error| match is_outcome_unknown(&error) {
+            true => ClientError::OutcomeUnknown {
+                key: command.key,
+                cause: error.into(),
+            },
+            false => error,
+        })
     }
 
     /// Loads the intended replicas of every region. The first command does this by itself.

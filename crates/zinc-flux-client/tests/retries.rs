@@ -254,3 +254,27 @@ async fn gets_of_four_silent_regions_block_no_other_get() {
         "the get of the healthy region is blocked: {result:?}"
     );
 }
+
+#[tokio::test]
+async fn a_single_attempt_fails_definitely_only_if_it_cannot_have_run() {
+    for (status, is_unknown) in [
+        (None, true),
+        (Some(503), true),
+        (Some(410), true),
+        (Some(429), false),
+        (Some(409), false),
+    ] {
+        let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |_| status).await;
+        config.command_attempt_timeout = Duration::from_secs(status.map_or(1, |_| 60));
+        let command = Command {
+            region: 0,
+            key: zinc_flux_client::generate_command_key(),
+            operations: vec![],
+        };
+        let client = Client::new(config).unwrap();
+        let error = client.send_command_once(&command).await.unwrap_err();
+        let has_key =
+            matches!(error, ClientError::OutcomeUnknown { key, .. } if key == command.key);
+        assert_eq!(has_key, is_unknown, "{status:?}: {error}");
+    }
+}
