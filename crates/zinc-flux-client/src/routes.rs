@@ -12,8 +12,8 @@ use zinc_flux_api::RouteTable;
 
 use crate::ClientError;
 
-/// How long a leader is avoided after it failed to answer. Its other regions keep their routes,
-/// because a timeout may be due to the region and not to the node.
+/// The least time for which a leader is avoided after it failed to answer. Its other regions keep
+/// their routes, because a timeout may be due to the region and not to the node.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(2);
 
 /// The validated base URL of a node, without a trailing slash.
@@ -23,14 +23,18 @@ pub(crate) struct Routes {
     configured_urls: Vec<NodeUrl>,
     /// The index in `configured_urls` of the node for requests without a usable route.
     default_index: usize,
-    leaders: HashMap<u32, LeaderRoute>,
+    leaders: HashMap<u32, NodeUrl>,
+    /// The latest leader of each region that has failed, until a node names it as the leader again.
+    failed_leaders: HashMap<u32, FailedLeader>,
     /// The intended replicas, by region ID.
     replicas: HashMap<u32, Vec<NodeUrl>>,
 }
 
-struct LeaderRoute {
+struct FailedLeader {
     url: NodeUrl,
-    failure_time: Option<Instant>,
+    failure_time: Instant,
+    /// Only then is it tried again, because each attempt at a silent node takes seconds.
+    has_alternative_failed: bool,
 }
 
 impl Routes {
@@ -47,31 +51,40 @@ impl Routes {
                 .collect::<Result<_, _>>()?,
             default_index: fastrand::usize(..urls.len()),
             leaders: HashMap::new(),
+            failed_leaders: HashMap::new(),
             replicas: HashMap::new(),
         })
     }
 
     pub fn select_node(&self, region: Option<u32>) -> NodeUrl {
-        let leader = region.and_then(|region| self.leaders.get(&region));
-        let usable_leader = leader.filter(|leader| {
-            leader
-                .failure_time
-                .is_none_or(|time| time.elapsed() > EXCLUSION_DURATION)
+        let leader = region.and_then(|region| self.find_usable_leader(region));
+        (leader.unwrap_or(&self.configured_urls[self.default_index])).clone()
+    }
+
+    fn find_usable_leader(&self, region: u32) -> Option<&NodeUrl> {
+        let url = self.leaders.get(&region)?;
+        let is_usable = (self.failed_leaders.get(&region)).is_none_or(|leader| {
+            leader.url != *url
+                || (leader.has_alternative_failed
+                    && leader.failure_time.elapsed() >= EXCLUSION_DURATION)
         });
-        usable_leader
-            .map_or(&self.configured_urls[self.default_index], |leader| {
-                &leader.url
-            })
-            .clone()
+        is_usable.then_some(url)
     }
 
     /// Sends the next request for `region` to a node other than the one at `url`, which may be
     /// down or partitioned.
     pub fn record_failure(&mut self, url: &NodeUrl, region: Option<u32>) {
-        if let Some(leader) = region.and_then(|region| self.leaders.get_mut(&region))
-            && leader.url == *url
-        {
-            leader.failure_time = Some(Instant::now());
+        if let Some(region) = region {
+            if self.leaders.get(&region) == Some(url) {
+                let leader = FailedLeader {
+                    url: url.clone(),
+                    failure_time: Instant::now(),
+                    has_alternative_failed: false,
+                };
+                self.failed_leaders.insert(region, leader);
+            } else if let Some(leader) = self.failed_leaders.get_mut(&region) {
+                leader.has_alternative_failed |= leader.url != *url;
+            }
         }
         let url_count = self.configured_urls.len();
         if url_count > 1 && self.configured_urls[self.default_index] == *url {
@@ -112,20 +125,15 @@ impl Routes {
         });
     }
 
+    /// Records that a node has just reached the leader of `region` at `url`.
     pub fn set_leader(&mut self, region: u32, url: &str) {
-        if self
-            .leaders
-            .get(&region)
-            .is_none_or(|leader| *leader.url != *url)
+        if (self.failed_leaders.get(&region)).is_some_and(|leader| *leader.url == *url) {
+            self.failed_leaders.remove(&region);
+        }
+        if (self.leaders.get(&region)).is_none_or(|leader| **leader != *url)
             && let Ok(url) = parse_node_url(url)
         {
-            self.leaders.insert(
-                region,
-                LeaderRoute {
-                    url,
-                    failure_time: None,
-                },
-            );
+            self.leaders.insert(region, url);
         }
     }
 
@@ -150,9 +158,11 @@ impl Routes {
             .collect();
         self.leaders
             .retain(|region, _| self.replicas.contains_key(region));
+        self.failed_leaders
+            .retain(|region, _| self.replicas.contains_key(region));
         for (region, nodes) in regions {
-            if let Some(url) = nodes.first().and_then(|node| table.node_urls.get(node)) {
-                self.set_leader(region, url);
+            if let Some(url) = nodes.first().and_then(|node| urls.get(node)) {
+                self.leaders.insert(region, url.clone());
             }
         }
     }
@@ -208,5 +218,32 @@ mod tests {
         assert_eq!(*leader, urls[0]);
         routes.record_failure(&leader, Some(7));
         assert_eq!(*routes.select_node(Some(7)), urls[1]);
+    }
+
+    #[test]
+    fn returns_to_a_failed_leader_only_after_a_hint_or_another_failure() {
+        let urls = ["https://a.invalid", "https://b.invalid"].map(str::to_owned);
+        let table =
+            serde_json::json!({"node_urls": {"0": urls[0]}, "leaders": [0], "replicas": [[0]]});
+        let table: RouteTable = serde_json::from_value(table).unwrap();
+        let mut routes = Routes::new(&urls).unwrap();
+        routes.apply_table(&table);
+        let leader = routes.select_node(Some(0));
+        routes.record_failure(&leader, Some(0));
+        std::thread::sleep(EXCLUSION_DURATION);
+        assert_eq!(*routes.select_node(Some(0)), urls[1]);
+
+        // The table names the intended leader, also while that is down.
+        routes.set_leader(0, &urls[1]);
+        routes.apply_table(&table);
+        assert_eq!(*routes.select_node(Some(0)), urls[1]);
+
+        routes.record_failure(&urls[1].as_str().into(), Some(0));
+        routes.set_default_node(urls[1].as_str().into());
+        assert_eq!(routes.select_node(Some(0)), leader);
+
+        routes.record_failure(&leader, Some(0));
+        routes.set_leader(0, &leader);
+        assert_eq!(routes.select_node(Some(0)), leader);
     }
 }
