@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -324,3 +325,18 @@ def test_unanswered_batches_do_not_block_the_later_commands_of_their_region(
         finally:
             release.set()
         assert {future.result(TIMEOUT_S).tick for future in futures} == {1}
+
+
+def test_a_callback_that_exits_stops_no_other_command() -> None:
+    has_callback = threading.Event()
+
+    def get_status(_key: str) -> int:
+        has_callback.wait(TIMEOUT_S)
+        return 200
+
+    with start_mock_node(get_status) as url, zf.Client(url, "token") as client:
+        futures = [client.submit_command(0, OPERATIONS) for _ in range(2)]
+        futures[0].add_done_callback(lambda _: sys.exit())
+        has_callback.set()
+        assert [future.result(TIMEOUT_S).tick for future in futures] == [1, 1]
+        assert client.submit_command(0, OPERATIONS).result(TIMEOUT_S).tick == 1

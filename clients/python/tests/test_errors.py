@@ -7,9 +7,11 @@ import time
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import httpx
 import pytest
 
 import zinc_flux as zf
+from zinc_flux._transport import ATTEMPT_TIMEOUT_S
 
 Response = tuple[int, object]
 CHANGE_KEY = zf.generate_command_key()
@@ -123,3 +125,24 @@ def test_a_topology_change_without_an_answer_reports_its_key() -> None:
     ):
         client.remove_region(1, heir=0, key=CHANGE_KEY)
     assert error.value.key == CHANGE_KEY
+
+
+@pytest.mark.parametrize("retry_timeout_s", [None, "30", float("nan")])
+def test_refuses_a_retry_timeout_that_is_no_number(retry_timeout_s: float) -> None:
+    with pytest.raises(ValueError, match="retry_timeout_s is"):
+        zf.Client("http://localhost", "token", retry_timeout_s=retry_timeout_s)
+
+
+def test_a_feed_read_leaves_a_silent_node_early_and_outwaits_a_slow_one() -> None:
+    timeouts_s = []
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        timeouts_s.append(request.extensions["timeout"]["read"])
+        if timeouts_s[-1] < ATTEMPT_TIMEOUT_S:
+            raise httpx.ReadTimeout("the node is silent")
+        return httpx.Response(200, json=create_page(1))
+
+    with zf.Client("http://localhost", "token", retry_timeout_s=600) as client:
+        client._transport.http_client = httpx.Client(transport=httpx.MockTransport(handle_request))
+        client.read_feed(0)
+    assert timeouts_s == [1, 2, 4, ATTEMPT_TIMEOUT_S]

@@ -5,6 +5,7 @@ Invariant: a command fails definitely only if no earlier attempt can have taken 
 
 import contextlib
 import ipaddress
+import math
 import random
 import ssl
 import time
@@ -45,6 +46,8 @@ class Request:
     region: int | None = None
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     attempt_timeout_s: float = ATTEMPT_TIMEOUT_S
+    # If set, the timeout starts at this value and doubles up to `attempt_timeout_s`.
+    initial_timeout_s: float | None = None
     body: object = None
     # The idempotency key of a topology change.
     key: UUID | None = None
@@ -134,6 +137,8 @@ class Settings:
             raise ValueError("urls is empty; expected at least one node")
         if not (token.strip() and token.isascii() and token.isprintable()):
             raise ValueError("token must be non-empty printable ASCII")
+        if not isinstance(retry_timeout_s, int | float) or math.isnan(retry_timeout_s):
+            raise ValueError(f"retry_timeout_s is {retry_timeout_s!r}; expected a number")
         self.urls = [validate_url(url) for url in urls]
         self.headers = {"Authorization": f"Bearer {token.strip()}"}
         self.tls_context = ssl.create_default_context(cadata=ca_certificate)
@@ -162,12 +167,17 @@ class Transport:
             raise ClientClosedError
         attempts = FailedAttempts(request.key, _is_final_for_change)
         deadline = time.monotonic() + self._settings.retry_timeout_s
+        timeout_s = request.initial_timeout_s or request.attempt_timeout_s
         while True:
             url = self._leader_urls.get(request.region, self._default_url)
+            if time.monotonic() + request.attempt_timeout_s >= deadline:
+                timeout_s = request.attempt_timeout_s
             try:
-                return self._send_request(url, model, request)
+                return self._send_request(url, model, request, timeout_s)
             except ATTEMPT_ERRORS as error:
                 attempts.record_error(url, error)
+                if isinstance(error, httpx.TimeoutException):
+                    timeout_s = min(2 * timeout_s, request.attempt_timeout_s)
             if not attempts.is_retryable:
                 raise attempts.error
             self._leader_urls.pop(request.region, None)
@@ -176,7 +186,9 @@ class Transport:
             if time.monotonic() >= deadline or self.http_client.is_closed:
                 raise attempts.error
 
-    def _send_request(self, url: str, model: type[Model], request: Request) -> Model:
+    def _send_request(
+        self, url: str, model: type[Model], request: Request, timeout_s: float
+    ) -> Model:
         prefix = "" if request.region is None else f"regions/{request.region:d}/"
         query = {"key": str(request.key) if request.key else None, **request.query}
         response = self.http_client.request(
@@ -184,7 +196,7 @@ class Transport:
             f"{url}/v1/{prefix}{request.path}",
             params={name: value for name, value in query.items() if value is not None},
             json=request.body,
-            timeout=request.attempt_timeout_s,
+            timeout=timeout_s,
         )
         if self._settings.routes_to_leaders:
             with contextlib.suppress(KeyError, ValueError):

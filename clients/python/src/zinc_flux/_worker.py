@@ -6,6 +6,7 @@ of each caller's event loop.
 
 import asyncio
 import contextlib
+import logging
 import random
 import threading
 from collections import defaultdict
@@ -131,7 +132,11 @@ class Worker:
         for completion in completions:
             future = completion[0]
             by_loop[None if isinstance(future, Future) else future.get_loop()].append(completion)
-        _resolve_futures(by_loop.pop(None, []))
+        for completion in by_loop.pop(None, []):
+            try:
+                _resolve_futures([completion])
+            except BaseException:  # `Future` logs only a callback's `Exception`, not `SystemExit`.
+                logging.getLogger(__name__).exception("the callback of a command's future raised")
         for loop in filter(None, by_loop):
             with contextlib.suppress(RuntimeError):  # The caller's loop is closed.
                 loop.call_soon_threadsafe(_resolve_futures, by_loop[loop])

@@ -37,6 +37,8 @@ from .topology import ChangeProgress, NewBorder, NewRegion, Topology, encode_reg
 _DEFAULT_RETRY_TIMEOUT_S = 30
 _LONG_ATTEMPT_TIMEOUT_S = 20
 _FEED_POLL_INTERVAL_S = 0.1
+# While a read waits for a silent node, the region's feed evicts commands.
+_INITIAL_FEED_TIMEOUT_S = 1
 
 
 class _ClusterNode(BaseModel):
@@ -210,7 +212,8 @@ class Client:
 
     def read_feed(self, region: int, after_sequence: int = 0) -> FeedPage:
         """Reads a page of the retained commands that follow `after_sequence`."""
-        request = Request("GET", "feed", region, {"after": after_sequence})
+        query = {"after": after_sequence}
+        request = Request("GET", "feed", region, query, initial_timeout_s=_INITIAL_FEED_TIMEOUT_S)
         return self._transport.fetch_model(FeedPage, request)
 
     def iterate_feed(
