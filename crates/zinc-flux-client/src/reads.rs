@@ -1,6 +1,7 @@
 //! Reads of regions, status and audits.
 
-use std::time::Duration;
+use std::pin::Pin;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use reqwest::{Method, Response};
@@ -13,8 +14,11 @@ use crate::routes::NodeUrl;
 use crate::transport::{ApiRequest, Backoff, BoxedError, LONG_ATTEMPT_TIMEOUT, decode_json};
 use crate::{Client, ClientError};
 
-/// A healthy stream carries a change set at least every second.
-const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A healthy stream carries a change set at least every second. While its node is silent, the
+/// region's feed evicts commands.
+const MIN_STREAM_IDLE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The timeout rises to this while change sets are slow, as for a large region with many readers.
+const MAX_STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Returns the world's settings and quantities.
@@ -85,12 +89,16 @@ impl Client {
 
     /// Follows the committed changes of `region`.
     pub fn stream_changes(&self, region: u32, query: ChangeQuery) -> ChangeStream {
-        ChangeStream {
+        let reader = ChangeReader {
             client: self.clone(),
             region,
             query,
             connection: None,
             buffer: BytesMut::new(),
+            idle_timeout: MIN_STREAM_IDLE_TIMEOUT,
+        };
+        ChangeStream {
+            next_read: reader.into_next_read(),
         }
     }
 
@@ -136,19 +144,49 @@ impl Client {
 
 /// The committed changes of one region. It reconnects and resumes by itself.
 pub struct ChangeStream {
+    /// It outlives a cancelled call, with its connection.
+    next_read: NextRead,
+}
+
+type NextRead =
+    Pin<Box<dyn Future<Output = (ChangeReader, Result<ChangeSet, ClientError>)> + Send + Sync>>;
+
+struct ChangeReader {
     client: Client,
     region: u32,
     query: ChangeQuery,
     connection: Option<(NodeUrl, Response)>,
     buffer: BytesMut,
+    idle_timeout: Duration,
 }
 
 impl ChangeStream {
     /// Waits for the next change set. An idle region yields an empty one every second.
+    ///
+    /// After a cancellation, as by `select!` or `timeout`, the next call continues the same read.
     pub async fn read_change_set(&mut self) -> Result<ChangeSet, ClientError> {
+        let (reader, result) = (&mut self.next_read).await;
+        self.next_read = reader.into_next_read();
+        result
+    }
+}
+
+impl ChangeReader {
+    fn into_next_read(mut self) -> NextRead {
+        Box::pin(async move {
+            let result = self.read_change_set().await;
+            (self, result)
+        })
+    }
+
+    async fn read_change_set(&mut self) -> Result<ChangeSet, ClientError> {
+        let start_time = Instant::now();
         let mut backoff = Backoff::new(self.client.transport.config.retry_timeout);
         loop {
-            match self.read_line().await {
+            let result = self.read_line().await;
+            self.idle_timeout =
+                (start_time.elapsed() * 2).clamp(MIN_STREAM_IDLE_TIMEOUT, MAX_STREAM_IDLE_TIMEOUT);
+            match result {
                 Ok(line) => {
                     let changes: ChangeSet = decode_json(&line)?;
                     self.query.cursor = Some(changes.cursor.clone());
@@ -159,7 +197,7 @@ impl ChangeStream {
         }
     }
 
-    /// An error or a cancellation drops the connection.
+    /// An error drops the connection.
     async fn read_line(&mut self) -> Result<BytesMut, ClientError> {
         let transport = &self.client.transport;
         let (url, mut response) = match self.connection.take() {
@@ -181,7 +219,7 @@ impl ChangeStream {
                 return Ok(self.buffer.split_to(scanned_length + offset + 1));
             }
             scanned_length = self.buffer.len();
-            let chunk = read_chunk(&mut response)
+            let chunk = read_chunk(&mut response, self.idle_timeout)
                 .await
                 .map_err(|error| transport.record_failure(&url, Some(self.region), &*error))?;
             self.buffer.extend_from_slice(&chunk);
@@ -189,8 +227,8 @@ impl ChangeStream {
     }
 }
 
-async fn read_chunk(response: &mut Response) -> Result<Bytes, BoxedError> {
-    Ok(tokio::time::timeout(STREAM_IDLE_TIMEOUT, response.chunk())
+async fn read_chunk(response: &mut Response, idle_timeout: Duration) -> Result<Bytes, BoxedError> {
+    Ok(tokio::time::timeout(idle_timeout, response.chunk())
         .await??
         .ok_or("the stream ended")?)
 }
