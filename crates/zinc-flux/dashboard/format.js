@@ -38,3 +38,13 @@ export function formatTickRate({
   const isBehind = is_overloaded || state === "paused";
   return isBehind ? `${formatNumber(achievedHz ?? 0, 2)} of ${hz} Hz` : `${hz} Hz`;
 }
+
+/**
+ * Returns the value of `quantity`. Its name may also be that of an inherited property.
+ * @template T
+ * @param {Record<string, T>} values
+ * @param {Quantity} quantity
+ */
+export function findQuantityValue(values, { name }) {
+  return Object.hasOwn(values, name) ? values[name] : undefined;
+}

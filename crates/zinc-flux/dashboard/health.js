@@ -11,7 +11,7 @@ import {
   renderTable,
   updateChildren,
 } from "./elements.js";
-import { formatAmount, UNKNOWN } from "./format.js";
+import { findQuantityValue, formatAmount, UNKNOWN } from "./format.js";
 
 const MAX_LISTED_PROBLEM_COUNT = 20;
 const MAX_LISTED_SUBJECT_COUNT = 8;
@@ -163,7 +163,7 @@ export function renderAudits(audits, status, quantities) {
   const audit =
     isCurrent || status?.last_audit?.verdict === "violation" ? status?.last_audit : null;
   const totals = quantities.map((quantity) => {
-    const balance = audit?.quantities[quantity.name];
+    const balance = findQuantityValue(audit?.quantities ?? {}, quantity);
     if (!balance || balance.drift === null) return [quantity.name, UNKNOWN, UNKNOWN];
     const escrow = BigInt(balance.escrow);
     const total = BigInt(balance.cells) + BigInt(balance.accounts) + escrow;

@@ -2,7 +2,13 @@
 
 /** @import {ApiClient, Quantity, Region, RegionCells, World} from "./api.js" */
 import { createElement, createRegionButton, updateChildren } from "./elements.js";
-import { formatAmount, formatPercent, formatTickRate, UNKNOWN } from "./format.js";
+import {
+  findQuantityValue,
+  formatAmount,
+  formatPercent,
+  formatTickRate,
+  UNKNOWN,
+} from "./format.js";
 
 /** Samples of all quantities in one refresh. */
 const MAX_SAMPLE_COUNT = 50000;
@@ -43,7 +49,7 @@ export function renderRegionDetails(world, region, sample) {
   const cells = sample?.region === region.id && region.leader !== null ? sample.cells : {};
   const amounts = world.quantities.map((quantity) =>
     createElement("span", [
-      `${quantity.name}: ${describeAmounts(region, quantity, cells[quantity.name])}`,
+      `${quantity.name}: ${describeAmounts(region, quantity, findQuantityValue(cells, quantity))}`,
     ]),
   );
   const links = region.degraded_links.map(({ peer, cause, is_halted: isHalted }) =>

@@ -195,6 +195,19 @@ testInEachBrowser("shows a region's total only if it is exact", async (browserNa
   });
 });
 
+testInEachBrowser("shows a quantity named constructor", async (browserName, cluster) => {
+  const { token, nodes } = await cluster.startNodes(["--nodes=1"], SMALL_WORLD);
+  const url = `${nodes[0].http_url}/#token=${token}`;
+  await visitDashboard(browserName, cluster, url, async (dashboard) => {
+    await dashboard.waitForText("#audits", /balanced/);
+    await cluster.runCommand("quantity add constructor");
+    await dashboard.waitForText("#totals td", /^constructor$/);
+    await dashboard.page.locator("#region-id").fill("1");
+    await dashboard.waitForText("#region-details span", /^constructor: 0 per cell/);
+    await dashboard.waitForText("#conservation", /^Conserved/);
+  });
+});
+
 testInEachBrowser("signs in again while its own node is down", async (browserName, cluster) => {
   const { token, nodes } = await cluster.startNodes(["--nodes=3"], SMALL_WORLD);
   const url = `${nodes[0].http_url}/#token=${token}`;
