@@ -11,7 +11,8 @@ use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::header::{
-    ALLOW, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+    ALLOW, CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
+    X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
@@ -222,6 +223,10 @@ pub(super) async fn finish_response(
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    if status == StatusCode::SERVICE_UNAVAILABLE && server.is_unconfirmed() {
+        // Behind a load balancer, only a new connection reaches another node.
+        headers.insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     server.metrics.record_response(status, start_time.elapsed());
     (is_cross_origin.then_some(CROSS_ORIGIN_HEADERS), response).into_response()
 }

@@ -60,6 +60,12 @@ impl ServerState {
         }
     }
 
+    /// Returns whether the node is isolated or removed, so that its clients need another one.
+    pub fn is_unconfirmed(&self) -> bool {
+        let now = self.node.get_time().monotonic;
+        (self.node).inspect_core(|core| core.get_access_status(now)) != AccessStatus::Confirmed
+    }
+
     pub fn find_leader_url<'a>(&self, view: &'a ClusterView, region: u32) -> Option<&'a str> {
         let leader = (self.node).inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
         Some(&view.members.get(&leader)?.descriptor.http_url)

@@ -27,6 +27,8 @@ const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_EVENT_COUNT: usize = 1024;
 /// Streams are checked for their timeout this often per `io_timeout_ms`.
 const SWEEPS_PER_TIMEOUT: u32 = 4;
+/// While streams have input, the node checks this often whether it is isolated.
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Reader {
     poll: Poll,
@@ -42,6 +44,9 @@ pub(super) struct Reader {
     pub command_count: usize,
     pub read_time: Instant,
     sweep_time: Instant,
+    isolation_check_time: Instant,
+    /// Whether the previous check found the node isolated, and has left the streams open.
+    was_isolated: bool,
     buffer: Vec<u8>,
     replies: Arc<ReplyQueue>,
 }
@@ -59,6 +64,8 @@ impl Reader {
             command_count: 0,
             read_time: Instant::now(),
             sweep_time: Instant::now(),
+            isolation_check_time: Instant::now(),
+            was_isolated: false,
             buffer: Vec::new(),
             replies,
         }
@@ -107,7 +114,21 @@ impl Reader {
             self.close_inactive_streams();
         }
         self.replies.flush_streams();
+        if self.read_time >= self.isolation_check_time {
+            self.check_isolation();
+        }
         is_batching
+    }
+
+    /// Closes every stream if two consecutive checks find the node isolated. Behind a load balancer,
+    /// only a new connection reaches another node. One check could fall in a start or a resumption.
+    fn check_isolation(&mut self) {
+        self.isolation_check_time = self.read_time + ISOLATION_CHECK_INTERVAL;
+        let is_isolated = self.replies.server.is_unconfirmed();
+        if is_isolated && self.was_isolated {
+            (self.streams.drain()).for_each(|(_, input)| input.output.lock().close_stream());
+        }
+        self.was_isolated = is_isolated && !self.streams.is_empty();
     }
 
     fn poll_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {

@@ -277,3 +277,22 @@ async fn metrics_count_the_unavailable_commands_of_streams_and_batches() {
     assert_eq!(status, 200, "{body}");
     assert_eq!(count_responses().await, 6);
 }
+
+/// Behind a load balancer, only a new connection reaches another node.
+#[tokio::test]
+async fn isolated_node_closes_its_connections() {
+    let mut cluster = HttpCluster::start(3);
+    let secret = super::access::create_token(&cluster, "gateway", &[Scope::Read]).await;
+    let (mut writer, mut replies) = open_stream(&cluster, &cluster.client_config.token, "").await;
+    wait_until(|| !cluster.nodes[0].get_cluster_view().tokens.is_empty());
+    cluster.nodes.truncate(1);
+    // Pings prevent the idle timeout.
+    poll_until(async || {
+        writer.write_all(b"\n").await.is_err() || replies.read_line().await.is_none()
+    })
+    .await;
+    let request = cluster.build_anonymous_request(Method::GET, "/v1/world");
+    let response = request.bearer_auth(secret).send().await.unwrap();
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["connection"], "close");
+}
