@@ -33,7 +33,7 @@ pub(super) struct ServerState {
     pub response_bytes: Quota,
     pub streams: Quota,
     pub metrics: HttpMetrics,
-    bootstrap_token_hash: Option<[u8; 32]>,
+    pub bootstrap_token_hash: Option<[u8; 32]>,
     rate_limiter: RateLimiter,
     bulk_reads: Semaphore,
     /// Maps have their own permits, because each one waits for its unavailable regions.

@@ -48,9 +48,15 @@ pub async fn create_token(
             "scopes is empty; expected at least one scope",
         ));
     }
+    let secret_hash = hash_secret(&token.secret);
+    if session.server.bootstrap_token_hash == Some(secret_hash) {
+        return Err(ApiError::from_invalid(
+            "secret is this node's http.bootstrap_token, which has every scope",
+        ));
+    }
     let record = TokenRecord {
         name: token.name,
-        secret_hash: hash_secret(&token.secret),
+        secret_hash,
         scopes: token
             .scopes
             .iter()

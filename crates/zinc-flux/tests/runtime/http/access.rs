@@ -326,3 +326,18 @@ async fn token_cannot_take_the_caller_name_of_notices() {
     assert_eq!(result.unwrap_err().get_status(), Some(400));
     cluster.client.revoke_token("zinc-flux").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_secret_belongs_to_one_token() {
+    let cluster = HttpCluster::start(1);
+    let secret = create_token(&cluster, "gateway", &[Scope::Command]).await;
+    let post_token = |name, secret: &str, scope| {
+        let body = json!({"name": name, "secret": secret, "scopes": [scope]}).to_string();
+        fetch_json(cluster.build_request(Method::POST, "/v1/tokens").body(body))
+    };
+    let response = post_token("viewer", &secret, "read").await;
+    assert_problem(&response, 409, "token \"gateway\" has this secret");
+    let response = post_token("viewer", &cluster.client_config.token, "read").await;
+    assert_problem(&response, 400, "http.bootstrap_token");
+    assert_eq!(post_token("gateway", &secret, "command").await.0, 204);
+}
