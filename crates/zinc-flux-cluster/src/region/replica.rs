@@ -174,7 +174,10 @@ impl Replica {
         if let Some(response) = self.read_without_leadership(&request) {
             return context.respond(reply_to, Ok(Response::Region(response)));
         }
-        let is_served = request.is_served_in(self.state.get_phase());
+        // The origin's view has each quantity of a read, so the region will add a missing one.
+        let lacks_quantity = matches!(&request, AnyRegionRequest::Public(read)
+            if read.find_unknown_quantity(self.state.get_quantities().len()).is_some());
+        let is_served = request.is_served_in(self.state.get_phase()) && !lacks_quantity;
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_served) else {
             return context.redirect_origin(reply_to, get_group_id(region));
         };

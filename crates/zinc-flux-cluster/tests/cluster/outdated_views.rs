@@ -84,6 +84,42 @@ fn request_for_a_missed_region_is_retryable_and_then_served() {
 }
 
 #[test]
+fn read_of_a_missed_quantity_is_retryable_and_then_served() {
+    let (mut cluster, node, quantity) = start_partitioned_world();
+    let build_reads = |quantity| {
+        let reads = [
+            RegionRequest::ReadCells {
+                quantities: Some(vec![quantity]),
+                first_cell: 0,
+                cell_count: None,
+            },
+            RegionRequest::SampleCells {
+                quantities: Some(vec![quantity]),
+                row_length: None,
+                resolution: 1,
+            },
+            RegionRequest::ReadChanges {
+                cursor: None,
+                quantities: Some(vec![quantity]),
+            },
+        ];
+        reads.map(|read| Request::Region(REGION_0, read))
+    };
+    for request in build_reads(quantity) {
+        let error = cluster.execute_request(node, request).unwrap_err();
+        assert!(error.is_transient(), "{error}");
+    }
+    heal_partition(&mut cluster);
+    for request in build_reads(quantity) {
+        cluster.execute_request(node, request).unwrap();
+    }
+    for request in build_reads(QuantityId(quantity.0 + 1)) {
+        let error = cluster.execute_request(node, request).unwrap_err();
+        assert!(matches!(error, RequestError::Invalid(_)), "{error}");
+    }
+}
+
+#[test]
 fn resumed_directory_leader_knows_the_changes_of_its_successor() {
     let mut cluster = TestCluster::with_world(5, 1, 20.0);
     let node = cluster
