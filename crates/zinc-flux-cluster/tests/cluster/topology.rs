@@ -6,6 +6,7 @@ mod heirs;
 mod quantities;
 mod recoveries;
 mod restores;
+mod slow_additions;
 
 use std::sync::Arc;
 use std::time::Duration;
