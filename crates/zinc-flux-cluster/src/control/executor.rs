@@ -54,7 +54,7 @@ impl DirectiveExecutor {
                 }
                 Directive::CreateShard(_) | Directive::AwaitReplacement(_) => {}
                 Directive::TransferLeadership(group, node) if !is_region_group(group) => {
-                    log_refusal(context.replication.hand_over_leadership(group, Some(node)));
+                    log_refusal(context.replication.resign_leadership(group, node));
                 }
                 Directive::TransferLeadership(group, node) => {
                     self.handovers

@@ -1,5 +1,6 @@
 //! The registry's answers while accounts are created, carried and closed concurrently.
 
+mod handover;
 mod lost_packets;
 mod random_commands;
 

@@ -196,6 +196,18 @@ impl Replica {
         Ok(successor.node)
     }
 
+    pub fn resign_leadership(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+    ) -> Result<(), GroupError> {
+        self.hand_over_leadership(context, Some(node))?;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.resign(context, self.consensus.group);
+        }
+        Ok(())
+    }
+
     pub fn step_down(&mut self, context: &mut Context) {
         if self.leadership.is_some() {
             self.consensus.become_follower();

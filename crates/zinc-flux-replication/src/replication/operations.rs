@@ -199,6 +199,13 @@ impl Replication {
         replica.hand_over_leadership(context, node)
     }
 
+    /// Like [`Self::hand_over_leadership`], for a caller that would keep proposing, which makes the
+    /// successor lose its election. Emits `LeadershipLost` at once.
+    pub fn resign_leadership(&mut self, group: GroupId, node: NodeId) -> Result<(), GroupError> {
+        let (replica, context) = self.modify_replica(group)?;
+        replica.resign_leadership(context, node)
+    }
+
     /// Returns what the network's round trips add to the timeout of each stage of a handover.
     pub fn get_handover_allowance(&self) -> Duration {
         self.context.peers.get_handover_allowance()

@@ -5,7 +5,7 @@ use zinc_flux_ledger::Location;
 
 use super::*;
 
-fn build_creation(cluster: &TestCluster, account: u64, region: RegionId) -> Request {
+pub(super) fn build_creation(cluster: &TestCluster, account: u64, region: RegionId) -> Request {
     let operation = Operation::Source {
         to: Location::Account(AccountId(account)),
         quantity: ORE,
