@@ -63,6 +63,9 @@ pub enum StepAction {
     Inherit(Box<MergePayload>, RegionSet, FrozenFeeds),
     /// Makes the region ignore every step up to this position, unless it has inherited this region.
     ExcludeInheritance(RegionId),
+    /// Takes back the unacknowledged parcels to this region, which lacks the link. It has the position
+    /// of the step that closed the link, and does nothing at any other.
+    ReturnParcels(RegionId),
 }
 
 /// Why a step cannot be executed now.
@@ -113,6 +116,9 @@ impl RegionLeader {
             return Err(StepError::AlreadyInherited(region));
         }
         let position = step.position;
+        if let StepAction::ReturnParcels(peer) = step.action {
+            return self.return_parcels(position, peer).map(|()| Vec::new());
+        }
         if position <= self.logged.topology.position {
             return self.answer_repeated_step(&step);
         }
@@ -170,6 +176,7 @@ impl RegionLeader {
                 None => TopologyEvent::Seal(heir),
             },
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
+            StepAction::ReturnParcels(_) => unreachable!("it was executed above"),
             StepAction::Inherit(mut payload, mut regions, feeds) => {
                 self.credit_merge_payload_cells(&mut payload)?;
                 self.logged.raise_inherited_versions(&mut payload);
@@ -205,6 +212,23 @@ impl RegionLeader {
             self.append_event(&Event::Topology(position, event));
         }
         Ok(skipped_accounts)
+    }
+
+    fn return_parcels(&mut self, position: StepPosition, peer: RegionId) -> Result<(), StepError> {
+        while position == self.logged.topology.position
+            && let Some(parcel) = self.logged.find_oldest_parcel(peer)
+        {
+            (self.logged).build_merged_account(parcel.account_id, &parcel.account)?;
+            (self.logged.accounts).check_arrival_limits(std::iter::once(&parcel.account), 0)?;
+            self.write_event(&Event::Topology(
+                position,
+                TopologyEvent::ReturnParcel(peer),
+            ));
+            self.logged
+                .apply_topology_event(position, TopologyEvent::ReturnParcel(peer))
+                .expect("the parcel was checked");
+        }
+        Ok(())
     }
 
     /// Answers `step`, which does not follow the latest one. The directory deletes a region once its

@@ -4,6 +4,7 @@
 
 use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
+use super::sizes::measure_parcel;
 use super::{Message, MessageKind, Parcel, RegionState, Undo};
 use crate::limits::MAX_OUTBOUND_BYTES;
 use crate::sign::Sign;
@@ -69,6 +70,29 @@ impl RegionState {
             (state.links[link].inbound.counters).count_parcel(&parcel, Sign::Debit);
         });
         Ok(Undo::Pair(Box::new([credit_undo, counter_undo])))
+    }
+
+    /// Returns the oldest unacknowledged parcel to `peer`.
+    pub(crate) fn find_oldest_parcel(&self, peer: RegionId) -> Option<&Parcel> {
+        self.links[usize::from(self.find_link(peer)?.0)]
+            .parcels
+            .front()
+    }
+
+    /// Credits the oldest unacknowledged parcel to `peer` here, and no longer counts it as sent.
+    pub(super) fn return_parcel(&mut self, peer: RegionId) -> Result<(), Refusal> {
+        let (Some(link), Some(parcel)) =
+            (self.find_link(peer), self.find_oldest_parcel(peer).cloned())
+        else {
+            return Err(Refusal::NotNeighbor { to_region: peer });
+        };
+        self.credit_account(parcel.account_id, &parcel.account, parcel.state_version)?;
+        self.record_arrival(parcel.account_id);
+        let link = &mut self.links[usize::from(link.0)];
+        link.parcels.pop_front();
+        link.parcel_bytes -= measure_parcel(&parcel.account);
+        link.outbound.counters.count_parcel(&parcel, Sign::Debit);
+        Ok(())
     }
 
     /// Credits `account`, whose sender had `state_version`. A refusal changes nothing.

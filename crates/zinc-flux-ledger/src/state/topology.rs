@@ -128,6 +128,8 @@ pub(crate) enum TopologyEvent {
     SkipSteps,
     /// Follows the `Inherit` at the same position.
     InheritFeeds(FrozenFeeds),
+    /// Takes back the oldest unacknowledged parcel to this region, which lacks the link.
+    ReturnParcel(RegionId),
 }
 
 impl RegionState {
@@ -279,6 +281,14 @@ impl RegionState {
                     from_region,
                 }));
         }
+        if let TopologyEvent::ReturnParcel(peer) = event
+            && let Some(parcel) = self.find_oldest_parcel(peer)
+        {
+            summary.arrivals.push(Arrival {
+                account: parcel.account_id,
+                from_region: peer,
+            });
+        }
         self.apply_topology_event(position, event)
     }
 
@@ -346,6 +356,7 @@ impl RegionState {
                 self.topology.removal = Some(Removal { version, heir });
             }
             TopologyEvent::SkipSteps => {}
+            TopologyEvent::ReturnParcel(peer) => self.return_parcel(peer)?,
             TopologyEvent::InheritFeeds(feeds) => self.inherit_feeds(feeds),
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
             TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,

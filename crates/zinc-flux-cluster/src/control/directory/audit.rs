@@ -16,6 +16,7 @@ use zinc_flux_replication::{GroupId, encode_value};
 
 use super::quantities::needs_recovery;
 use super::state::DirectoryState;
+use super::topology::TopologyCommand;
 use crate::config::Now;
 use crate::context::Context;
 use crate::control::observations::Observations;
@@ -91,6 +92,8 @@ struct RecentCut {
 pub(super) struct AuditCoordinator {
     /// The removed regions whose heirs the latest cut has shown to be unnecessary.
     pub obsolete_heirs: Option<RegionSet>,
+    /// The removal of the borders of which the latest cut has shown one end.
+    pub border_removals: Option<TopologyCommand>,
     /// Latest first.
     recent_cuts: VecDeque<RecentCut>,
     /// The regions of the cuts that may be downloading, each with the end of that time.
@@ -120,6 +123,7 @@ impl AuditCoordinator {
     pub fn new(context: &Context) -> Self {
         Self {
             obsolete_heirs: None,
+            border_removals: None,
             recent_cuts: VecDeque::new(),
             downloads: VecDeque::new(),
             postponed_callers: Vec::new(),
@@ -367,10 +371,11 @@ impl AuditCoordinator {
     pub fn handle_response(
         &mut self,
         context: &mut Context,
-        view: &ClusterView,
+        state: &DirectoryState,
         id: RequestId,
         result: RequestResult,
     ) -> Option<AuditRecord> {
+        let view = &state.view;
         let collection = self.collection.as_mut()?;
         let region = collection.pending_requests.remove(&id)?;
         if let Ok(Response::Region(RegionResponse::Cut(report))) = result
@@ -391,7 +396,12 @@ impl AuditCoordinator {
         self.settled_epoch =
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         self.record_regions(context.now.monotonic, &collection);
+        let topology_version = collection.topology_version;
         let mut record = collection.into_record(context.now, view);
+        if !needs_recovery(state) {
+            self.border_removals =
+                (state.changes).plan_border_removals(&record.result, topology_version);
+        }
         self.is_outdated |= !record.result.missing_regions.is_empty();
         if (self.active_callers.as_ref()).is_some_and(|callers| callers.reconciles_deliveries) {
             send_delivery_surpluses(context, view, &record.result);

@@ -213,6 +213,7 @@ impl DirectoryLeader {
                 .take()
                 .map(TopologyCommand::DropHeirs),
         );
+        commands.extend(self.audits.border_removals.take());
         for command in commands {
             // The change waits for the command, so only the next leader could resume it.
             if propose_command(context, &DirectoryCommand::Topology(command)).is_none() {

@@ -1,7 +1,9 @@
 //! Lossy recoveries that discard changes of the topology or of the quantities.
 
 mod known_limits;
+mod region_borders;
 mod restored_workload;
+mod reused_numbers;
 
 use zinc_flux_cluster::{NodeId, ShardId};
 use zinc_flux_ledger::QuantityId;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zinc_flux_ledger::audit::{AuditResult, Violation};
 use zinc_flux_ledger::world::{BorderShape, RegionShape};
 use zinc_flux_ledger::{RegionId, RegionPhase};
 use zinc_flux_replication::LogId;
@@ -166,6 +167,34 @@ impl TopologyState {
         let recovery_count = LogId::count_lossy_recoveries(view.version.term);
         changes.min_version = self.plan_version_skip(view, recovery_count).unwrap_or(0);
         (!changes.borders.is_empty()).then_some(TopologyCommand::Recover(changes))
+    }
+
+    /// Returns the command that removes the borders of which `result`, an audit at `topology_version`,
+    /// has found one open end. A lossy recovery of a region has discarded their addition or removal.
+    pub fn plan_border_removals(
+        &self,
+        result: &AuditResult,
+        topology_version: u64,
+    ) -> Option<TopologyCommand> {
+        let mut changes = DiscardedChanges::default();
+        for violation in &result.violations {
+            let Violation::UnpairedLink { from, to } = *violation else {
+                continue;
+            };
+            let border = [from.min(to), from.max(to)];
+            let mut pending_borders =
+                (self.pending_changes.values()).flat_map(|pending| &pending.borders);
+            if !pending_borders.any(|&ends| ends == [from, to] || ends == [to, from]) {
+                // Only the absence of one end matters.
+                let end = BorderShape {
+                    pair_count: 0,
+                    is_closed: false,
+                };
+                changes.borders.insert(border, [Some(end), None]);
+            }
+        }
+        (topology_version == self.topology.version && !changes.borders.is_empty())
+            .then_some(TopologyCommand::Recover(changes))
     }
 
     pub(super) fn recover_changes(

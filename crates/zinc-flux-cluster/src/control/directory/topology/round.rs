@@ -10,7 +10,7 @@ use zinc_flux_ledger::{
     AccountId, AccountPointer, CutMarker, RegionId, RegionPhase, StepAction, StepPosition,
     TopologyStep,
 };
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{LogId, NodeId};
 
 use super::phases::{Attempt, PendingChange, Phase};
 use super::staging::{build_state, choose_nodes, complete_nodes, continue_history, is_usable};
@@ -66,6 +66,8 @@ pub(super) struct Round {
     renews_inheritance: bool,
     /// Whether the change precedes a lossy recovery.
     may_be_rewound: bool,
+    /// Whether `Drain` has looked for borders with one end.
+    has_checked_ends: bool,
     search: Option<ReplicaSearch>,
     /// Set while consecutive searches find a group without a leader.
     pub election_deadline: Option<Duration>,
@@ -481,6 +483,44 @@ impl Round {
                 .get_or_insert(format!("region {region}: {cause}"));
         }
         self.finish_search(context, input, pending);
+        self.return_stranded_parcels(context, input, pending);
+    }
+
+    /// Once every region has closed its links, returns the parcels on those whose other end is absent.
+    /// Only a lossy recovery of one of the two regions leaves any that the other has not applied.
+    fn return_stranded_parcels(
+        &mut self,
+        context: &mut Context,
+        input: RoundInput,
+        pending: &PendingChange,
+    ) {
+        if pending.get_phase() != Some(Phase::Drain)
+            || !self.pending_requests.is_empty()
+            || self.obstacle.is_some()
+            || std::mem::replace(&mut self.has_checked_ends, true)
+        {
+            return;
+        }
+        let links = (pending.borders.iter()).flat_map(|&[from, to]| [[from, to], [to, from]]);
+        for [from, to] in links {
+            if !self.sequences.contains_key(&[from, to]) || self.sequences.contains_key(&[to, from])
+            {
+                continue;
+            }
+            let regions = [from, to].into_iter();
+            let recovery_count: Option<u64> = regions
+                .filter(|&region| !input.view.removals.regions.contains(region))
+                .map(|region| {
+                    let report = input.observations.get_group_report(get_group_id(region))?;
+                    Some(LogId::count_lossy_recoveries(report.term))
+                })
+                .sum();
+            match recovery_count {
+                None => self.obstacle = Some(format!("region {from} or {to} has not reported")),
+                Some(0) => {}
+                Some(_) => self.send_step(context, input, from, StepAction::ReturnParcels(to)),
+            }
+        }
     }
 
     fn handle_region_response(

@@ -1,0 +1,50 @@
+//! Lossy recoveries of a region that discard a change of one of its borders.
+
+use super::*;
+
+/// Makes region 1 lose `change`, and carries the player from `from_region` over the border's only end.
+fn check_carry_after_discarded_change(change: TopologyChange, from_region: RegionId) {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.complete_move(0, DUNGEON, DIRECTORY_NODES);
+    if matches!(change, TopologyChange::Add { .. }) {
+        cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    }
+    cluster.execute_operation(from_region, mine_ore(5));
+    cluster.recover_without_changes(REGION_1_NODES, |cluster| {
+        cluster.apply_change(change);
+    });
+    let to_region = RegionId(1 - from_region.0);
+    let reply = cluster.execute_operation(from_region, carry_player(to_region));
+    assert!(
+        matches!(reply.outcome, CommandOutcome::Applied { .. }),
+        "{reply:?}"
+    );
+    cluster.wait_for_full_replication(0, 40);
+
+    cluster.run_audit(0, false);
+    cluster.run_for(Duration::from_secs(5));
+    for _ in 0..2 {
+        (cluster.execute_control(0, ControlRequest::ReconcileDeliveries)).unwrap();
+    }
+    let states = cluster.take_backup();
+    assert!((states.iter()).all(|state| state.list_neighbors().next().is_none()));
+    assert_eq!(cluster.locate_player(), (from_region, 5));
+}
+
+#[test]
+fn carry_returns_after_a_region_has_lost_the_removal_of_a_border() {
+    check_carry_after_discarded_change(TopologyChange::RemoveBorder(BORDER), REGION_1);
+}
+
+#[test]
+fn carry_returns_after_a_region_has_lost_the_removal_of_a_neighbor() {
+    check_carry_after_discarded_change(build_removal(REGION_0, DUNGEON), REGION_1);
+}
+
+#[test]
+fn carry_returns_after_a_region_has_lost_the_addition_of_a_border() {
+    check_carry_after_discarded_change(build_addition(Vec::new(), &[BORDER]), REGION_0);
+}

@@ -1,0 +1,61 @@
+//! Lossy recoveries of a region that reuse its numbers. Each expected failure asserts the promise.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the carry after the recovery does not arrive")]
+fn recovered_region_delivers_after_losing_a_version_ahead_of_the_clock() {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    let (mut region, visitor) = (build_region(DUNGEON), AccountId(77));
+    let entry = zinc_flux_ledger::StateEntry {
+        version: 1 << 52,
+        value: Default::default(),
+    };
+    let mut account = Account::default();
+    account.state.insert("name".into(), entry);
+    region.contents.accounts.insert(visitor, account);
+    cluster.execute_operation(REGION_1, mine_ore(5));
+    cluster.apply_change(build_addition(vec![region], &[]));
+    cluster.complete_move(0, DUNGEON, DIRECTORY_NODES);
+    cluster.recover_without_changes(REGION_1_NODES, |cluster| {
+        for (from_region, to_region) in [(DUNGEON, REGION_1), (REGION_1, REGION_0)] {
+            let account = visitor;
+            cluster.execute_operation(from_region, Operation::Carry { account, to_region });
+            cluster.run_for(Duration::from_millis(200));
+        }
+    });
+    let reply = cluster.execute_operation(REGION_1, carry_player(REGION_0));
+    assert!(matches!(reply.outcome, CommandOutcome::Applied { .. }));
+    cluster.run_for(Duration::from_secs(10));
+    assert!(
+        (cluster.get_leader_state(REGION_0).get_accounts()).contains_key(&PLAYER),
+        "the carry after the recovery does not arrive"
+    );
+}
+
+#[test]
+#[should_panic(expected = "skipped_ranges omits the discarded position")]
+fn recovery_from_an_isolated_leader_lists_every_discarded_position() {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.wait_until(10, |cluster| cluster.find_leader(REGION_1) == Some(3));
+    cluster.nodes[3].partition_index = 1;
+    let commands = vec![cluster.build_command(1, build_source(ORE, 1))];
+    let request = Request::Region(REGION_1, RegionRequest::ExecuteCommands(commands));
+    cluster.submit_request(3, request);
+    let mut position = 0;
+    cluster.recover_without_changes(REGION_1_NODES, |cluster| {
+        cluster.nodes[3].partition_index = 0;
+        cluster.execute_operation(REGION_1, build_source(ORE, 2));
+        position = cluster.get_leader_state(REGION_1).get_command_count();
+    });
+    cluster.execute_operation(REGION_1, build_source(ORE, 3));
+    let page = cluster.get_leader_state(REGION_1).read_feed(position, 1);
+    assert!(
+        page.skipped_ranges[0].first_sequence <= position,
+        "skipped_ranges omits the discarded position"
+    );
+}
