@@ -42,8 +42,8 @@ pub(crate) struct PeerClocks {
     readings: FxHashMap<NodeId, Reading>,
     /// For each peer whose latest readings lag behind `readings`, the first one with that lag.
     lagging_readings: FxHashMap<NodeId, Reading>,
-    /// This node's clock when a peer's reading last agreed with it.
-    confirmed_reading: Option<Reading>,
+    /// This node's clock and a peer's when they last agreed within `MIN_OFFSET_MS`.
+    confirmed_readings: Option<[Reading; 2]>,
 }
 
 impl PeerClocks {
@@ -66,10 +66,11 @@ impl PeerClocks {
         self.lagging_readings.remove(&peer);
         self.readings.insert(peer, reading);
         if unix_time_ms.abs_diff(now.get_unix_time_ms()) < MIN_OFFSET_MS {
-            self.confirmed_reading = Some(Reading {
+            let own_reading = Reading {
                 unix_time_ms: now.get_unix_time_ms(),
                 ..reading
-            });
+            };
+            self.confirmed_readings = Some([own_reading, reading]);
         }
     }
 
@@ -92,8 +93,8 @@ impl PeerClocks {
         *self.find_median_range_ms(now, readings).end()
     }
 
-    /// Returns the middle values of `readings` and this node's clock. They differ only if there are
-    /// two and no confirmed reading, which selects the one that has not stepped since.
+    /// Returns the middle values of `readings` and this node's clock. They differ only if the count is
+    /// even. The confirmed readings then exclude a clock that has stepped since, and favor neither otherwise.
     fn find_median_range_ms<'a>(
         &self,
         now: Now,
@@ -103,7 +104,7 @@ impl PeerClocks {
         let mut times_ms: SmallVec<[u64; 8]> = readings.map(extrapolate).collect();
         times_ms.push(now.get_unix_time_ms());
         if times_ms.len().is_multiple_of(2) {
-            times_ms.extend(self.confirmed_reading.as_ref().map(extrapolate));
+            times_ms.extend(self.confirmed_readings.iter().flatten().map(extrapolate));
         }
         times_ms.sort_unstable();
         times_ms[(times_ms.len() - 1) / 2]..=times_ms[times_ms.len() / 2]

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use zinc_flux_ledger::CommandKey;
 use zinc_flux_replication::{LogId, NodeId};
 
 use super::NodeCore;
+use crate::config::Now;
 use crate::control::AccessStatus;
 use crate::message::{ClusterView, ConfigStatus};
 
@@ -19,6 +21,14 @@ impl NodeCore {
     pub fn get_access_status(&self, now: Duration) -> AccessStatus {
         self.control
             .get_access_status(self.context.config.node_id, now)
+    }
+
+    /// Returns the key of a request that came without one. It is dated by the median of this node's
+    /// clock and its peers', because a group refuses the dates of a wrong clock.
+    pub fn build_request_key(&self, now: Now, random_bits: u128) -> CommandKey {
+        let offset_ms = self.context.peer_clocks.compute_offset_ms(now);
+        let unix_time_ms = now.get_unix_time_ms().saturating_sub_signed(offset_ms);
+        CommandKey::new(unix_time_ms, random_bits)
     }
 
     /// Returns the state of the node's files, as last set.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinc_flux_ledger::world::MAX_REGION_ID;
-use zinc_flux_ledger::{CommandKey, QuantityId, Refusal, RegionId};
+use zinc_flux_ledger::{QuantityId, Refusal, RegionId};
 use zinc_flux_replication::GroupId;
 
 use super::NodeCore;
@@ -49,8 +49,10 @@ impl NodeCore {
     pub fn submit_request(&mut self, now: Now, request: Request) -> RequestId {
         self.context.set_time(now);
         // A retransmission to the next leader must not execute the request again.
-        let request = request
-            .with_key(|| CommandKey::new(now.get_unix_time_ms(), self.context.random.u128(..)));
+        let request = request.with_key(|| {
+            let random_bits = self.context.random.u128(..);
+            self.build_request_key(now, random_bits)
+        });
         if matches!(&request, Request::Control(request) if is_token_change(request)) {
             let id = self.send_driver_request(request);
             self.deferred_requests.token_changes.insert(id);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use zinc_flux_cluster::{RegionRequest, Request};
+
 use super::{ACCEPT, BUYER, OFFER_NOT_FOUND, SELLER, build_offer, build_put, build_source};
 use crate::harness::TestCluster;
 use crate::player::REGION_0;
@@ -53,4 +55,31 @@ fn one_of_two_clocks_that_is_behind_shortens_no_new_offer() {
         cluster.run_for(Duration::from_secs(delay_s));
         assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [expected]);
     }
+}
+
+#[test]
+fn one_of_two_clocks_that_is_slightly_ahead_expires_no_offer() {
+    for wrong_node in [0, 1] {
+        let mut cluster = start_two_nodes();
+        restart_with_wrong_clock(&mut cluster, 0);
+        assert_eq!(
+            cluster.execute_batch(REGION_0, vec![build_offer(5)]),
+            [Ok(None)]
+        );
+        cluster.nodes[wrong_node].clock_offset_s = 4;
+        cluster.run_for(Duration::from_secs(3));
+        assert_eq!(cluster.execute_batch(REGION_0, vec![ACCEPT]), [Ok(None)]);
+    }
+}
+
+#[test]
+fn node_with_a_wrong_clock_executes_a_request_without_a_key() {
+    let mut cluster = TestCluster::with_world(3, 1, 1.0);
+    cluster.nodes[1].clock_offset_s = 3600;
+    cluster.run_for(Duration::from_secs(3));
+    let request = Request::Region(REGION_0, RegionRequest::ResumeTicks);
+    let mut now = cluster.get_now();
+    now.unix += Duration::from_secs(3600);
+    let id = cluster.get_core(1).submit_request(now, request);
+    cluster.wait_for_response(id).unwrap();
 }

@@ -43,7 +43,7 @@ impl KeyQuery {
             Some(key) => session.call_control(build_request(key)).await,
             None => {
                 let revision = read_directory_revision(session).await?;
-                call_conditionally(session, revision, build_request(generate_key())).await
+                call_conditionally(session, revision, build_request(generate_key(session))).await
             }
         }
     }
@@ -54,7 +54,8 @@ impl KeyQuery {
         region: u32,
         request: RegionRequest,
     ) -> ApiResult<()> {
-        let request = RegionRequest::Keyed(self.key.unwrap_or_else(generate_key), request.into());
+        let key = self.key.unwrap_or_else(|| generate_key(session));
+        let request = RegionRequest::Keyed(key, request.into());
         if self.key.is_some() {
             return session.call_region(region, request).await.map(drop);
         }
@@ -153,8 +154,10 @@ async fn call_region_conditionally(
     }
 }
 
-fn generate_key() -> CommandKey {
-    CommandKey(uuid::Uuid::now_v7().as_u128())
+fn generate_key(session: &Session) -> CommandKey {
+    let node = &session.server.node;
+    let (now, random_bits) = (node.get_time(), uuid::Uuid::new_v4().as_u128());
+    node.inspect_core(|core| core.build_request_key(now, random_bits))
 }
 
 pub(super) async fn read_directory_revision(session: &Session) -> ApiResult<LogId> {

@@ -1,0 +1,14 @@
+# N181: a node's wrong clock refused requests without a key
+
+**Found by** an independent model tester of client histories, by reading the code.
+
+**How it showed.** On a node whose clock was an hour ahead, `tick-rate` and `resume` without `?key=` got 400 `key_in_future`
+(`n181_wrong_node_clock_refuses_keyless_request.py`). 0.2.0 executed them.
+
+**Cause.** The node made up a key, and dated it by its own clock.
+
+**Fix.** Such keys are dated by the median of the node's clock and its peers', for HTTP and for hosts.
+
+**Test.** `node_with_a_wrong_clock_executes_a_request_without_a_key` covers hosts; only the script covers HTTP.
+
+**Cost.** None. A node without replicas has no readings of other clocks, and still uses its own.
