@@ -12,7 +12,7 @@ The Rust client opened a connection every 5 ms for each silent region, up to 1,4
 
 **Test.** `test_an_unanswered_region_occupies_few_batch_connections`, and its Rust twin.
 
-**Cost.** Without a stream, two slow batches delay their region's later commands, which can then leave after the retry timeout.
+**Cost.** Without a stream, two slow batches delay their region's later commands, which in Python can then leave after the retry timeout.
 An outage of hundreds of busy regions still opens hundreds of connections. Throughput was not measured.
 
 **Later.** [N151](bug-N151-python-batches-wait-behind-lost-ones.md) limits how long a command waits for those two batches.

@@ -20,6 +20,7 @@ use zinc_flux_api::{
 };
 
 use crate::ClientError;
+use crate::dispatcher::create_queue_timeout_error;
 use crate::routes::NodeUrl;
 use crate::transport::{ApiRequest, Transport, create_transport_error, decode_json};
 
@@ -43,11 +44,17 @@ pub(crate) struct EncodedCommand {
     pub json: Vec<u8>,
 }
 
+pub(crate) struct Attempt {
+    pub command: Arc<EncodedCommand>,
+    /// An attempt that waits for unanswered batches until this time fails unsent.
+    pub deadline: Option<Instant>,
+}
+
 /// A command, or `None` for a ping, which the node answers at once.
-pub(crate) type Line = Option<Arc<EncodedCommand>>;
+pub(crate) type Line = Option<Attempt>;
 
 /// Commands, each with its number on the connection.
-type IndexedCommands = Vec<(u64, Arc<EncodedCommand>)>;
+type IndexedCommands = Vec<(u64, Attempt)>;
 
 pub(crate) enum ConnectionEvent {
     /// The node has answered the upgrade or a ping.
@@ -129,7 +136,7 @@ impl Connection {
         loop {
             let mut bytes = Vec::new();
             for line in receive_lines(&mut lines).await {
-                bytes.extend_from_slice(line.as_ref().map_or(&[], |command| &command.json));
+                bytes.extend_from_slice(line.as_ref().map_or(&[], |attempt| &attempt.command.json));
                 bytes.push(b'\n');
             }
             writer.write_all(&bytes).await?;
@@ -174,17 +181,17 @@ impl Connection {
         loop {
             let mut groups = BTreeMap::<u32, IndexedCommands>::new();
             for line in receive_lines(&mut lines).await {
-                let Some((command, index)) =
-                    line.and_then(|command| Some((command, indexes.next()?)))
+                let Some((attempt, index)) =
+                    line.and_then(|attempt| Some((attempt, indexes.next()?)))
                 else {
                     // Each batch has a timeout of its own.
                     self.send_event(ConnectionEvent::Alive);
                     continue;
                 };
                 groups
-                    .entry(command.region)
+                    .entry(attempt.command.region)
                     .or_default()
-                    .push((index, command));
+                    .push((index, attempt));
             }
             for (region, commands) in groups {
                 let queue = queues.entry(region).or_insert_with(|| {
@@ -203,6 +210,9 @@ impl Connection {
     async fn flush_queue(self: Arc<Self>, mut queue: UnboundedReceiver<IndexedCommands>) {
         let (mut flushes, mut start_times) = (JoinSet::new(), Vec::new());
         while let Some(first_commands) = queue.recv().await {
+            // A `retry_timeout` of zero means one attempt, whose deadline has always passed.
+            let checks_deadlines = start_times.len() >= UNDELAYED_FLUSH_COUNT
+                && !self.transport.config.retry_timeout.is_zero();
             // A finished flush is returned even after the deadline.
             while let Ok(Some(Ok(start_time))) =
                 timeout_at(compute_flush_time(&start_times), flushes.join_next()).await
@@ -211,11 +221,21 @@ impl Connection {
             }
             let (mut requests, mut batch) = (JoinSet::new(), Batch::default());
             let commands = std::iter::from_fn(|| queue.try_recv().ok()).flatten();
-            for (index, command) in first_commands.into_iter().chain(commands) {
+            let now = Instant::now();
+            for (index, Attempt { command, deadline }) in first_commands.into_iter().chain(commands)
+            {
+                if checks_deadlines && deadline.is_some_and(|deadline| now >= deadline) {
+                    let error = create_queue_timeout_error(command.region);
+                    self.send_event(ConnectionEvent::Results(vec![index], Err(error)));
+                    continue;
+                }
                 if !batch.has_capacity(&command) {
                     requests.spawn(self.clone().post_batch(std::mem::take(&mut batch)));
                 }
                 batch.push_command(index, &command);
+            }
+            if batch.indexes.is_empty() {
+                continue;
             }
             requests.spawn(self.clone().post_batch(batch));
             let start_time = Instant::now();

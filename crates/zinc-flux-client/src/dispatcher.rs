@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use zinc_flux_api::LeaderHint;
 
 use crate::ClientError;
-use crate::connection::{AttemptResult, ConnectionEvent, EncodedCommand};
+use crate::connection::{Attempt, AttemptResult, ConnectionEvent, EncodedCommand};
 use crate::pool::{MIN_SILENCE, Pool};
 use crate::routes::{NodeUrl, parse_node_url};
 use crate::transport::Transport;
@@ -48,6 +48,13 @@ pub(crate) struct Submission {
 }
 
 impl Submission {
+    fn create_attempt(&self) -> Attempt {
+        Attempt {
+            command: self.command.clone(),
+            deadline: self.repeat_deadline,
+        }
+    }
+
     fn send_outcome(self, outcome: Outcome) {
         drop(self._permit);
         // The caller may have dropped its future.
@@ -60,6 +67,10 @@ pub(crate) fn create_region_error(region: u32, cause: impl ToString) -> ClientEr
         url: format!("the leader of region {region}"),
         cause: cause.to_string(),
     }
+}
+
+pub(crate) fn create_queue_timeout_error(region: u32) -> ClientError {
+    create_region_error(region, "retry_timeout passed while the command was queued")
 }
 
 struct SentCommand {
@@ -178,8 +189,8 @@ impl Dispatcher {
         region.sent_count += 1;
         region.silence_start.get_or_insert(self.now);
         self.last_id += 1;
-        let encoded = submission.command.clone();
-        let stream_id = (self.pool).send_command(self.now, &region.target, self.last_id, encoded);
+        let attempt = submission.create_attempt();
+        let stream_id = (self.pool).send_command(self.now, &region.target, self.last_id, attempt);
         let command = SentCommand {
             submission,
             attempts: [(stream_id, self.now)].into(),
@@ -341,8 +352,8 @@ impl Dispatcher {
             if must_wait {
                 region.has_stragglers = true;
             } else {
-                let stream_id =
-                    (self.pool).send_command(self.now, &region.target, id, encoded.clone());
+                let attempt = command.submission.create_attempt();
+                let stream_id = (self.pool).send_command(self.now, &region.target, id, attempt);
                 command.attempts.push((stream_id, self.now));
                 command.was_repeated = true;
                 region.probe_count += 1;
@@ -359,8 +370,7 @@ impl Region {
                 .repeat_deadline
                 .is_some_and(|deadline| now >= deadline)
             {
-                let cause = "retry_timeout passed while the command was queued";
-                let error = create_region_error(submission.command.region, cause);
+                let error = create_queue_timeout_error(submission.command.region);
                 submission.send_outcome((Err(error), false));
             } else if !submission.sender.is_closed() {
                 return Some(submission);

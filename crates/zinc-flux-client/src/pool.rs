@@ -13,7 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 
-use crate::connection::{Connection, ConnectionEvent, EncodedCommand, Line};
+use crate::connection::{Attempt, Connection, ConnectionEvent, Line};
 use crate::routes::NodeUrl;
 use crate::transport::{CONNECT_TIMEOUT, POOL_IDLE_TIMEOUT, Transport, create_transport_error};
 
@@ -132,15 +132,10 @@ impl Pool {
         self.last_id
     }
 
-    /// Queues `command` for the node at `url` until the next [`flush_streams`](Self::flush_streams),
+    /// Queues `attempt` for the node at `url` until the next [`flush_streams`](Self::flush_streams),
     /// and returns the ID of its stream.
-    pub fn send_command(
-        &mut self,
-        now: Instant,
-        url: &NodeUrl,
-        id: u64,
-        command: Arc<EncodedCommand>,
-    ) -> u64 {
+    pub fn send_command(&mut self, now: Instant, url: &NodeUrl, id: u64, attempt: Attempt) -> u64 {
+        let command = &attempt.command;
         let (mut stream_id, get_count) = (self.open_stream(now, url), command.get_count);
         let overflows = get_count > 0
             && self.streams[&stream_id].unanswered_get_count + get_count >= MAX_BATCH_GET_COUNT;
@@ -158,7 +153,7 @@ impl Pool {
         if stream.unsent_lines.is_empty() {
             self.dirty_ids.push(stream_id);
         }
-        stream.unsent_lines.push(Some(command));
+        stream.unsent_lines.push(Some(attempt));
         stream
             .command_ids
             .insert(stream.next_index, (id, get_count));

@@ -136,6 +136,34 @@ async fn an_unanswered_region_occupies_few_batch_connections() {
 }
 
 #[tokio::test]
+async fn a_command_behind_unanswered_batches_is_not_sent_after_the_retry_timeout() {
+    // A `retry_timeout` of zero permits one attempt.
+    for (retry_timeout, is_sent) in [(Duration::from_nanos(1), false), (Duration::ZERO, true)] {
+        let (sender, mut batches) = tokio::sync::mpsc::unbounded_channel();
+        let mut config = start_mock_node(403, move |command| {
+            let _ = sender.send(());
+            (!command.operations.is_empty()).then_some(200)
+        })
+        .await;
+        (config.retry_timeout, config.command_attempt_timeout) =
+            (retry_timeout, Duration::from_secs(60));
+        let (client, mut tasks) = (Client::new(config).unwrap(), JoinSet::new());
+        for _ in 0..2 {
+            let client = client.clone();
+            tasks.spawn(async move { client.execute_operations(0, vec![]).await });
+            batches.recv().await.unwrap();
+        }
+        let get: Operation = serde_json::from_value(json!({"type": "get", "key": "map"})).unwrap();
+        let result = client.execute_operations(0, vec![get]).await;
+        assert_eq!(
+            (result.is_ok(), !batches.is_empty()),
+            (is_sent, is_sent),
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn an_admitted_command_keeps_its_capacity_between_attempts() {
     let attempt_count = AtomicUsize::new(0);
     let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |command| {
