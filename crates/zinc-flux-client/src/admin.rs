@@ -287,7 +287,7 @@ impl Client {
         region: u32,
         offer: &LostOffer,
     ) -> Result<(), ClientError> {
-        let request = ApiRequest::for_region(Method::POST, region, "lost-offers");
+        let request = ApiRequest::for_region(Method::POST, region, "lost-offers").with_new_key();
         self.transport
             .fetch_bytes(request.with_json(offer))
             .await
@@ -301,13 +301,15 @@ impl Client {
         repair: &T,
     ) -> Result<T::Report, ClientError> {
         let deadline = Backoff::new(self.transport.config.retry_timeout).get_deadline();
-        let mut unknown_key = None;
+        // The latest repair that may have executed.
+        let (mut unknown_key, mut unknown_error) = (None, None);
         loop {
             let request = build_repair_request(&path, &repair.build_dry_run()).without_effect();
             let report = (self.transport.fetch_json(request).await)
                 .map_err(|error| retain_unknown_outcome(error, unknown_key))?;
             let Some(revision) = repair.find_revision(&report) else {
-                return Ok(report);
+                // This report would deny a repair that an attempt without an answer has made.
+                return unknown_error.map_or(Ok(report), Err);
             };
             let request = build_repair_request(&path, repair).with_revision(revision);
             let error = match self.transport.fetch_json(request).await {
@@ -321,6 +323,7 @@ impl Client {
             } = &error
             {
                 (unknown_key, cause) = (Some(*key), last_error);
+                unknown_error = Some(error.clone());
             }
             let is_outdated =
                 (cause.as_problem()).is_some_and(|problem| problem.code == "revision_changed");

@@ -11,12 +11,15 @@ use zinc_flux_client::{Client, ClientConfig, ClientError};
 const REMOVED_REGION: u32 = 7;
 const FUTURE_KEY_REGION: u32 = 8;
 const CHANGING_REGION: u32 = 9;
+/// The first repair resumes the border between `CHANGING_REGION` and this region.
+const RESUMING_PEER: u32 = 10;
 
 /// Answers with the next of `statuses` and a problem document, or with nothing for status 0. A dry
 /// run succeeds, and the repair must have its revision.
 async fn serve_request(
     socket: TcpStream,
     statuses: &mut impl Iterator<Item = u16>,
+    is_halted: &mut bool,
 ) -> std::io::Result<()> {
     let (mut socket, mut head) = (BufReader::new(socket), String::new());
     while socket.read_line(&mut head).await? > "\r\n".len() {}
@@ -29,10 +32,11 @@ async fn serve_request(
     }
     if String::from_utf8_lossy(&body).contains(r#""dry_run":true"#) {
         let report = json!({"survivor": 0, "replicas": [], "unreachable_nodes": [], "risks": [],
-            "was_halted": true, "discrepancies": [], "is_applied": false, "revision": "3-4"});
+            "was_halted": *is_halted, "discrepancies": [], "is_applied": false, "revision": "3-4"});
         let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
         return socket.write_all(response.as_bytes()).await;
     }
+    *is_halted &= !head.contains(&format!("/links/{RESUMING_PEER}/"));
     let is_repair = head.contains("/recover") || head.contains("/links/");
     assert_eq!(head.contains("?revision=3-4 "), is_repair, "{head}");
     let Some(status @ 1..) = statuses.next() else {
@@ -64,8 +68,11 @@ async fn start_mock_node(statuses: &[u16]) -> ClientConfig {
     config.retry_timeout = Duration::from_secs(if statuses.len() > 1 { 600 } else { 0 });
     let mut statuses = Vec::from(statuses).into_iter().cycle();
     tokio::spawn(async move {
+        let mut is_halted = true;
         while let Ok((socket, _)) = listener.accept().await {
-            serve_request(socket, &mut statuses).await.unwrap();
+            serve_request(socket, &mut statuses, &mut is_halted)
+                .await
+                .unwrap();
         }
     });
     config
@@ -172,6 +179,21 @@ async fn repair_is_repeated_for_a_changed_revision() {
             (is_unknown, Some(403))
         );
     }
+}
+
+#[tokio::test]
+async fn reconciliation_with_a_lost_response_does_not_report_an_intact_border() {
+    let client = create_client(&[0, 409]).await;
+    let result = client
+        .reconcile_link(CHANGING_REGION, RESUMING_PEER, false)
+        .await;
+    assert!(result.as_ref().is_err_and(is_outcome_unknown), "{result:?}");
+    // Without a lost response, another caller has reconciled the border.
+    let client = create_client(&[409, 409]).await;
+    let result = client
+        .reconcile_link(CHANGING_REGION, RESUMING_PEER, false)
+        .await;
+    assert!(!result.unwrap().was_halted);
 }
 
 #[tokio::test]

@@ -81,7 +81,9 @@ impl Request {
             ) => Self::Control(ControlRequest::Keyed(create_key(), request.into())),
             Self::Region(
                 region,
-                request @ (RegionRequest::SetTickRate(_) | RegionRequest::ResumeTicks),
+                request @ (RegionRequest::SetTickRate(_)
+                | RegionRequest::ResumeTicks
+                | RegionRequest::SettleLostOffer(_)),
             ) => Self::Region(region, RegionRequest::Keyed(create_key(), request.into())),
             _ => self,
         }

@@ -118,8 +118,8 @@ pub enum RegionRequest {
         /// The index of the first byte.
         offset: usize,
     },
-    /// Executes `SetTickRate` or `ResumeTicks` at most once per key, which a retry repeats. The key is
-    /// retained like that of a command.
+    /// Executes `SetTickRate`, `ResumeTicks` or `SettleLostOffer` at most once per key, which a retry
+    /// repeats. The key is retained like that of a command.
     Keyed(CommandKey, Box<RegionRequest>),
     /// Executes the request only at this revision, which changes with each `Keyed` request and each
     /// leader. Otherwise it returns `Revision`. The revision of `ReconcileLink` is that of the border,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use zinc_flux_ledger::{
     CommandError, CommandKey, RegionLeader, RegionPhase, RegionState, StepAction, StepError,
-    TopologyStep,
+    TickRate, TopologyStep,
 };
 use zinc_flux_replication::Replication;
 
@@ -323,26 +323,35 @@ fn execute_keyed_change(
     unix_time_ms: u64,
     is_resent: bool,
 ) -> Result<(), ControlError> {
-    let tick_rate = match *change {
-        RegionRequest::SetTickRate(tick_rate) => Some(tick_rate),
-        RegionRequest::ResumeTicks => None,
+    // The fingerprints are stored, so they must not depend on the encoding of `RegionRequest`.
+    let result = match *change {
+        RegionRequest::SetTickRate(tick_rate) => {
+            leader.store_request_key(key, &Some(tick_rate), unix_time_ms)
+        }
+        RegionRequest::ResumeTicks => {
+            leader.store_request_key(key, &None::<TickRate>, unix_time_ms)
+        }
+        RegionRequest::SettleLostOffer(offer) => {
+            leader.store_request_key(key, &(None::<TickRate>, offer), unix_time_ms)
+        }
         _ => {
             let message = "the request inside `Keyed` takes no key";
             return Err(ControlError::Invalid(message.to_owned()));
         }
     };
-    let is_new =
-        (leader.store_request_key(key, &tick_rate, unix_time_ms)).map_err(|error| match error {
-            CommandError::KeyExpired { .. } => ControlError::KeyExpired(key),
-            CommandError::KeyReused { .. } => ControlError::Conflict(error.to_string()),
-            CommandError::KeyInFuture { .. } if !is_resent => {
-                ControlError::KeyInFuture(error.to_string())
-            }
-            // The error is not stored, so another copy of the request may still be executed.
-            _ => ControlError::Unavailable(error.to_string()),
-        })?;
-    if let Some(tick_rate) = tick_rate.filter(|_| is_new) {
-        leader.set_tick_rate(tick_rate);
+    let is_new = result.map_err(|error| match error {
+        CommandError::KeyExpired { .. } => ControlError::KeyExpired(key),
+        CommandError::KeyReused { .. } => ControlError::Conflict(error.to_string()),
+        CommandError::KeyInFuture { .. } if !is_resent => {
+            ControlError::KeyInFuture(error.to_string())
+        }
+        // The error is not stored, so another copy of the request may still be executed.
+        _ => ControlError::Unavailable(error.to_string()),
+    })?;
+    match *change {
+        RegionRequest::SetTickRate(tick_rate) if is_new => leader.set_tick_rate(tick_rate),
+        RegionRequest::SettleLostOffer(offer) if is_new => leader.settle_lost_offer(offer),
+        _ => {}
     }
     Ok(())
 }

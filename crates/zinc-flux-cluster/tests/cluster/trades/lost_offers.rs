@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zinc_flux_cluster::RegionRequest;
-use zinc_flux_ledger::{LostOffer, NoticeKind, Operation, Refusal, RegionId, SettledCut};
+use zinc_flux_cluster::{RegionRequest, Request};
+use zinc_flux_ledger::{
+    CommandKey, LostOffer, NoticeKind, Operation, Refusal, RegionId, SettledCut,
+};
 
 use super::{BUYER, CANCEL, OFFER, SELLER, build_carry, build_offer, build_transfer, start_market};
 use crate::accounts::list_groups;
@@ -55,6 +57,22 @@ fn a_lost_offer_ends_once_and_its_account_can_then_close() {
         cluster.execute_batch(RegionId(4), vec![closure]),
         [Ok(None)]
     );
+}
+
+#[test]
+fn a_late_copy_of_the_request_does_not_end_a_later_offer() {
+    let mut cluster = start_market();
+    let request = RegionRequest::SettleLostOffer(LostOffer {
+        account: SELLER,
+        offer: OFFER,
+        to_account: BUYER,
+    });
+    let key = CommandKey::new(cluster.get_now().unix.as_millis() as u64, 1);
+    let request = Request::Region(RegionId(0), request).with_key(|| key);
+    cluster.execute_request(0, request.clone()).unwrap();
+    cluster.apply_command(0, [build_offer(600)]);
+    cluster.execute_request(1, request).unwrap();
+    assert_eq!(cluster.execute_batch(RegionId(0), vec![CANCEL]), [Ok(None)]);
 }
 
 #[test]

@@ -114,6 +114,10 @@ async fn closure_that_the_server_has_not_read_ends_a_request_without_a_key() {
             r#"{"dry_run":false}"#,
         ),
         ("POST /v1/registry/scan", r#"{"rebuild":true}"#),
+        (
+            "POST /v1/regions/0/lost-offers",
+            r#"{"account":"1","offer":"1","to_account":"2"}"#,
+        ),
     ] {
         let address = cluster.get_http_config().listen_address;
         let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
