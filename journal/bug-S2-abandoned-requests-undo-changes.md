@@ -16,7 +16,7 @@ revision, which changes with each administrative request and each leader, and th
 reads again, which again needs a connected caller.
 
 A recovery has no quorum to store a key. Its revision is the last entry of the replica that it keeps. A reconciliation of deliveries
-uses the directory's revision. A rebuild of the registry only needs a caller that outlasts one read; a late one changes no balance and
+uses the directory's revision ([N287](bug-N287-late-reconciliation-hides-later-loss.md)), and a lost offer a key ([N284](bug-N284-late-request-ends-live-offer.md)). A rebuild of the registry only needs a caller that outlasts one read; a late one changes no balance and
 undoes no change.
 
 **The race that this left.** `delayed_revocation_deletes_new_token.py` still deleted a token in 4 of 16 runs at `09221b7`, and in 2 of 64 at

@@ -6,10 +6,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use uuid::Uuid;
 use zinc_flux_api::{
-    CheckResult, CommandKey, CreationProgress, DeliveryReconciliation, LostOffer, MoveProgress,
-    MoveRequest, NodeProgress, NodeState, NodeStateRequest, Quantity, QuantityProgress,
-    ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest, ScanRequest, Scope,
-    TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
+    CheckResult, CommandKey, CreationProgress, DeliveryReconciliation, DeliveryRepairRequest,
+    LostOffer, MoveProgress, MoveRequest, NodeProgress, NodeState, NodeStateRequest, Quantity,
+    QuantityProgress, ReconciliationReport, RecoveryReport, RecoveryRequest, RepairRequest,
+    ScanRequest, Scope, TickRateRequest, Token, TokenList, TokenRequest, WorldPlan,
 };
 use zinc_flux_ledger::world::WorldDefinition;
 
@@ -50,6 +50,19 @@ impl Repair for RepairRequest {
 
     fn find_revision<'a>(&self, report: &'a ReconciliationReport) -> Option<&'a str> {
         (!self.dry_run && report.was_halted).then_some(&report.revision)
+    }
+}
+
+impl Repair for DeliveryRepairRequest {
+    type Report = DeliveryReconciliation;
+
+    fn build_dry_run(&self) -> Self {
+        Self { dry_run: true }
+    }
+
+    fn find_revision<'a>(&self, report: &'a DeliveryReconciliation) -> Option<&'a str> {
+        let is_intact = report.surpluses.is_empty() && report.lost_initial_totals.is_empty();
+        (report.revision.as_deref()).filter(|_| !self.dry_run && !is_intact)
     }
 }
 
@@ -277,8 +290,9 @@ impl Client {
 
     /// Logs what a lossy recovery has duplicated or lost in deliveries.
     pub async fn reconcile_deliveries(&self) -> Result<DeliveryReconciliation, ClientError> {
-        let request = build_repair_request("/v1/deliveries/reconcile", &());
-        self.transport.fetch_json(request).await
+        let path = "/v1/deliveries/reconcile".to_owned();
+        self.request_repair(path, &DeliveryRepairRequest::default())
+            .await
     }
 
     /// Ends an offer that a lossy recovery has lost. Any `region` serves the request.

@@ -32,12 +32,13 @@ async fn serve_request(
     }
     if String::from_utf8_lossy(&body).contains(r#""dry_run":true"#) {
         let report = json!({"survivor": 0, "replicas": [], "unreachable_nodes": [], "risks": [],
-            "was_halted": *is_halted, "discrepancies": [], "is_applied": false, "revision": "3-4"});
+            "was_halted": *is_halted, "discrepancies": [], "is_applied": false, "revision": "3-4",
+            "surpluses": {"ore": "5"}, "lost_initial_totals": {}});
         let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
         return socket.write_all(response.as_bytes()).await;
     }
     *is_halted &= !head.contains(&format!("/links/{RESUMING_PEER}/"));
-    let is_repair = head.contains("/recover") || head.contains("/links/");
+    let is_repair = head.contains("/recover") || head.contains("/reconcile");
     assert_eq!(head.contains("?revision=3-4 "), is_repair, "{head}");
     let Some(status @ 1..) = statuses.next() else {
         return Ok(());
@@ -161,6 +162,9 @@ async fn conflict_after_a_lost_response_to_a_repair_is_no_refusal() {
         let error = client.recover_region(0, request.clone()).await.unwrap_err();
         assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
         let error = client.reconcile_link(0, 1, false).await.unwrap_err();
+        assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
+        let client = create_client(statuses).await;
+        let error = client.reconcile_deliveries().await.unwrap_err();
         assert_eq!(is_outcome_unknown(&error), is_unknown, "{error:?}");
     }
 }

@@ -126,6 +126,8 @@ impl DirectoryLeader {
             }
             Public(ControlRequest::ReconcileDeliveries) => {
                 view.require_running()?;
+                // A delayed copy must not log a later loss.
+                self.revision.index += 1;
                 self.audits.enqueue_reconciliation(reply_to);
                 return Ok(None);
             }

@@ -212,7 +212,9 @@ async fn recover_group(
         stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
         known_nodes: body.known_nodes.into_iter().map(NodeId).collect(),
     };
-    let response = query.send_recovery(session, request, body.dry_run).await?;
+    let response = query
+        .send_control_repair(session, request, body.dry_run)
+        .await?;
     expect_response!(ControlResponse::Recovery(report) = response);
     let (_, revision) = (report.replicas.iter())
         .find(|(node, _)| *node == report.survivor)

@@ -88,8 +88,8 @@ impl RevisionQuery {
         })
     }
 
-    /// Sends the `RecoverGroup` in `request`.
-    pub(super) async fn send_recovery(
+    /// Sends the `RecoverGroup` or `ReconcileDeliveries` in `request`, or its dry run.
+    pub(super) async fn send_control_repair(
         &self,
         session: &Session,
         request: ControlRequest,

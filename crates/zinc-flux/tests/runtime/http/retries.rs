@@ -339,3 +339,23 @@ async fn repair_runs_only_for_the_revision_of_its_dry_run() {
         }
     }
 }
+
+#[tokio::test]
+async fn reconciliation_of_deliveries_outdates_the_revision_of_its_dry_run() {
+    let cluster = HttpCluster::start(1);
+    let post = async |query: &str, body: Value| {
+        let path = format!("/v1/deliveries/reconcile{query}");
+        KeyedRequest(Method::POST, path, body)
+            .fetch_answer(&cluster)
+            .await
+    };
+    let (status, report) = post("", json!({"dry_run": true})).await;
+    assert_eq!(status, 200, "{report}");
+    assert_eq!(post("", Value::Null).await.0, 200);
+    let query = format!("?revision={}", report["revision"].as_str().unwrap());
+    assert_problem(
+        &post(&query, json!({})).await,
+        409,
+        "the revision has changed",
+    );
+}
