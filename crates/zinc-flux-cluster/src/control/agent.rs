@@ -376,6 +376,7 @@ impl Agent {
             boot_id: self.boot_id,
             has_world: self.has_world(context),
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
+            membership_term: context.replication.get_membership_term(group),
             replica,
         }
     }

@@ -290,13 +290,16 @@ fn find_creation_term(broadcast: &BroadcastResult) -> Option<u64> {
             node == voter && (probe.replica.as_ref()).is_none_or(|replica| replica.awaits_creation)
         })
     };
-    broadcast
-        .iter_probes()
-        .try_fold(0, |term, (_, probe)| match &probe.replica {
-            None => (!probe.has_left_group).then_some(term),
-            Some(replica) => (replica.quorums.find_first_voter().is_some_and(is_vacant))
-                .then(|| term.max(replica.term + LogId::RESUMED_TERM_INCREMENT)),
-        })
+    broadcast.iter_probes().try_fold(0, |term, (_, probe)| {
+        let is_superseded = match &probe.replica {
+            None => !probe.has_left_group,
+            Some(replica) => replica.quorums.find_first_voter().is_some_and(is_vacant),
+        };
+        let used_term =
+            (probe.replica.as_ref().map(|replica| replica.term)).max(probe.membership_term);
+        let min_term = used_term.map_or(0, |term| term + LogId::RESUMED_TERM_INCREMENT);
+        is_superseded.then_some(term.max(min_term))
+    })
 }
 
 fn create_group(

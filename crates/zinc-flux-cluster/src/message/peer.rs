@@ -166,6 +166,8 @@ pub struct ReplicaProbe {
     pub(crate) has_world: bool,
     /// Whether the node's replica was removed by a configuration of several voters.
     pub(crate) has_left_group: bool,
+    /// The highest term of a configuration that the node holds, even without a `replica`.
+    pub(crate) membership_term: Option<u64>,
     pub(crate) replica: Option<ReplicaSummary>,
 }
 

@@ -122,7 +122,8 @@ fn list_created_groups() -> [GroupId; 3] {
     [GroupId(0), shard_group, GroupId::DIRECTORY]
 }
 
-/// Repeats the requests that create a world of one region, until node 0 holds `group`.
+/// Repeats the requests that create a world of one region, until node 0 holds a replica of `group`
+/// that awaits no creation.
 fn create_first_voter(cluster: &mut TestCluster, plan: &Arc<WorldPlan>, group: GroupId) {
     let upload = ControlRequest::CreateRegion {
         region: REGION_0,
@@ -134,7 +135,8 @@ fn create_first_voter(cluster: &mut TestCluster, plan: &Arc<WorldPlan>, group: G
                 cluster.submit_request(0, Request::Control(request));
             }
         }
-        (cluster.get_core(0).get_replication()).get_group_status(group)
+        let status = (cluster.get_core(0).get_replication()).get_group_status(group);
+        status.filter(|status| !status.awaits_creation)
     });
 }
 
@@ -177,6 +179,52 @@ fn resumes_after_the_creator_of_a_group_restarts_in_any_step() {
         cluster.create_world(&plan, &build_snapshots(&plan));
         cluster.wait_for_full_replication(0, 10);
         cluster.assert_balanced(0);
+    }
+}
+
+/// Restarts node 0 in each step of a creation, and calls `stop_creator` once it has repeated that.
+fn interrupt_repeated_creation(is_disk_stalled: bool, stop_creator: impl Fn(&mut TestCluster)) {
+    for (group, step_count) in list_created_groups()
+        .into_iter()
+        .flat_map(|group| (0..12).map(move |count| (group, count)))
+    {
+        println!("group {group}, step_count {step_count}");
+        let mut cluster = TestCluster::new(3, |_| {});
+        let plan = build_plan(3, 1, 10.0);
+        create_first_voter(&mut cluster, &plan, group);
+        cluster.run_for(Duration::from_millis(step_count));
+        cluster.kill_process(0);
+        cluster.start_node(0);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.nodes[0].is_disk_stalled = is_disk_stalled;
+        create_first_voter(&mut cluster, &plan, group);
+        stop_creator(&mut cluster);
+        cluster.nodes[0].is_disk_stalled = false;
+        cluster.start_node(0);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.create_world(&plan, &build_snapshots(&plan));
+        cluster.wait_for_full_replication(0, 10);
+        cluster.assert_balanced(0);
+    }
+}
+
+#[test]
+fn resumes_after_a_repeated_creation_is_lost_before_its_first_sync() {
+    interrupt_repeated_creation(true, |cluster| {
+        cluster.run_for(Duration::from_secs(3));
+        cluster.kill_process(0);
+    });
+}
+
+/// The lost creation leaves tombstones or empty replicas, whose term the next one must exceed.
+#[test]
+fn resumes_after_a_repeated_creation_loses_its_disk_in_any_step() {
+    for delay_ms in 0..8 {
+        println!("delay_ms {delay_ms}");
+        interrupt_repeated_creation(false, |cluster| {
+            cluster.run_for(Duration::from_millis(delay_ms));
+            cluster.wipe_node(0);
+        });
     }
 }
 

@@ -242,15 +242,20 @@ impl Replication {
     }
 
     fn send_committed_membership(&mut self, node: NodeId, group: GroupId, known_id: LogId) {
-        if let Some(membership) = self
+        let Some(membership) = self
             .find_committed_membership(group)
             .filter(|membership| membership.id > known_id)
-        {
-            self.context.send(
-                node,
-                group,
-                GroupMessage::CommittedMembership(membership.clone()),
-            );
+        else {
+            return;
+        };
+        let message = GroupMessage::CommittedMembership(membership.clone());
+        if membership.has_single_voter() {
+            // A creation or a recovery is committed only by its sync. If a crash undid it, the
+            // replicas that it had deleted would announce it to the last one.
+            let batch = self.context.disk.get_last_written_batch();
+            self.context.send_after_sync(batch, node, group, message);
+        } else {
+            self.context.send(node, group, message);
         }
     }
 

@@ -289,6 +289,17 @@ impl Replication {
         })
     }
 
+    /// Returns the highest term of a configuration of `group` on this node, also that of a tombstone
+    /// or of a replica without state. A [new group](Self::supersede_group) must start above it.
+    pub fn get_membership_term(&self, group: GroupId) -> Option<u64> {
+        let (replica, tombstone) = (
+            self.groups.replicas.get(&group),
+            self.context.tombstones.get(&group),
+        );
+        (replica.map(|replica| replica.get_membership().id.term))
+            .max(tombstone.map(|tombstone| tombstone.committed_membership.id.term))
+    }
+
     /// Stores a value of this node in the next batch. `key` must be below `u32::MAX`.
     pub fn set_node_value(&mut self, key: u32, value: Bytes) {
         assert_ne!(key, INCARNATION_HISTORY_KEY, "key is reserved");

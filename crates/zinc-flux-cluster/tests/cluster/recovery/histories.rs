@@ -202,6 +202,28 @@ fn a_recovered_group_survives_a_rollback_in_every_step_of_its_growth() {
 }
 
 #[test]
+fn a_recovery_that_is_lost_before_its_sync_deletes_no_replica() {
+    for accepts_loss in [false, true] {
+        let mut cluster = start_funded_world(3);
+        if accepts_loss {
+            swap_nodes(&mut cluster, &[1, 2], &[]);
+        } else {
+            stop_in_turn(&mut cluster, &[2, 1]);
+        }
+        let recovery = build_recovery(&cluster, REGION_GROUP, accepts_loss);
+        let id = cluster.submit_request(0, Request::Control(recovery));
+        cluster.run_for(Duration::from_millis(2900));
+        cluster.nodes[0].is_disk_stalled = true;
+        cluster.wait_for_response(id).unwrap();
+        swap_nodes(&mut cluster, &[], &[1, 2]);
+        cluster.kill_process(0);
+        cluster.nodes[0].is_disk_stalled = false;
+        cluster.start_node(0);
+        assert_one_history(&mut cluster, 1);
+    }
+}
+
+#[test]
 fn the_only_voter_of_a_recovery_needs_another_after_a_restart() {
     for accepts_loss in [false, true] {
         let mut cluster = start_recovered_world(3);
