@@ -35,6 +35,8 @@ first attempt. In the second, the caller revokes `shop`, creates it, and revokes
 the same bytes at the same times on open connections, so it acts alike in both. The manual of 0.2.0 requires the second run's revocation, so
 the first run's executes too. Only the caller can add what differs, and refusing requests without it would break every program that follows that
 manual. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is expected to fail.
+The argument needs a proxy. After a mere partition, the node could write an interim response and wait for the caller's
+acknowledgement or reset; we have not tried that.
 
 **Test.** `request_keys::late_copies_neither_admit_a_removed_node_nor_pin_a_region`, `request_keys::late_copy_does_not_revert_a_tick_rate`,
 `request_keys::conditional_*`, `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, `redelivery`,
