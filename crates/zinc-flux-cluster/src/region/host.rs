@@ -392,6 +392,9 @@ impl RegionHost {
             // If no other host is ready, discarding every slow tick would stop the region.
             let may_commit = self.checkouts.is_expected_to_return(now, checkout)
                 && !has_successor(context, checkout.region, None);
+            if !may_commit {
+                self.checkouts.remove_slow_tick(checkout.region);
+            }
             if let Some(replica) = self.find_leader(checkout) {
                 if !may_commit {
                     replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
@@ -408,11 +411,20 @@ impl RegionHost {
         // A hung tick holds the state that commands need, and any new term has its own. This check
         // repeats, because a successor can fail before the transfer to it begins.
         for checkout in self.checkouts.list_hung_ticks() {
+            if self.find_leader(checkout).is_none()
+                || self.checkouts.is_expected_to_return(now, checkout)
+            {
+                continue;
+            }
+            // The loop above has recorded every hang that it did not expect to return.
+            if self.checkouts.remove_slow_tick(checkout.region)
+                && let Some(replica) = self.find_leader(checkout)
+            {
+                replica.record_tick_failure(context, checkout.tick, TickFailure::Hang);
+            }
             let group = get_group_id(checkout.region);
-            if self.find_leader(checkout).is_some()
-                && !self.checkouts.is_expected_to_return(now, checkout)
-                && (context.replication.get_group_status(group))
-                    .is_some_and(|status| status.route.voters.len() > 1)
+            if (context.replication.get_group_status(group))
+                .is_some_and(|status| status.route.voters.len() > 1)
                 && !has_successor(context, checkout.region, None)
             {
                 context.replication.step_down(group);

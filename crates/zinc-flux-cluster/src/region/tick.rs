@@ -190,6 +190,11 @@ impl Checkouts {
             .is_some_and(|&duration| now - checkout.start.time < 2 * duration)
     }
 
+    /// Removes the duration of the previous slow tick of `region`, and returns whether there was one.
+    pub fn remove_slow_tick(&mut self, region: RegionId) -> bool {
+        self.slow_tick_durations.remove(&region).is_some()
+    }
+
     /// Returns a tick that has newly exceeded `open_tick_timeout`.
     pub fn poll_hung_tick(&mut self, context: &Context) -> Option<Checkout> {
         let checkout = self.open.pop_front_if(|checkout| {

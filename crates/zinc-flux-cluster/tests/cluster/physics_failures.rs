@@ -190,6 +190,37 @@ fn slow_ticks_commit_if_no_other_host_is_ready() {
 }
 
 #[test]
+fn a_hang_after_slow_ticks_counts_toward_the_pause() {
+    let mut cluster = TestCluster::with_world(3, 1, 0.1);
+    cluster.is_ticking = false;
+    let leader = cluster.wait_for_leader(REGION_0);
+    let set_followers_ready = |cluster: &mut TestCluster, is_ready| {
+        for node in (0..3).filter(|&node| node != leader) {
+            let now = cluster.get_now();
+            (cluster.get_core(node)).set_region_ready(now, REGION_0, is_ready);
+        }
+        cluster.run_for(Duration::from_secs(1));
+    };
+    set_followers_ready(&mut cluster, false);
+    for is_committed in [false, true] {
+        let (_, tick) = begin_tick_on_leader(&mut cluster, None);
+        cluster.run_for(Duration::from_secs(6));
+        let now = cluster.get_now();
+        let result = (cluster.get_core(leader)).commit_tick(now, tick.seal(Duration::ZERO));
+        assert_eq!(result.is_ok(), is_committed);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    let _first_tick = begin_tick_on_leader(&mut cluster, None);
+    cluster.run_for(Duration::from_secs(13));
+    set_followers_ready(&mut cluster, true);
+    assert!(!cluster.read_status(REGION_0).is_paused);
+
+    let _second_tick = begin_tick_on_leader(&mut cluster, Some(leader));
+    cluster.run_for(Duration::from_secs(30));
+    assert!(cluster.read_status(REGION_0).is_paused);
+}
+
+#[test]
 fn crashes_before_the_first_tick_pause_the_region_for_a_while() {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     cluster.is_ticking = false;
