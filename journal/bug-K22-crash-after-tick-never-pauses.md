@@ -15,8 +15,9 @@ its history when it loses the leadership, and a late copy still resets the count
 **What remains.** For any probation, a host can crash just after it. No threshold separates the cases: kill each leader's process at the same times
 from outside, and every node has the same log, messages and disk as if the region's physics had crashed it. Every other region of those nodes has the same
 history too. A rule that pauses the first execution therefore pauses healthy regions under repeated kills, in which the manual promises that they run.
-A probation of 2 s already did that twice (N125, N126). Only a signal handler inside the host's process could name the region, and a library
-must not take the signals of a game engine or of .NET; it would also miss the kernel's kill for lack of memory.
+A probation of 2 s already did that twice (N125, N126). A signal handler inside the host's process could name the region, but a library
+must not take the signals of a game engine or of .NET; it would also miss the kernel's kill for lack of memory. A memory-mapped file with the regions of the
+open ticks needs no handler, and is untried. It would miss a crash between ticks, and blame a region with long ticks for kills from outside.
 
 **Test.** `crashes_after_committed_ticks_pause_the_region_until_a_host_survives`. For later crashes,
 `crashes_after_the_probation_pause_the_region` is expected to fail.

@@ -435,3 +435,22 @@ fn a_backdated_key_among_the_last_keys_is_retained() {
     );
     timed.assert_retained(&backdated);
 }
+
+/// An open bug: a table of an earlier release has no record of the order of its keys.
+#[test]
+#[should_panic(expected = "KeyExpired")]
+fn a_backdated_key_from_before_the_upgrade_is_retained_among_the_last_keys() {
+    let mut timed = TimedRegion::new();
+    let mut commands = Vec::from_iter(
+        (0..MIN_KEY_COUNT).map(|_| timed.create_command(SECOND_MS, &write_nothing())),
+    );
+    commands.push(timed.create_command(0, &write_nothing()));
+    // A leader without a clock does not track its keys.
+    for command in &commands {
+        let leader = timed.region.get_leader();
+        leader.execute_command(command, UNIX_TIME_MS).unwrap();
+        timed.region.commit_all();
+    }
+    timed.run_load(2 * KEY_RETENTION_MS, 10_000_000, 0, &write_nothing());
+    timed.assert_retained(&commands[MIN_KEY_COUNT]);
+}
