@@ -6,25 +6,27 @@
 
 **Cause.** An acceptance names only the seller and the ID, and the seller's account dropped the ID at the settlement.
 
-**Fix.** The account retains the IDs of its last 16,384 settled offers for 10 minutes, and the last 64 permanently. Reuse gets `offer_exists`, so a
-caller that reuses IDs learns it at its first attempt. The IDs travel with the account. Two appended effects write them, and `Offers` has a third
+**Fix.** The account retains the IDs of its last 16,384 settled offers for 10 minutes, and the last 64 permanently. It retains
+[up to 1,024 exact ranges](bug-N290-recent-offer-id-reused.md) of the other IDs of those 10 minutes. Reuse gets `offer_exists`, so a
+caller that reuses IDs learns it at its first attempt. The IDs travel with the account. Three appended effects write them, and `Offers` has a third
 encoding beside the two of format 2.
 
 **What remains.** An ID can recur once the account has dropped it, after a closure, or after an export.
 
 No fix with bounded state keeps the released programs working. Suppose that the world has at most b bits. There are more than 2^b sets of n random
-64-bit IDs once n is about b / 32, so two sets A and B of settled IDs leave the same state. Take an ID x that is only in A, and let the seller offer x
+64-bit IDs once n is about b / 32 (for b up to 2^37, and at a greater n beyond), so two sets A and B of settled IDs leave the same state. Take an ID x that is only in A, and let the seller offer x
 and the buyer accept x.
 
 - After B, x is new. The manual permits this program, so both commands must succeed.
 - After A, the same two commands are a reuse and a late acceptance. The state and the requests are equal, so both succeed again.
 
-The argument holds wherever the IDs are stored, and for any summary of them. Only a change of the requests escapes it:
+The argument holds wherever the IDs are stored, and for any summary of them. It does not exclude unbounded state, and it says nothing about
+IDs that compress, or about an export, which could hold the retained IDs. For arbitrary IDs, these options remain:
 
 | Option | Why not |
 |---|---|
 | Retain every ID | An exact set grows by about 8 bytes per offer without bound, in each snapshot and carry |
-| Ranges, a Bloom filter, or the greatest evicted ID | Any bounded superset refuses new IDs. The last was built, and caused [N127](bug-N127-busy-seller-refused.md) |
+| Merged ranges, a Bloom filter, or the greatest evicted ID | Any bounded superset refuses new IDs. The last was built, and caused [N127](bug-N127-busy-seller-refused.md) |
 | Require the offer's nonce or terms in the acceptance | It breaks every released caller |
 | Permit them in the acceptance | It protects only a caller that is rewritten. That caller can as well give each offer a new ID, which is as safe and works today |
 | Compare the date of the acceptance's key | It dates the click, not the read of the terms |

@@ -14,7 +14,8 @@ A merge of duplicate accounts appends one copy's IDs to the other's, out of time
 exists, and could expire an ID that was among the last 64 by time. The leader now expires an ID only if the last 64 in the queue are no older. Sorting
 in the merge would have changed how stored arrivals replay, so eviction beyond 16,384 IDs still starts with the resident copy's.
 
-**Test.** `an_unused_id_is_never_refused_and_the_last_ids_always_are`, and `older_ids_of_a_merged_copy_do_not_expire_the_last_ids`. The first replaces two
-tests that asserted the refusal of unused IDs; `only_the_last_ids_outlast_the_retention_time` has their other assertions.
+**Test.** `an_unused_id_is_never_refused_and_the_last_ids_always_are`, and `older_ids_of_a_merged_copy_do_not_expire_the_last_ids`. The first replaces a
+test that asserted the refusal of an unused ID; `only_the_last_ids_outlast_the_retention_time` has its other assertions. The fix also removed a test that was
+right, which hid [N290](bug-N290-recent-offer-id-reused.md).
 
-**Cost.** An account that settles over 16,384 offers within 10 minutes detects the reuse of only its last 16,384 IDs.
+**Cost.** An account that settles over 16,384 offers within 10 minutes detects the reuse of earlier IDs only within 1,024 ranges of consecutive IDs.

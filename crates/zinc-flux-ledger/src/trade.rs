@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::settled_ids::SettledOfferIds;
+pub(crate) use self::settled_ids::{RemovalUndo, SettledOfferIds};
 use crate::ids::{AccountId, OfferId, QuantityId, RegionId};
 use crate::state_entry::ApplicationState;
 

@@ -80,9 +80,11 @@ pub(crate) enum Effect {
     Notice(u64, Box<Notice>),
     /// Retains the ID of an offer that the account has made, with the Unix time of its settlement.
     RetainOfferId(AccountId, OfferId, u64),
-    /// Drops this many of the account's oldest retained IDs. The last field is unused, but
-    /// part of the stored encoding.
+    /// Drops this many of the account's oldest retained IDs, and all evicted ones. The last field is
+    /// unused, but part of the stored encoding.
     DropOfferIds(AccountId, usize, Option<OfferId>),
+    /// Moves this many of the account's oldest retained IDs to its ranges of evicted IDs.
+    EvictOfferIds(AccountId, usize),
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -229,7 +231,10 @@ impl RegionState {
                 self.accounts.retain_offer_id(account, id, unix_time_ms)?
             }
             Effect::DropOfferIds(account, count, _) => {
-                self.accounts.drop_offer_ids(account, count)?
+                (self.accounts).remove_offer_ids(account, |ids| ids.drop_ids(count))?
+            }
+            Effect::EvictOfferIds(account, count) => {
+                (self.accounts).remove_offer_ids(account, |ids| ids.evict_ids(count))?
             }
             Effect::Notice(unix_time_ms, notice) => {
                 self.command_count = self.command_count.wrapping_add(1);

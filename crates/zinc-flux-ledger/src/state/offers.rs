@@ -2,6 +2,7 @@
 
 use super::Undo;
 use super::accounts::AccountStore;
+use crate::trade::{RemovalUndo, SettledOfferIds};
 use crate::{Account, AccountId, OfferId, Refusal};
 
 /// Names a received offer.
@@ -50,15 +51,15 @@ impl AccountStore {
         }))
     }
 
-    pub(super) fn drop_offer_ids(
+    pub(super) fn remove_offer_ids(
         &mut self,
         account: AccountId,
-        count: usize,
+        remove_ids: impl FnOnce(&mut SettledOfferIds) -> RemovalUndo,
     ) -> Result<Undo, Refusal> {
         self.require_account(account)?;
-        let offers = self.update_offers(account, |maps| maps.settled_ids.drop_ids(count));
+        let undo = self.update_offers(account, |maps| remove_ids(&mut maps.settled_ids));
         Ok(Undo::from_closure(move |state| {
-            (state.accounts).update_offers(account, |maps| maps.settled_ids.restore_ids(offers));
+            (state.accounts).update_offers(account, |maps| maps.settled_ids.restore_ids(undo));
         }))
     }
 }

@@ -53,6 +53,6 @@ pub(super) fn measure_account(account: &Account) -> usize {
 pub(super) fn measure_parcel(account: &Account) -> usize {
     PARCEL_HEADER_BYTES
         + account.balances.len() * AMOUNT_BYTES
-        + account.offers.get_settled_ids().count_ids() * SETTLED_OFFER_BYTES
+        + account.offers.get_settled_ids().count_entries() * SETTLED_OFFER_BYTES
         + measure_account(account)
 }

@@ -5,11 +5,15 @@
 //! exact match, so no ID that the account has never used is refused.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
+use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::OfferId;
-use crate::limits::{MAX_SETTLED_OFFER_COUNT, MIN_SETTLED_OFFER_COUNT, SETTLED_OFFER_RETENTION_MS};
+use crate::limits::{
+    MAX_EVICTED_OFFER_RANGE_COUNT, MIN_SETTLED_OFFER_COUNT, SETTLED_OFFER_RETENTION_MS,
+};
 
 /// An ID and the Unix time of its settlement.
 type SettledOffer = (OfferId, u64);
@@ -20,21 +24,47 @@ pub(crate) struct SettledOfferIds {
     /// Oldest first, except that a merge appends the IDs of the other copy.
     queue: VecDeque<SettledOffer>,
     index: BTreeSet<OfferId>,
+    /// IDs that left `queue` before their time. They are older than those in `queue`, so they are
+    /// dropped when one of those expires.
+    evicted_ids: RangeInclusiveSet<u64>,
 }
 
-/// The second value is unused, but part of the stored encoding.
-type StoredIds = (Vec<SettledOffer>, Option<OfferId>);
+/// What [`SettledOfferIds::drop_ids`] or [`SettledOfferIds::evict_ids`] has changed.
+pub(crate) struct RemovalUndo {
+    offers: Vec<SettledOffer>,
+    inserted_ids: Vec<u64>,
+    dropped_ranges: Vec<RangeInclusive<u64>>,
+}
+
+/// The encoding of `evicted_ids`.
+#[derive(Serialize, Deserialize)]
+enum StoredEvictions {
+    Empty,
+    /// An upper bound, which proves no ID's use and is ignored.
+    Maximum(OfferId),
+    Ranges(Vec<RangeInclusive<u64>>),
+}
+
+type StoredIds = (Vec<SettledOffer>, StoredEvictions);
 
 impl Serialize for SettledOfferIds {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.queue, None::<OfferId>).serialize(serializer)
+        let evictions = match self.evicted_ids.is_empty() {
+            true => StoredEvictions::Empty,
+            false => StoredEvictions::Ranges(self.evicted_ids.iter().cloned().collect()),
+        };
+        (&self.queue, evictions).serialize(serializer)
     }
 }
 
 impl From<StoredIds> for SettledOfferIds {
-    fn from((offers, _): StoredIds) -> Self {
+    fn from((offers, evictions): StoredIds) -> Self {
         let mut ids = Self::new();
         offers.into_iter().for_each(|offer| _ = ids.push_id(offer));
+        if let StoredEvictions::Ranges(ranges) = evictions {
+            // The set panics on a range that ends before its start.
+            (ids.evicted_ids).extend(ranges.into_iter().filter(|range| !range.is_empty()));
+        }
         ids
     }
 }
@@ -44,11 +74,21 @@ impl SettledOfferIds {
         Self {
             queue: VecDeque::new(),
             index: BTreeSet::new(),
+            evicted_ids: RangeInclusiveSet::new(),
         }
     }
 
     pub fn count_ids(&self) -> usize {
         self.queue.len()
+    }
+
+    /// Returns the number of IDs in the queue and of evicted ranges.
+    pub fn count_entries(&self) -> usize {
+        self.queue.len() + self.evicted_ids.len()
+    }
+
+    pub fn is_evicted_id(&self, id: OfferId) -> bool {
+        self.evicted_ids.contains(&id.0)
     }
 
     pub fn contains_id(&self, id: OfferId) -> bool {
@@ -59,15 +99,14 @@ impl SettledOfferIds {
     /// future is from a wrong clock, and must not retain all later IDs.
     pub fn count_expired_ids(&self, unix_time_ms: u64) -> usize {
         let old_count = self.queue.len().saturating_sub(MIN_SETTLED_OFFER_COUNT);
-        let excess_count = self.queue.len().saturating_sub(MAX_SETTLED_OFFER_COUNT);
         let is_expired = |time_ms: u64| {
             time_ms.abs_diff(unix_time_ms) > SETTLED_OFFER_RETENTION_MS
                 && (time_ms > unix_time_ms
                     || (self.queue.range(old_count..)).all(|later| later.1 >= time_ms))
         };
-        let expired_ids = (self.queue.range(excess_count..old_count))
-            .take_while(|&&(_, time_ms)| is_expired(time_ms));
-        excess_count + expired_ids.count()
+        (self.queue.range(..old_count))
+            .take_while(|&&(_, time_ms)| is_expired(time_ms))
+            .count()
     }
 
     /// Appends `offer`, and returns whether its ID is new.
@@ -85,15 +124,47 @@ impl SettledOfferIds {
     }
 
     /// Removes and returns up to `count` of the oldest IDs.
-    pub fn drop_ids(&mut self, count: usize) -> Vec<SettledOffer> {
+    fn take_oldest_ids(&mut self, count: usize) -> Vec<SettledOffer> {
         let offers = Vec::from_iter(self.queue.drain(..count.min(self.queue.len())));
         offers.iter().for_each(|(id, _)| _ = self.index.remove(id));
         offers
     }
 
-    /// Reverts the [`drop_ids`](Self::drop_ids) that returned `offers`.
-    pub fn restore_ids(&mut self, offers: Vec<SettledOffer>) {
-        for offer in offers.into_iter().rev() {
+    /// Removes up to `count` of the oldest IDs, and all evicted ones.
+    pub fn drop_ids(&mut self, count: usize) -> RemovalUndo {
+        RemovalUndo {
+            offers: self.take_oldest_ids(count),
+            inserted_ids: Vec::new(),
+            dropped_ranges: Vec::from_iter(std::mem::take(&mut self.evicted_ids)),
+        }
+    }
+
+    /// Moves up to `count` of the oldest IDs to the evicted ranges, and drops the lowest ranges beyond
+    /// `MAX_EVICTED_OFFER_RANGE_COUNT`.
+    pub fn evict_ids(&mut self, count: usize) -> RemovalUndo {
+        let offers = self.take_oldest_ids(count);
+        let new_offers = offers.iter().filter(|&&(id, _)| !self.is_evicted_id(id));
+        let inserted_ids = Vec::from_iter(new_offers.map(|(id, _)| id.0));
+        (self.evicted_ids).extend(inserted_ids.iter().map(|&id| id..=id));
+        let excess_count = (self.evicted_ids.len()).saturating_sub(MAX_EVICTED_OFFER_RANGE_COUNT);
+        let dropped_ranges = Vec::from_iter(self.evicted_ids.iter().take(excess_count).cloned());
+        for range in &dropped_ranges {
+            self.evicted_ids.remove(range.clone());
+        }
+        RemovalUndo {
+            offers,
+            inserted_ids,
+            dropped_ranges,
+        }
+    }
+
+    /// Reverts the call that returned `undo`.
+    pub fn restore_ids(&mut self, undo: RemovalUndo) {
+        self.evicted_ids.extend(undo.dropped_ranges);
+        for id in undo.inserted_ids {
+            self.evicted_ids.remove(id..=id);
+        }
+        for offer in undo.offers.into_iter().rev() {
             self.index.insert(offer.0);
             self.queue.push_front(offer);
         }
@@ -101,6 +172,7 @@ impl SettledOfferIds {
 
     pub fn merge_ids(&mut self, other: &Self) {
         (other.queue.iter()).for_each(|&offer| _ = self.push_id(offer));
+        (self.evicted_ids).extend(other.evicted_ids.iter().cloned());
     }
 }
 
@@ -110,7 +182,28 @@ mod tests {
 
     fn build_ids(first_id: u64, time_ms: u64) -> SettledOfferIds {
         let ids = (first_id..).take(MIN_SETTLED_OFFER_COUNT);
-        (Vec::from_iter(ids.map(|id| (OfferId(id), time_ms))), None).into()
+        let offers = Vec::from_iter(ids.map(|id| (OfferId(id), time_ms)));
+        (offers, StoredEvictions::Empty).into()
+    }
+
+    #[test]
+    fn evictions_at_both_ends_of_the_id_space_survive_encoding_and_merging_and_revert_exactly() {
+        let mut ids = build_ids(0, 0);
+        ids.queue.push_front((OfferId(u64::MAX), 0));
+        ids.index.insert(OfferId(u64::MAX));
+        let mut other = ids.clone();
+        other.evict_ids(3);
+        let encoding = postcard::to_stdvec(&other).unwrap();
+        assert_eq!(postcard::from_bytes(&encoding), Ok(other.clone()));
+
+        ids.merge_ids(&other);
+        assert!(Vec::from_iter(ids.evicted_ids.clone()) == [0..=1, u64::MAX..=u64::MAX]);
+        let expected_ids = ids.clone();
+        for remove_ids in [SettledOfferIds::evict_ids, SettledOfferIds::drop_ids] {
+            let undo = remove_ids(&mut ids, 5);
+            ids.restore_ids(undo);
+            assert_eq!(ids, expected_ids);
+        }
     }
 
     #[test]

@@ -100,9 +100,53 @@ fn an_unused_id_is_never_refused_and_the_last_ids_always_are() {
 
         market.reload_snapshot();
         market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
-        assert!(ids[100..].iter().all(|&id| market.is_id_refused(id)));
-        assert_eq!(market.settle_offer(ids[98]), None, "the set has no bound");
+        assert!(ids.iter().all(|&id| market.is_id_refused(id)));
     }
+}
+
+#[test]
+fn increasing_ids_have_no_limit_and_an_evicted_id_stays_refused() {
+    let mut market = Market::new();
+    let end_id = MAX_SETTLED_OFFER_COUNT + 100;
+    // Concurrent senders reorder IDs slightly.
+    for id in 0..end_id {
+        assert_eq!(market.settle_offer(id ^ 3), None, "id {id}");
+    }
+    let offers = [end_id; 2].map(build_cancelled_offer);
+    assert!(market.execute_operations(offers.as_flattened()).is_some());
+    assert!(market.is_id_refused(103), "the refused command evicted IDs");
+
+    let snapshot = market.region.state.encode_snapshot();
+    market.region.state = RegionState::decode_snapshot(&snapshot).unwrap();
+    market.region.fail_over();
+    market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
+    // An open offer evicts an ID and retains none, so the account is below its limit.
+    let [creation, _] = build_cancelled_offer(end_id);
+    assert_eq!(market.execute_operations(&[creation]), None);
+    for id in 0..end_id {
+        assert!(market.settle_offer(id).is_some(), "id {id} was reused");
+    }
+
+    market.unix_time_ms += 1;
+    assert_eq!(market.settle_offer(0), None);
+    assert_eq!(market.settle_offer(1), None);
+}
+
+#[test]
+fn evicted_ranges_are_exact_and_bounded_and_survive_a_rollback() {
+    let mut market = Market::new();
+    let id_count = MAX_SETTLED_OFFER_COUNT + MAX_EVICTED_OFFER_RANGE_COUNT + 1;
+    for index in 0..id_count {
+        assert_eq!(market.settle_offer(3 * index), None);
+    }
+    let offers = [1 << 40; 2].map(build_cancelled_offer);
+    assert!(market.execute_operations(offers.as_flattened()).is_some());
+    assert!(market.is_id_refused(0), "the refused command dropped IDs");
+
+    market.reload_snapshot();
+    assert_eq!(market.settle_offer(4), None, "an unused ID was refused");
+    assert!((1..id_count).all(|index| market.is_id_refused(3 * index)));
+    assert_eq!(market.settle_offer(0), None, "the set has no bound");
 }
 
 #[test]

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use super::Execution;
-use crate::limits::MAX_OFFER_COUNT;
+use crate::limits::{MAX_OFFER_COUNT, MAX_SETTLED_OFFER_COUNT};
 use crate::sign::Sign;
 use crate::state::accounts::check_limit;
 use crate::state::effect::Effect;
 use crate::state::message::{Message, MessageKind};
 use crate::state::offers::OfferKey;
+use crate::trade::SettledOfferIds;
 use crate::{
     AccountId, AssetSelection, Assets, Location, LostOffer, MadeOffer, Notice, NoticeKind, OfferId,
     OfferTerms, Refusal, RegionId,
@@ -76,13 +77,28 @@ impl Execution<'_> {
         Ok(account.offers.get_made())
     }
 
-    /// Drops the IDs that `account` need not retain.
-    fn drop_settled_ids(&mut self, account: AccountId) -> Result<(), Refusal> {
+    fn get_settled_ids(&self, account: AccountId) -> Result<&SettledOfferIds, Refusal> {
+        Ok((self.state.accounts.require_account(account)?.offers).get_settled_ids())
+    }
+
+    /// Drops the expired IDs of `account`, and evicts those beyond its limit. It refuses `new_offer` if that
+    /// equals an evicted ID.
+    fn drop_settled_ids(&mut self, account: AccountId, new_offer: OfferId) -> Result<(), Refusal> {
         let now_ms = self.get_earliest_time_ms();
-        let ids = (self.state.accounts.require_account(account)?.offers).get_settled_ids();
-        let expired_count = ids.count_expired_ids(now_ms);
+        let expired_count = self.get_settled_ids(account)?.count_expired_ids(now_ms);
         if expired_count > 0 {
             self.emit_effect(Effect::DropOfferIds(account, expired_count, None))?;
+        }
+        let ids = self.get_settled_ids(account)?;
+        if ids.is_evicted_id(new_offer) {
+            return Err(Refusal::OfferExists {
+                from_account: account,
+                offer: new_offer,
+            });
+        }
+        let excess_count = ids.count_ids().saturating_sub(MAX_SETTLED_OFFER_COUNT);
+        if excess_count > 0 {
+            self.emit_effect(Effect::EvictOfferIds(account, excess_count))?;
         }
         Ok(())
     }
@@ -107,7 +123,7 @@ impl Execution<'_> {
             made_offers.len() + 1,
             MAX_OFFER_COUNT,
         )?;
-        self.drop_settled_ids(from_account)?;
+        self.drop_settled_ids(from_account, offer)?;
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }
