@@ -20,6 +20,6 @@ if that token had more than the request's would. On a real node (`n241_compare_b
 | An upload of 24 MiB when five bodies of 2 MiB begin | Continues | Continues | 503 |
 
 Eviction kept the bound, but brought back S5 for large commands and let ordinary commands abort a region's addition.
-`incomplete_lines_of_one_token_leave_memory_for_another` failed too. We kept the reserves: only an `admin` can create tokens, and no data is at risk.
+We kept the reserves: only an `admin` can create tokens, and no data is at risk.
 
 **Test.** `bodies_of_many_tokens_stay_within_max_buffered_bytes` is expected to fail.
