@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use zinc_flux_cluster::{RegionRequest, RegionResponse};
-use zinc_flux_ledger::limits::{MAX_STATE_VALUE_BYTES, MIN_KEY_RETENTION_MS};
+use zinc_flux_ledger::limits::{MAX_STATE_VALUE_BYTES, MIN_KEY_COUNT, MIN_KEY_RETENTION_MS};
 use zinc_flux_ledger::{Command, CommandError, CommandKey, CommandReply, Operation, RegionId};
 
 use crate::node::UNIX_ORIGIN;
@@ -16,6 +16,7 @@ use crate::simulation::Simulation;
 const STATE_KEY: &str = "keys";
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const READ_INTERVAL: Duration = Duration::from_millis(5);
+const CONCURRENT_COMMAND_COUNT: usize = 256;
 const RETRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A region that is above its limits has evicted a key of this age.
 const LATE_RETRY_DELAY: Duration = Duration::from_secs(16);
@@ -64,7 +65,8 @@ pub(super) async fn send_until_answered(
     }
 }
 
-/// Sends `read_count` reads of the largest value, with keys that are dated `ahead`.
+/// Sends `read_count` reads of the largest value, with keys that are dated `ahead`. Then it sends
+/// `MIN_KEY_COUNT` small commands, because a region never evicts that many last keys.
 pub(super) async fn send_large_reads(
     simulation: &Simulation,
     region: RegionId,
@@ -86,6 +88,13 @@ pub(super) async fn send_large_reads(
         let command = create_command(simulation, ahead, get.clone());
         drop(send_until_answered(simulation, region, &command, RETRY_TIMEOUT).await);
         simulation.sleep(READ_INTERVAL).await;
+    }
+    for _ in 0..MIN_KEY_COUNT.div_ceil(CONCURRENT_COMMAND_COUNT) {
+        let commands = (0..CONCURRENT_COMMAND_COUNT).map(async |_| {
+            let command = create_command(simulation, ahead, create_put("filler", 1));
+            drop(send_until_answered(simulation, region, &command, RETRY_TIMEOUT).await);
+        });
+        join_all(commands).await;
     }
 }
 
