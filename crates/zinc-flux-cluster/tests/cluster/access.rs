@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{
-    AccessStatus, ControlRequest, ControlResponse, MemberState, TokenRecord,
+    AccessStatus, ControlError, ControlRequest, ControlResponse, MemberState, TokenRecord,
 };
 use zinc_flux_cluster::{NodeId, RegionRequest, Request, RequestError};
 use zinc_flux_ledger::RegionId;
@@ -197,4 +197,26 @@ fn node_that_missed_a_removal_refuses_the_removed_node() {
     cluster.run_for(Duration::from_secs(2));
     let removed_nodes = cluster.get_core(4).get_removed_nodes();
     assert_eq!(removed_nodes, [NodeId(5)], "node 4 admits the removed node");
+}
+
+#[test]
+fn concurrent_creations_cannot_share_a_secret() {
+    let mut cluster = start_world(3, 1);
+    let ids = ["shop", "viewer"].map(|name| {
+        let token = TokenRecord {
+            name: name.into(),
+            secret_hash: [7; 32],
+            scopes: vec!["read".into()],
+        };
+        cluster.submit_request(0, Request::Control(ControlRequest::CreateToken(token)))
+    });
+    let errors = Vec::from_iter((ids.iter()).filter_map(|&id| cluster.wait_for_response(id).err()));
+    assert!(
+        matches!(
+            errors[..],
+            [RequestError::Control(ControlError::Conflict(_))]
+        ),
+        "{errors:?}"
+    );
+    assert_eq!(cluster.get_core(0).get_cluster_view().tokens.len(), 1);
 }

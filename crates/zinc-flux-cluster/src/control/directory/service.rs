@@ -315,16 +315,7 @@ impl DirectoryLeader {
                 self.quantities
                     .plan_addition(state, self.recovery_count, definition, escrow_bound)
             }
-            // Earlier releases have logged such tokens, so applying the command must accept them.
-            ControlRequest::CreateToken(token) => match (view.tokens.iter())
-                .find(|other| other.secret_hash == token.secret_hash && other.name != token.name)
-            {
-                Some(other) => Err(ControlError::Conflict(format!(
-                    "token {:?} has this secret",
-                    other.name
-                ))),
-                None => Ok(DirectoryCommand::CreateToken(token)),
-            },
+            ControlRequest::CreateToken(token) => Ok(DirectoryCommand::CreateToken(token)),
             ControlRequest::RevokeToken(name) => Ok(DirectoryCommand::RevokeToken(name)),
             _ => Err(ControlError::Invalid(
                 "the request inside `Keyed` takes no key".to_owned(),

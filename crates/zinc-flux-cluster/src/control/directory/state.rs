@@ -70,7 +70,8 @@ pub(super) enum DirectoryCommand {
     },
     /// Also validates the regions and borders with which the world was created.
     Format2AddQuantity(QuantityDefinition, u64),
-    CreateToken(TokenRecord),
+    /// Like `CreateToken`, but accepts the secret of another token.
+    Format2CreateToken(TokenRecord),
     RevokeToken(String),
     /// Allocates an epoch above both the latest one and `observed_epoch`, which is higher after a
     /// restore or a forced recovery.
@@ -118,6 +119,7 @@ pub(super) enum DirectoryCommand {
         /// That of the leader, so that a later release replays the entry alike.
         format_version: u32,
     },
+    CreateToken(TokenRecord),
 }
 
 impl DirectoryCommand {
@@ -265,7 +267,11 @@ impl DirectoryState {
             DirectoryCommand::SetInitialTotals(totals) => {
                 self.initial_totals.get_or_insert(totals);
             }
-            DirectoryCommand::CreateToken(token) => self.create_token(version, token)?,
+            DirectoryCommand::Format2CreateToken(token) => self.create_token(version, token)?,
+            DirectoryCommand::CreateToken(token) => {
+                self.require_unused_secret(&token)?;
+                self.create_token(version, token)?
+            }
             DirectoryCommand::RevokeToken(name) => {
                 self.view.tokens.retain(|token| token.name != name);
                 self.view.mark_changed(PageKey::Tokens, version);
@@ -512,6 +518,17 @@ impl DirectoryState {
                 (definition.quantities, definition.escrow_bounds);
         });
         Ok(())
+    }
+
+    fn require_unused_secret(&self, token: &TokenRecord) -> Result<(), ControlError> {
+        match (self.view.tokens.iter())
+            .find(|other| other.secret_hash == token.secret_hash && other.name != token.name)
+        {
+            Some(TokenRecord { name, .. }) => Err(ControlError::Conflict(format!(
+                "token {name:?} has this secret"
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn create_token(&mut self, version: LogId, token: TokenRecord) -> Result<(), ControlError> {
