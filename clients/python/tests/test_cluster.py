@@ -136,7 +136,12 @@ def test_a_batch_reports_each_command_and_takes_effect_once(client: zf.Client) -
         for region in [0, 1, 2, 3] * 250
     ]
     results = client.execute_commands(commands)
-    assert list(map(type, results)) == [zf.RefusedError, zf.ApiError] + [zf.CommandResult] * 1000
+    assert list(map(type, results[2:])) == [zf.CommandResult] * 1000
+    assert type(results[0]) is zf.RefusedError
+    # If a slow answer made the client repeat the command, a 404 covers only one attempt.
+    error = results[1].__cause__ if type(results[1]) is zf.OutcomeUnknownError else results[1]
+    assert type(error) is zf.ApiError
+    assert error.problem.code == "unknown_region"
     assert client.execute_commands(commands)[2:] == results[2:]
     assert client.get_account(3, 3).balances == {"ore": 250}
 
