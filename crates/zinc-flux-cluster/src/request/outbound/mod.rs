@@ -57,6 +57,8 @@ struct PendingRequest {
     command_bytes: usize,
     start_time: Duration,
     deadline: Duration,
+    /// From this time on, the request fails instead of being retransmitted.
+    lease_end_time: Duration,
     /// The part of `deadline` that allows for slow commits, if the request waits for any.
     commit_allowance: Option<Duration>,
     timer: Duration,

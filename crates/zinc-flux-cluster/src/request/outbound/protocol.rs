@@ -122,6 +122,7 @@ impl Context {
             command_bytes,
             start_time,
             deadline,
+            lease_end_time: Duration::MAX,
             commit_allowance: awaits_commit.then_some(commit_allowance),
             timer: deadline,
             retransmit_time: None,
@@ -136,6 +137,16 @@ impl Context {
         requests.pending.insert(id, pending);
         self.transmit_request(id);
         id
+    }
+
+    /// Lets the request `id` be retransmitted only for `duration` from now. An expired lease stays expired.
+    pub(crate) fn set_request_lease(&mut self, id: RequestId, duration: Duration) {
+        let now = self.now.monotonic;
+        if let Some(pending) = self.outbound_requests.pending.get_mut(&id)
+            && now < pending.lease_end_time
+        {
+            pending.lease_end_time = now + duration;
+        }
     }
 
     /// Retransmits or fails each request whose timer is due.
@@ -259,6 +270,12 @@ impl Context {
     }
 
     fn transmit_request(&mut self, id: RequestId) {
+        let requests = &mut self.outbound_requests;
+        if (requests.pending.get(&id))
+            .is_some_and(|pending| pending.lease_end_time <= self.now.monotonic)
+        {
+            return requests.complete_request(id, Err(RequestError::Timeout));
+        }
         self.follow_removal(id);
         let Some(mut pending) = self.outbound_requests.pending.remove(&id) else {
             return;

@@ -1,6 +1,7 @@
 //! Lossy recoveries that discard changes of the topology or of the quantities.
 
 mod known_limits;
+mod outdated_payloads;
 mod region_borders;
 mod restored_workload;
 mod reused_numbers;

@@ -286,6 +286,9 @@ impl Run {
                 now >= self.start_time + timeout + 4 * context.get_commit_allowance();
             round.send_requests(context, input, change, renews_attempts, may_be_rewound);
         }
+        if let Some(round) = &self.round {
+            round.renew_lease(context, input, pending);
+        }
         if now >= self.round_start_time + SLOW_ROUND_DURATION
             && let Some(region) =
                 (self.round.iter()).find_map(|round| round.pending_requests.values().next())

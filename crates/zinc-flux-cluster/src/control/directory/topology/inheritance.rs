@@ -73,7 +73,9 @@ impl TopologyState {
         if is_being_added {
             return false;
         }
-        if self.node_check.is_absent(view, observations, region) {
+        // Only format 3 can have added such a region, and that reuses no ID.
+        let is_later_addition = self.node_check.has_finished_once() && self.is_unused_id(region);
+        if is_later_addition || self.node_check.is_absent(view, observations, region) {
             return true;
         }
         let removal = self.find_pending_removal(region);

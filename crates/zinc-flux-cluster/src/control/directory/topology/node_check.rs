@@ -41,6 +41,11 @@ impl NodeCheck {
         }
     }
 
+    /// Returns whether any check has finished. The topology then has every addition of format 2.
+    pub(super) fn has_finished_once(&self) -> bool {
+        self.finished_recovery_count > 0
+    }
+
     pub fn is_pending(&self, view: &ClusterView) -> bool {
         self.finished_recovery_count != LogId::count_lossy_recoveries(view.version.term)
     }

@@ -565,6 +565,31 @@ mod tests {
     }
 
     #[test]
+    fn discarded_addition_and_removal_are_recorded_while_a_node_is_silent() {
+        for has_earlier_check in [false, true] {
+            let (mut changes, mut view, observations) =
+                build_format_2_directory(2, Progress(REMOVAL, 4, 1), None);
+            Arc::make_mut(&mut changes.topology).regions.remove(&REGION);
+            view.regions.remove(&REGION);
+            let member = view.members[&NodeId(0)].clone();
+            view.members.insert(NodeId(1), member);
+            if has_earlier_check {
+                let log_id = LogId {
+                    term: RECOVERED_TERM,
+                    index: 1,
+                };
+                changes.node_check.begin(&view, log_id, NodeId(0));
+                changes.node_check.finish(1);
+            }
+            // Without that check, the silent node may hold a region that format 2 added again.
+            assert_eq!(
+                plans_removal(&(changes, view, observations)),
+                has_earlier_check
+            );
+        }
+    }
+
+    #[test]
     fn cut_is_incomplete_until_the_first_heir_has_inherited_an_id_again() {
         for (step_index, is_missing) in [(1, true), (4, false)] {
             let (mut changes, view, observations) =

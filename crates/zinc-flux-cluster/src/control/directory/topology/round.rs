@@ -29,6 +29,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a request that carries a whole region. It is retransmitted meanwhile, and a new
 /// round would discard a response that is still in transit.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
+/// How long a node retransmits `Inherit` after its round has last renewed that, as when it is deposed.
+const INHERITANCE_LEASE_DURATION: Duration = Duration::from_secs(30);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A group has lost its quorum if it has no leader for this long while every node answers.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,6 +64,8 @@ pub(super) struct Round {
     /// What the account registry is told once the heir has the accounts.
     pointers: Vec<(AccountId, AccountPointer)>,
     skipped_accounts: Vec<AccountId>,
+    /// The request that takes the payload to the heir.
+    inheritance_request: Option<RequestId>,
     /// Whether `Inherit` needs a later position.
     renews_inheritance: bool,
     /// Whether the change precedes a lossy recovery.
@@ -149,13 +153,29 @@ impl Round {
         }
     }
 
+    /// Keeps `Inherit` retransmitted, unless a lossy recovery has discarded the seal of the removed
+    /// region. That region serves again, so the payload is outdated.
+    pub fn renew_lease(&self, context: &mut Context, input: RoundInput, pending: &PendingChange) {
+        let (Some(id), Some(region)) = (self.inheritance_request, pending.get_removed_region())
+        else {
+            return;
+        };
+        let report = input.observations.get_group_report(get_group_id(region));
+        let is_outdated = report.is_some_and(|report| {
+            LogId::count_lossy_recoveries(report.term) > 0
+                && (report.status.as_ref())
+                    .is_some_and(|status| status.phase != RegionPhase::Sealed)
+        });
+        context.set_request_lease(id, INHERITANCE_LEASE_DURATION * u32::from(!is_outdated));
+    }
+
     fn send_step(
         &mut self,
         context: &mut Context,
         input: RoundInput,
         region: RegionId,
         action: StepAction,
-    ) {
+    ) -> RequestId {
         let timeout = match action {
             StepAction::Inherit(..) | StepAction::ImportAccounts { .. } => TRANSFER_TIMEOUT,
             _ => STEP_TIMEOUT,
@@ -171,7 +191,7 @@ impl Round {
             region,
             RegionPeerRequest::ExecuteStep(Box::new(step)),
             timeout,
-        );
+        )
     }
 
     fn send_to_region(
@@ -180,7 +200,7 @@ impl Round {
         region: RegionId,
         request: RegionPeerRequest,
         timeout: Duration,
-    ) {
+    ) -> RequestId {
         let destination = Destination::Leader(get_group_id(region));
         let id = context.send_request(
             destination,
@@ -188,6 +208,7 @@ impl Round {
             timeout,
         );
         self.pending_requests.insert(id, region);
+        id
     }
 
     fn begin_search(
@@ -518,7 +539,9 @@ impl Round {
             match recovery_count {
                 None => self.obstacle = Some(format!("region {from} or {to} has not reported")),
                 Some(0) => {}
-                Some(_) => self.send_step(context, input, from, StepAction::ReturnParcels(to)),
+                Some(_) => {
+                    self.send_step(context, input, from, StepAction::ReturnParcels(to));
+                }
             }
         }
     }
@@ -537,12 +560,9 @@ impl Round {
                 &TopologyChange::RemoveRegion { heir, .. },
             ) => {
                 self.pointers = payload.list_pointers(heir).collect();
-                self.send_step(
-                    context,
-                    input,
-                    heir,
-                    StepAction::Inherit(payload, regions, feeds),
-                );
+                let action = StepAction::Inherit(payload, regions, feeds);
+                self.inheritance_request = Some(self.send_step(context, input, heir, action));
+                self.renew_lease(context, input, pending);
             }
             (RegionResponse::InheritanceExcluded, _) => {
                 // A lossy recovery may have discarded a replacement whose heir has the region.
