@@ -57,9 +57,13 @@ impl RegionLeader {
     pub fn receive_deliveries(&mut self, batch: &DeliveryBatch) -> DeliveryReceipt {
         self.append_marker(batch.marker);
         let stream = batch.stream;
-        let receipt = self.logged.deliveries.get_receipt(stream);
-        let mut sequence = receipt.unwrap_or_default().sequence;
-        let is_in_order = batch.previous_sequence <= sequence;
+        // The stored receipt may be from a discarded history, and would release unapplied deliveries.
+        let is_in_order = (self.logged.deliveries).has_applied(stream, batch.previous_id);
+        let mut sequence = if is_in_order {
+            batch.previous_id.sequence
+        } else {
+            0
+        };
         let groups = batch.deliveries.chunk_by(|_, next| next.is_continuation);
         for group in groups.filter(|_| is_in_order) {
             let last_id = group[group.len() - 1].id;
@@ -68,7 +72,7 @@ impl RegionLeader {
             {
                 break;
             }
-            sequence = sequence.max(last_id.sequence);
+            sequence = last_id.sequence;
         }
         DeliveryReceipt {
             marker: self.logged.marker,

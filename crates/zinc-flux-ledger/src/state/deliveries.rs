@@ -78,7 +78,7 @@ struct DeliveryQueue {
 pub(crate) struct Deliveries {
     /// No queue is empty.
     outbox: BTreeMap<StreamId, DeliveryQueue>,
-    /// The greatest applied sequence number and epoch.
+    /// The latest applied sequence number and the greatest applied epoch.
     receipts: BTreeMap<StreamId, DeliveryId>,
     /// Every delivery of an earlier epoch, from any region, has been applied.
     settled_epoch: u64,
@@ -196,34 +196,37 @@ impl Deliveries {
         Some(delivery)
     }
 
-    /// Returns the next deliveries of `stream` above `after_sequence`, after the sequence number
-    /// of the unacknowledged one that precedes them, or 0.
+    /// Returns the next deliveries of `stream` above `after_sequence`, after the ID of the
+    /// unacknowledged one that precedes them, or the default ID.
     pub fn select_batch(
         &self,
         stream: StreamId,
         after_sequence: u64,
-    ) -> Option<(u64, Vec<Delivery>)> {
+    ) -> Option<(DeliveryId, Vec<Delivery>)> {
         let queue = &self.outbox.get(&stream)?.deliveries;
         let start = queue.partition_point(|delivery| delivery.id.sequence <= after_sequence);
-        let previous_sequence = start
+        let previous_id = start
             .checked_sub(1)
-            .map_or(0, |index| queue[index].id.sequence);
+            .map_or(DeliveryId::default(), |index| queue[index].id);
         let mut byte_count = 0;
         let deliveries = queue.range(start..).take_while(|delivery| {
             let is_included = byte_count < FULL_BATCH_BYTES || delivery.is_continuation;
             byte_count += delivery.payload.measure_bytes();
             is_included
         });
-        (start < queue.len()).then(|| (previous_sequence, deliveries.cloned().collect()))
+        (start < queue.len()).then(|| (previous_id, deliveries.cloned().collect()))
     }
 
     pub fn get_receipt(&self, stream: StreamId) -> Option<DeliveryId> {
         self.receipts.get(&stream).copied()
     }
 
+    /// A receipt covers no delivery of a later epoch. Its sequence number may come from a history
+    /// that the sender's lossy recovery discarded, and then exceed those of new deliveries.
     pub fn has_applied(&self, stream: StreamId, id: DeliveryId) -> bool {
         let receipt = self.get_receipt(stream).unwrap_or_default();
-        id.epoch < self.settled_epoch || id.sequence <= receipt.sequence
+        id.epoch < self.settled_epoch
+            || (id.sequence <= receipt.sequence && id.epoch <= receipt.epoch)
     }
 
     /// Sets the receipt of `stream`, and counts `units` as received or reverts that.

@@ -20,15 +20,16 @@ pub struct DeliveryBatch {
     /// The sender's latest marker.
     pub marker: CutMarker,
     pub(crate) stream: StreamId,
-    /// The receiver must have applied this sequence number.
-    pub(crate) previous_sequence: u64,
+    /// The receiver must have applied this delivery.
+    pub(crate) previous_id: DeliveryId,
     pub(crate) deliveries: Vec<Delivery>,
 }
 
 impl DeliveryBatch {
-    /// Returns a batch without deliveries, which only requests the stream's receipt.
+    /// Returns a batch without deliveries, which only asks whether this one has been applied.
     pub fn build_probe(&self) -> Self {
         Self {
+            previous_id: (self.deliveries.last()).map_or(self.previous_id, |delivery| delivery.id),
             deliveries: Vec::new(),
             ..*self
         }
@@ -54,7 +55,8 @@ impl DeliveryBatch {
 pub struct DeliveryReceipt {
     /// The receiver's latest marker.
     pub marker: CutMarker,
-    /// The receiver has applied the sender's deliveries up to this sequence number.
+    /// The receiver has applied the sender's deliveries up to this sequence number, which does not
+    /// exceed those of the batch.
     pub sequence: u64,
     /// The receiver, which is the heir if the stream's own has been removed.
     pub region: RegionId,
@@ -77,12 +79,11 @@ impl RegionState {
         stream: StreamId,
         after_sequence: u64,
     ) -> Option<DeliveryBatch> {
-        let (previous_sequence, deliveries) =
-            self.deliveries.select_batch(stream, after_sequence)?;
+        let (previous_id, deliveries) = self.deliveries.select_batch(stream, after_sequence)?;
         Some(DeliveryBatch {
             marker: self.marker,
             stream,
-            previous_sequence,
+            previous_id,
             deliveries,
         })
     }
@@ -109,7 +110,7 @@ impl RegionState {
         Err(Refusal::ParcelEscrowFull { to_region })
     }
 
-    /// The sequence number is the new state version, which a lossy recovery never reuses.
+    /// The sequence number is the new state version, which a lossy recovery skips.
     pub(super) fn send_payload(
         &mut self,
         to_region: RegionId,

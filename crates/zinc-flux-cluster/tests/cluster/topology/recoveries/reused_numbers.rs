@@ -3,7 +3,6 @@
 use super::*;
 
 #[test]
-#[should_panic(expected = "the carry after the recovery does not arrive")]
 fn recovered_region_delivers_after_losing_a_version_ahead_of_the_clock() {
     let mut cluster = start_world(6, 2);
     cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
