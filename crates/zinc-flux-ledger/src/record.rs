@@ -191,6 +191,8 @@ pub(crate) enum Event {
     SetTickRateOverridden(bool),
     /// From here on, the key table records which keys were executed last.
     TrackRecentKeys,
+    /// Like `SkipNumbers`, but the skip begins at this position, and what follows it is renumbered.
+    SkipNumbersFrom(crate::HistoryPosition, NumberSkip),
 }
 
 impl<'a> Entry<'a> {

@@ -270,6 +270,9 @@ impl RegionHost {
                 replica.elected_term = Some(term);
                 (self.departure_reporter).observe_leadership(&replica.state, term);
             }
+            (GroupEvent::RecoveryTailStarted { .. }, Some(replica)) => {
+                replica.tail_start = Some(replica.state.get_history_position());
+            }
             (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
             (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
                 if let Some(leadership) = &mut replica.leadership {

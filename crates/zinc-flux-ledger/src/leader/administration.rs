@@ -24,7 +24,10 @@ impl RegionLeader {
     /// Skips the numbers that a discarded history may have used. Call it before any other write.
     pub fn continue_history(&mut self, context: HistoryContext) {
         if let Some(skip) = NumberSkip::for_new_leader(&self.logged, context) {
-            self.append_event(&Event::SkipNumbers(skip));
+            self.append_event(&match context.tail_start {
+                Some(start) => Event::SkipNumbersFrom(start, skip),
+                None => Event::SkipNumbers(skip),
+            });
         }
     }
 

@@ -220,6 +220,7 @@ impl RegionState {
                 | Event::TrackRecentKeys
                 | Event::RequestKey { .. }
                 | Event::SkipNumbers(_)
+                | Event::SkipNumbersFrom(..)
                 | Event::DropDepartures(_)
                 | Event::SetReportedRecoveryCount(_)
         );
@@ -244,6 +245,7 @@ impl RegionState {
                     .apply_result(key, fingerprint, self.tick, &outcome);
             }
             Event::SkipNumbers(skip) => self.skip_numbers(skip),
+            Event::SkipNumbersFrom(start, skip) => self.skip_numbers_from(start, skip),
             Event::DropDepartures(accounts) => {
                 for account in accounts {
                     self.accounts.departures.remove(&account);

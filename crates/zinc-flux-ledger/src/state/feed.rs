@@ -89,6 +89,28 @@ impl Feed {
         self.push(sequence, false, &bytes);
     }
 
+    /// Adds `offset` to each sequence number above `after_sequence`.
+    pub fn shift_sequences(&mut self, after_sequence: u64, offset: u64) {
+        for queue in [&mut self.archive, &mut self.recent] {
+            for entry in std::mem::take(queue).iterate_after(0) {
+                if entry.sequence <= after_sequence {
+                    queue.push_entry(entry);
+                    continue;
+                }
+                let (_, other_fields) = postcard::take_from_bytes::<u64>(entry.bytes)
+                    .expect("a feed entry begins with its sequence number");
+                let (sequence, mut bytes) = (entry.sequence.saturating_add(offset), Vec::new());
+                write_value(&sequence, &mut bytes);
+                bytes.extend_from_slice(other_fields);
+                queue.push_entry(EncodedEntry {
+                    sequence,
+                    bytes: &bytes,
+                    ..entry
+                });
+            }
+        }
+    }
+
     pub fn read_page(
         &self,
         after_sequence: u64,

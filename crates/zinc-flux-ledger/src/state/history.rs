@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange};
+use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange, StateEntry};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
 const MAX_SKIPPED_RANGE_COUNT: usize = 16;
@@ -16,11 +16,21 @@ const CLOCK_JITTER: u64 = 1 << 20;
 /// The distance, and the width of the random range, of a skip while the wall clock is wrong.
 const FALLBACK_DISTANCE: u64 = 1 << 32;
 
+/// The last feed position and state version that a region had issued at one log index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HistoryPosition {
+    sequence: u64,
+    state_version: u64,
+}
+
 /// What a new leader knows about commits that its log may lack.
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryContext {
     /// The number of lossy recoveries of the region's replica group.
     pub recovery_count: u64,
+    /// The position before the entries that a lossy recovery has just committed. A discarded
+    /// history may have used the later numbers for other commands.
+    pub tail_start: Option<HistoryPosition>,
     /// Whether the region has one replica, so that an old disk is undetectable.
     pub is_unreplicated: bool,
     /// The time since the Unix epoch.
@@ -84,6 +94,14 @@ impl RegionState {
         self.history.is_restored || !self.history.skipped_ranges.is_empty()
     }
 
+    /// Returns the last feed position and state version that the region has issued.
+    pub fn get_history_position(&self) -> HistoryPosition {
+        HistoryPosition {
+            sequence: self.command_count,
+            state_version: self.accounts.state_version,
+        }
+    }
+
     /// Starts a new region above the numbers that its ID may have used in a discarded history.
     pub fn skip_discarded_numbers(&mut self, context: HistoryContext) {
         let last_version = context.choose_number(self.accounts.state_version);
@@ -97,6 +115,36 @@ impl RegionState {
         for (key, entry) in entries {
             (self.accounts.write_entry(None, key, Some(entry)))
                 .expect("a region's own entry needs no account");
+        }
+    }
+
+    /// Skips the numbers after `start`. The commands and state entries that have such numbers get
+    /// new ones above the skip.
+    pub(super) fn skip_numbers_from(&mut self, start: HistoryPosition, skip: NumberSkip) {
+        // No other history has the positions after a skip that follows `start`.
+        let last_range = self.history.skipped_ranges.last();
+        let last_skipped_sequence = last_range.map_or(0, |range| range.last_sequence);
+        let sequence = (start.sequence.max(last_skipped_sequence)).min(self.command_count);
+        let tail_count = self.command_count - sequence;
+        self.command_count = sequence;
+        self.skip_numbers(skip);
+        (self.feed).shift_sequences(sequence, self.command_count - sequence);
+        self.command_count = self.command_count.saturating_add(tail_count);
+
+        let version = self.accounts.state_version.saturating_add(1);
+        let states = (self.accounts.get_table().iter())
+            .map(|(&id, account)| (Some(id), &account.state))
+            .chain([(None, self.accounts.get_application_state())]);
+        let tail_entries: Vec<_> = states
+            .flat_map(|(account, state)| state.iter().map(move |entry| (account, entry)))
+            .filter(|(_, (_, entry))| entry.version > start.state_version)
+            .map(|(account, (key, entry))| (account, key.clone(), entry.value.clone()))
+            .collect();
+        for (account, key, value) in tail_entries {
+            (self
+                .accounts
+                .write_entry(account, key, Some(StateEntry { version, value })))
+            .expect("the account is resident");
         }
     }
 

@@ -55,7 +55,7 @@ pub use feed::EvictedCommands;
 pub(crate) use format_1_account::Format1Parcel;
 pub use frozen_feeds::FrozenFeeds;
 pub use held_messages::MessageScan;
-pub use history::HistoryContext;
+pub use history::{HistoryContext, HistoryPosition};
 pub(crate) use history::{NumberSkip, raise_versions};
 pub(crate) use keys::KeyClock;
 pub(crate) use lanes::LaneTable;

@@ -9,6 +9,7 @@ use crate::harness::*;
 
 const CONTEXT: HistoryContext = HistoryContext {
     recovery_count: 0,
+    tail_start: None,
     is_unreplicated: false,
     unix_time: Duration::from_millis(UNIX_TIME_MS),
     random_bits: 0,
@@ -104,6 +105,56 @@ fn the_feed_names_the_skipped_range_and_known_keys_stay_known() {
     };
     assert_eq!(page.skipped_ranges, [expected_range]);
     assert_eq!(region.state.read_feed(sequences[0], 1).skipped_ranges, []);
+}
+
+#[test]
+fn a_recovery_renumbers_the_tail_that_it_commits() {
+    let mut region = Region::new(create_backup(), LedgerConfig::default());
+    let context = HistoryContext {
+        recovery_count: 1,
+        tail_start: Some(region.state.get_history_position()),
+        ..CONTEXT
+    };
+    let tail = write_entries(&mut region, 1..3);
+    let previous_page = region.state.read_feed(0, 100);
+    let mut region = continue_from(&region.state, false, context);
+
+    let stale_put = build_command(3, &[put_entry("sword", b"gold", Some(tail[1][1]))]);
+    let reply = region
+        .get_leader()
+        .execute_command(&stale_put, UNIX_TIME_MS);
+    region.commit_all();
+    assert!(matches!(
+        reply.unwrap().outcome,
+        CommandOutcome::Refused { .. }
+    ));
+
+    let page = region.state.read_feed(0, 100);
+    let range = page.skipped_ranges[0];
+    assert_eq!(range.first_sequence, tail[0][0]);
+    let sequences: Vec<_> = page.entries.iter().map(|entry| entry.sequence).collect();
+    let last = range.last_sequence;
+    assert_eq!(sequences, [1, last + 1, last + 2, last + 3]);
+    for (entry, previous) in page.entries.iter().zip(&previous_page.entries) {
+        assert_eq!(entry.command, previous.command);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a version of the tail still matches")]
+fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_carries() {
+    let mut world = World::create_pair();
+    let context = HistoryContext {
+        recovery_count: 1,
+        tail_start: Some(world.regions[0].state.get_history_position()),
+        ..CONTEXT
+    };
+    let [_, version] = write_entries(&mut world.regions[0], 0..1)[0];
+    (world.regions[0].commit_command(&[carry_player(1)])).unwrap();
+    world.regions[0] = continue_from(&world.regions[0].state, false, context);
+    world.drain_escrow();
+    let result = world.regions[1].commit_command(&[put_entry("sword", b"gold", Some(version))]);
+    assert!(result.is_err(), "a version of the tail still matches");
 }
 
 #[test]

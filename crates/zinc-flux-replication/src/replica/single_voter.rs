@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::disk::Vote;
 use crate::membership::{Member, Membership};
 use crate::message::{build_entry, encode_value};
-use crate::{LogId, NodeId, ReplicaId};
+use crate::{GroupEvent, LogId, NodeId, ReplicaId};
 
 pub(super) fn build_initial_vote(replica: ReplicaId, term: u64) -> Vote {
     Vote {
@@ -40,6 +40,9 @@ pub(super) fn restart_as_single_voter(
 ) -> Consensus {
     let (group, raft) = (previous.group, &mut previous.raft);
     let mut log = std::mem::take(raft.mut_store());
+    if term_increment == LogId::FORCED_TERM_INCREMENT {
+        (context.events).push_back(GroupEvent::RecoveryTailStarted { group });
+    }
     for entry in log.iter_after(raft.raft_log.applied) {
         deliver_entry(context, group, entry);
     }
