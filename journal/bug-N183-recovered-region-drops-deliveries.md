@@ -2,13 +2,21 @@
 
 **Found by** an independent model tester of client histories, by reading the code.
 
-**How it shows.** An account with an imported state version above the wall clock in microseconds enters a region, which then sends a
+**How it showed.** An account with an imported state version above the wall clock in microseconds enters a region, which then sends a
 transfer. A lossy recovery discards both. Later transfers to the same region get 200 and vanish, until two complete audits have dropped the
 receipt (`n183_recovered_region_drops_deliveries.py`). The audit names the units. By the code, a wrong clock in an earlier recovery makes such a version too.
 
 **Cause.** A delivery's sequence number is the state version, and the skip after a recovery assumes that the clock exceeds every used one.
 
-**Fix.** None; it is open for lack of time, and no patch was tried. The recovery count could be the sequence number's high bits, but a restore resets
-that count, so the snapshot needs a further field.
+**Fix.** A receipt holds the greatest epoch that it has applied, so it no longer covers a delivery of a later epoch, which a recovered
+region's deliveries have. A receiver acknowledges only the numbers of the batch that it answers, and a batch or probe names its predecessor with
+the epoch. Otherwise the discarded receipt would release the new deliveries.
 
-**Test.** `reused_numbers::recovered_region_delivers_after_losing_a_version_ahead_of_the_clock` is expected to fail.
+**Test.** `reused_numbers::recovered_region_delivers_after_losing_a_version_ahead_of_the_clock`, which fails without the fix.
+
+**Cost.** One more integer per batch in the peer protocol; no stored format changes. A probe no longer reports a partly applied batch, and a new
+leader sends each unreleased batch once more. Speed is unmeasured.
+
+**Not covered.** A delivery soon after an earlier lossy recovery of the sender leaves the greatest epoch in its receipt permanently, so the bug remains
+on that stream (`twice_recovered_region_delivers_after_losing_a_version_ahead_of_the_clock` is expected to fail). By the code, a restore, which resets
+all epochs, also exposes a discarded receipt that the backup still holds.
