@@ -18,5 +18,5 @@ the epoch. Otherwise the discarded receipt would release the new deliveries.
 leader sends each unreleased batch once more. Speed is unmeasured.
 
 **Not covered.** A delivery soon after an earlier lossy recovery of the sender leaves the greatest epoch in its receipt permanently, so the bug remains
-on that stream (`twice_recovered_region_delivers_after_losing_a_version_ahead_of_the_clock` is expected to fail). By the code, a restore, which resets
+on that stream (the ledger's `history::a_discarded_receipt_covers_no_delivery_after_a_second_recovery` is expected to fail). By the code, a restore, which resets
 all epochs, also exposes a discarded receipt that the backup still holds.

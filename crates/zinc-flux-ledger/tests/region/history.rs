@@ -206,3 +206,53 @@ fn a_version_of_another_region_is_not_reused_after_a_restore() {
     let result = world.regions[1].commit_command(&[stale_write]);
     assert!(matches!(result, Err(Refusal::VersionMismatch { .. })));
 }
+
+/// Discards a history whose clock was ahead, and that began with `discarded_recovery_count`.
+fn check_delivery_below_discarded_receipt(discarded_recovery_count: u64) {
+    let [mut sender, mut receiver] = [0, 1].map(|id| {
+        let definition = RegionDefinition {
+            links: Vec::new(),
+            ..define_region(id, 2)
+        };
+        let state = RegionState::new(&definition, RegionContents::default()).unwrap();
+        Region::new(state, LedgerConfig::default())
+    });
+    write_entries(&mut sender, 0..1);
+    let discarded_context = HistoryContext {
+        recovery_count: discarded_recovery_count,
+        is_unreplicated: true,
+        unix_time: CONTEXT.unix_time * 2,
+        ..CONTEXT
+    };
+    let recovered_context = HistoryContext {
+        recovery_count: 2,
+        ..CONTEXT
+    };
+    for (context, key) in [(discarded_context, "axe"), (recovered_context, "shield")] {
+        let mut region = continue_from(&sender.state, false, context);
+        let regions = std::sync::Arc::new((0..2).map(RegionId).collect());
+        region.get_leader().set_world_regions(&regions);
+        (region.commit_command(&[put_entry(key, b"iron", None), carry_player(1)])).unwrap();
+        let stream = region.state.list_delivery_streams().next().unwrap();
+        let batch = region.state.build_delivery_batch(stream, 0).unwrap();
+        let probe_receipt = receiver
+            .get_leader()
+            .receive_deliveries(&batch.build_probe());
+        receiver.get_leader().receive_deliveries(&batch);
+        receiver.commit_all();
+        let account = receiver.state.get_accounts().get(&PLAYER).unwrap();
+        assert!(account.state.contains_key(key), "{key} does not arrive");
+        assert_eq!(probe_receipt.sequence, 0);
+    }
+}
+
+#[test]
+fn a_discarded_receipt_covers_no_delivery_after_a_recovery() {
+    check_delivery_below_discarded_receipt(0);
+}
+
+#[test]
+#[should_panic(expected = "shield does not arrive")]
+fn a_discarded_receipt_covers_no_delivery_after_a_second_recovery() {
+    check_delivery_below_discarded_receipt(1);
+}

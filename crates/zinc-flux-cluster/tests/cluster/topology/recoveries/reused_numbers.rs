@@ -1,31 +1,13 @@
-//! Lossy recoveries of a region that reuse its numbers. Each expected failure asserts the promise.
+//! Lossy recoveries of a region that discard numbers which it has used.
 
 use super::*;
 
 #[test]
 fn recovered_region_delivers_after_losing_a_version_ahead_of_the_clock() {
-    check_delivery_after_recovery(false);
-}
-
-#[test]
-#[should_panic(expected = "the carry after the recovery does not arrive")]
-fn twice_recovered_region_delivers_after_losing_a_version_ahead_of_the_clock() {
-    check_delivery_after_recovery(true);
-}
-
-fn check_delivery_after_recovery(has_earlier_recovery: bool) {
     let mut cluster = start_world(6, 2);
     cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
     cluster.complete_move(0, REGION_1, REGION_1_NODES);
     cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
-    if has_earlier_recovery {
-        cluster.recover_without_changes(REGION_1_NODES, |_| ());
-        for (from_region, to_region) in [(REGION_1, REGION_0), (REGION_0, REGION_1)] {
-            cluster.execute_operation(from_region, carry_player(to_region));
-            cluster.run_for(Duration::from_secs(1));
-        }
-        cluster.complete_move(0, REGION_1, REGION_1_NODES);
-    }
     let (mut region, visitor) = (build_region(DUNGEON), AccountId(77));
     let entry = zinc_flux_ledger::StateEntry {
         version: 1 << 52,
