@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, CutAuditor, CutReport};
+use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, CutAuditor, CutReport, Violation};
 use zinc_flux_ledger::limits::MAX_CUT_SNAPSHOT_COUNT;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
@@ -397,10 +397,17 @@ impl AuditCoordinator {
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         self.record_regions(context.now.monotonic, &collection);
         let topology_version = collection.topology_version;
+        let cut_regions: RegionSet = collection.regions.iter().copied().collect();
         let mut record = collection.into_record(context.now, view);
         if !needs_recovery(state) {
-            self.border_removals =
-                (state.changes).plan_border_removals(&record.result, topology_version);
+            // Any other region is one whose addition the directory has lost. It may still have its end.
+            let is_known =
+                |region| cut_regions.contains(region) || view.removals.regions.contains(region);
+            let mut result = record.result.clone();
+            result.violations.retain(|violation| {
+                matches!(*violation, Violation::UnpairedLink { from, to } if is_known(from) && is_known(to))
+            });
+            self.border_removals = (state.changes).plan_border_removals(&result, topology_version);
         }
         self.is_outdated |= !record.result.missing_regions.is_empty();
         if (self.active_callers.as_ref()).is_some_and(|callers| callers.reconciles_deliveries) {

@@ -48,3 +48,33 @@ fn carry_returns_after_a_region_has_lost_the_removal_of_a_neighbor() {
 fn carry_returns_after_a_region_has_lost_the_addition_of_a_border() {
     check_carry_after_discarded_change(build_addition(Vec::new(), &[BORDER]), REGION_0);
 }
+
+#[test]
+fn audit_keeps_the_border_of_a_region_that_the_directory_has_forgotten() {
+    let mut cluster = start_world(9, 2);
+    for region in BORDER {
+        cluster.complete_move(0, region, [1, 2, 4]);
+    }
+    let dungeon_nodes = [5, 7, 8];
+    cluster.recover_without_changes([0, 3, 6], |cluster| {
+        cluster.apply_change(add_dungeon(DUNGEON));
+        cluster.complete_move(3, DUNGEON, dungeon_nodes);
+        cluster.run_for(Duration::from_secs(2));
+        for node in dungeon_nodes {
+            cluster.kill_process(node);
+        }
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let violations = cluster.run_audit(0, false).result.violations;
+    let (from, to) = (REGION_0, DUNGEON);
+    assert!(violations.contains(&Violation::UnpairedLink { from, to }));
+    cluster.run_for(Duration::from_secs(1));
+    for node in dungeon_nodes {
+        cluster.start_node(node);
+    }
+    cluster.wait_for_full_replication(0, 60);
+    cluster.run_for(Duration::from_secs(5));
+    let neighbors = Vec::from_iter(cluster.get_leader_state(DUNGEON).list_neighbors());
+    assert_eq!(neighbors, [REGION_0]);
+    cluster.assert_balanced(0);
+}
