@@ -77,15 +77,30 @@ impl PeerClocks {
     /// Returns how far this node's clock is ahead of the median of the recent readings, or 0 if
     /// the difference is insignificant.
     pub fn compute_offset_ms(&self, now: Now) -> i64 {
-        let readings = (self.readings.values())
-            .filter(|reading| now.monotonic <= reading.arrival_time + MAX_REPORTED_AGE);
-        let offset_ms =
-            (now.get_unix_time_ms()).wrapping_sub(self.find_median_ms(now, readings)) as i64;
+        let median_ms = self.find_median_ms(now, self.iter_recent_readings(now));
+        let offset_ms = now.get_unix_time_ms().wrapping_sub(median_ms) as i64;
         if offset_ms.unsigned_abs() < MIN_OFFSET_MS {
             0
         } else {
             offset_ms
         }
+    }
+
+    /// Returns this node's time, unless most of the recent readings contradict it, and then their median.
+    pub fn compute_corrected_time_ms(&self, now: Now) -> u64 {
+        let own_time_ms = now.get_unix_time_ms();
+        let range = self.find_median_range_ms(now, self.iter_recent_readings(now));
+        let median_ms = own_time_ms.clamp(*range.start(), *range.end());
+        if median_ms.abs_diff(own_time_ms) < MIN_OFFSET_MS {
+            own_time_ms
+        } else {
+            median_ms
+        }
+    }
+
+    fn iter_recent_readings(&self, now: Now) -> impl Iterator<Item = &Reading> {
+        (self.readings.values())
+            .filter(move |reading| now.monotonic <= reading.arrival_time + MAX_REPORTED_AGE)
     }
 
     /// Returns the later middle value, because a late time refuses no correct key.

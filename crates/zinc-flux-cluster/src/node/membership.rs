@@ -26,8 +26,7 @@ impl NodeCore {
     /// Returns the key of a request that came without one. It is dated by the median of this node's
     /// clock and its peers', because a group refuses the dates of a wrong clock.
     pub fn build_request_key(&self, now: Now, random_bits: u128) -> CommandKey {
-        let offset_ms = self.context.peer_clocks.compute_offset_ms(now);
-        let unix_time_ms = now.get_unix_time_ms().saturating_sub_signed(offset_ms);
+        let unix_time_ms = self.context.peer_clocks.compute_corrected_time_ms(now);
         CommandKey::new(unix_time_ms, random_bits)
     }
 

@@ -83,3 +83,16 @@ fn node_with_a_wrong_clock_executes_a_request_without_a_key() {
     let id = cluster.get_core(1).submit_request(now, request);
     cluster.wait_for_response(id).unwrap();
 }
+
+#[test]
+fn node_whose_only_peer_has_a_wrong_clock_executes_a_request_without_a_key() {
+    let mut cluster = start_two_nodes();
+    cluster.nodes[0].clock_offset_s = 3600;
+    cluster.kill_process(1);
+    cluster.run_for(Duration::from_millis(10));
+    cluster.start_node(1);
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.find_leader(REGION_0), Some(0));
+    let request = Request::Region(REGION_0, RegionRequest::ResumeTicks);
+    cluster.execute_request(1, request).unwrap();
+}
