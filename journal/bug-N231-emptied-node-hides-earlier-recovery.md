@@ -1,16 +1,25 @@
 # N231: an emptied node hides an earlier recovery from the next one
 
-**Found by** a model developer, comparing the manual's conditions for a lossless recovery with those of 0.2.0. It was reproduced only in virtual time.
+**Found by** a model developer, comparing the manual's conditions for a lossless recovery with those of 0.2.0. An independent model tester reproduced it on real
+processes (`n231_emptied_node_hides_earlier_recovery.py`).
 
 **Symptom.** Nodes 2 and 1 stop, and a recovery continues the group on nodes 0 and 3. Node 0 stops, and node 3 gets an empty or old disk. Nodes 1 and 2 return, and
 a second recovery, with node 0 declared stopped, discards the commands since the first. It needs no `--accept-data-loss`, and only names that condition.
 
 **Cause.** Only node 0 knows of the first recovery, and it is silent.
 
-**Open.** The survey equals that of a group whose voter on node 0 is lost in a power loss, beside a spare node 3. That recovery must need no accepted loss.
-Distrusting every node that started without a view would refuse it whenever the operator has added a node first, and would miss an old disk.
+**Fix for an emptied member.** A node that starts without a view marks its disk, and the survey counts a marked member like a silent one. The directory clears the mark
+of a node that it did not know, and otherwise once every group has reported a leader 2.5 s later. So an operator may still add a node first. The release of
+three voters ignores the mark, because only a lossy recovery can have replaced them, after which they must be emptied.
+
+**Open for an old disk, and for an emptied node that the reachable view lacks.** Take a second execution without the first recovery: a power loss destroys node 0 just
+after node 1 has stopped, and node 3 merely restarts, or is new. Every reachable disk and message is the same in both, and the manual promises that the second
+is recovered without an accepted loss. No earlier write helps: nodes 1 and 2 are down throughout, and the fault undoes all that node 3 wrote.
+Refusing both would demand the flag whenever the remaining voter has restarted, and the flag keeps the same log.
 If node 0's disk is really lost, two disks of the group are, which is outside the fault model. Otherwise, starting node 0 instead of recovering loses nothing.
 
-**Test.** `recovery::histories::an_emptied_partner_does_not_hide_an_earlier_recovery` is expected to fail.
+**Test.** In `recovery::histories`, `an_emptied_partner_does_not_hide_an_earlier_recovery` failed before the fix, and two tests guard the clearing of the mark.
+`a_partner_with_an_old_disk_does_not_hide_an_earlier_recovery` is expected to fail.
 
-**Cost.** None.
+**Cost.** A restart from one log needs `--accept-data-loss` if its voter has restarted, and two machines are silent or just emptied. The peer protocol gains a
+directive and two fields. An emptied node stores one more value.

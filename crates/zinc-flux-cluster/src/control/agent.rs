@@ -12,6 +12,7 @@ use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, LogId, NodeId};
 
 use super::access::AccessMonitor;
+use super::empty_disk::EmptyDiskMarker;
 use super::executor::DirectiveExecutor;
 use super::protocol::{ControlResult, DIRECTORY_LEADER};
 use super::readiness::RequiredGroups;
@@ -20,7 +21,9 @@ use super::tick_meter::TickMeter;
 use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
-use crate::message::peer::{GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe};
+use crate::message::peer::{
+    Directive, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
+};
 use crate::message::view_pages::{PageKey, ViewUpdate};
 use crate::message::{
     AnyRequest, ClusterView, ConfigStatus, ControlResponse, Destination, NodeDescriptor,
@@ -47,6 +50,7 @@ pub(super) struct Agent {
     pub access: AccessMonitor,
     pub config_status: ConfigStatus,
     cache: ViewCache,
+    empty_disk: EmptyDiskMarker,
     executor: DirectiveExecutor,
     tick_meter: TickMeter,
     next_report_time: Duration,
@@ -63,12 +67,14 @@ pub(super) struct Agent {
 
 impl Agent {
     pub fn new(context: &mut Context, node_values: &BTreeMap<u32, Bytes>) -> Self {
+        let cache = ViewCache::new(context, node_values);
         Self {
             boot_id: context.random.u64(..),
             has_reached_directory: false,
             access: AccessMonitor::default(),
             config_status: ConfigStatus::default(),
-            cache: ViewCache::new(context, node_values),
+            empty_disk: EmptyDiskMarker::new(&cache.view, node_values),
+            cache,
             executor: DirectiveExecutor::default(),
             tick_meter: TickMeter::default(),
             next_report_time: context.now.monotonic,
@@ -200,6 +206,7 @@ impl Agent {
                 self.has_reached_directory = true;
                 self.access
                     .handle_directory_response(context.now.monotonic, self.report_time);
+                self.empty_disk.is_set &= !directives.contains(&Directive::ClearEmptyDisk);
                 self.apply_update(context, &update);
                 self.executor.replace_directives(context, directives);
             }
@@ -246,6 +253,7 @@ impl Agent {
     }
 
     pub fn apply_update(&mut self, context: &mut Context, update: &ViewUpdate) {
+        self.empty_disk.write_changes(context);
         let changes_world = update.pages.iter().any(|page| page.key == PageKey::World);
         if self.cache.apply_update(context, update) && changes_world {
             self.schedule_report(context);
@@ -284,6 +292,7 @@ impl Agent {
             view_version: self.cache.view.version,
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             has_hung_disk: context.replication.is_disk_hung(),
+            has_empty_disk: self.empty_disk.is_set,
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
             start_error: self.config_status.start_error.clone(),
@@ -376,6 +385,7 @@ impl Agent {
             boot_id: self.boot_id,
             has_world: self.has_world(context),
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
+            has_empty_disk: self.empty_disk.is_set,
             membership_term: context.replication.get_membership_term(group),
             replica,
         }

@@ -52,7 +52,9 @@ impl DirectiveExecutor {
                     self.handovers.cancel_handover(group);
                     self.queued_changes.push_back((group, nodes));
                 }
-                Directive::CreateShard(_) | Directive::AwaitReplacement(_) => {}
+                Directive::CreateShard(_)
+                | Directive::AwaitReplacement(_)
+                | Directive::ClearEmptyDisk => {}
                 Directive::TransferLeadership(group, node) if !is_region_group(group) => {
                     log_refusal(context.replication.resign_leadership(group, node));
                 }

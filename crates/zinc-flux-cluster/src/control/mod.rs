@@ -8,6 +8,7 @@ mod agent;
 mod creation;
 mod directory;
 mod disk_check;
+mod empty_disk;
 mod executor;
 mod handover_queue;
 mod inspection;

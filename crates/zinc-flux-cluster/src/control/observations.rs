@@ -19,6 +19,8 @@ pub(super) const LIVENESS_TIMEOUT: Duration = Duration::from_millis(2500);
 
 struct NodeObservation {
     report_time: Duration,
+    /// The time of the first of the consecutive reports with `has_empty_disk`.
+    empty_disk_time: Option<Duration>,
     /// The report without its `led_groups`.
     report: NodeReport,
     led_groups: Vec<GroupId>,
@@ -42,6 +44,8 @@ pub(super) struct Observations {
 
 impl Observations {
     pub fn record_report(&mut self, node: NodeId, mut report: NodeReport) {
+        let previous_time = (self.nodes.get(&node)).and_then(|previous| previous.empty_disk_time);
+        let empty_disk_time = (report.has_empty_disk).then(|| previous_time.unwrap_or(self.now));
         for group in self
             .nodes
             .remove(&node)
@@ -71,6 +75,7 @@ impl Observations {
             node,
             NodeObservation {
                 report_time: self.now,
+                empty_disk_time,
                 report,
                 led_groups,
             },
@@ -144,6 +149,18 @@ impl Observations {
 
     pub fn has_hung_disk(&self, node: NodeId) -> bool {
         (self.get_live_report(node)).is_some_and(|report| report.has_hung_disk)
+    }
+
+    /// Returns whether `node` reports an empty disk on which no group can depend: the node or the
+    /// world is new, or every group has reported a leader since.
+    pub fn can_clear_empty_disk(&self, view: &ClusterView, node: NodeId) -> bool {
+        let time = (self.nodes.get(&node)).and_then(|observation| observation.empty_disk_time);
+        time.is_some_and(|time| {
+            !view.is_running()
+                || !view.members.contains_key(&node)
+                || (self.now >= time + LIVENESS_TIMEOUT
+                    && (view.iter_groups()).all(|(group, _)| self.get_leader(group).is_some()))
+        })
     }
 
     /// Returns whether a new replica on `node` could catch up.

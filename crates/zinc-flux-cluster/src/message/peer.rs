@@ -105,6 +105,8 @@ pub struct NodeReport {
     pub(crate) leaderless_regions: Vec<(RegionId, RegionShape)>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
     pub(crate) has_hung_disk: bool,
+    /// Whether the node has started without a view, and awaits [`Directive::ClearEmptyDisk`].
+    pub(crate) has_empty_disk: bool,
     /// The nodes with a voter of one of this node's groups to which it has no direct path.
     pub(crate) unreachable_nodes: BTreeSet<NodeId>,
     /// In ascending order, the groups whose replica on this node knows of a demotion.
@@ -148,6 +150,8 @@ pub enum Directive {
     CreateShard(ShardPlan),
     /// For a demoted node that the group's placement no longer names.
     AwaitReplacement(GroupId),
+    /// For a node that reports `has_empty_disk`, once no group can need what it may have lost.
+    ClearEmptyDisk,
 }
 
 /// What the first replica of a registry shard is created from.
@@ -168,6 +172,8 @@ pub struct ReplicaProbe {
     pub(crate) has_left_group: bool,
     /// The highest term of a configuration that the node holds, even without a `replica`.
     pub(crate) membership_term: Option<u64>,
+    /// See [`NodeReport::has_empty_disk`].
+    pub(crate) has_empty_disk: bool,
     pub(crate) replica: Option<ReplicaSummary>,
 }
 

@@ -348,7 +348,9 @@ impl DirectoryLeader {
                 .plan_directive(view, &self.observations, group)
         });
         let replacements = self.observations.list_pending_replacements(view, node);
+        let clears_empty_disk = self.observations.can_clear_empty_disk(view, node);
         let directives = directives
+            .chain(clears_empty_disk.then_some(Directive::ClearEmptyDisk))
             .chain(plan_shard_creation(view, node))
             .chain(replacements.into_iter().map(Directive::AwaitReplacement));
         Ok(Some(

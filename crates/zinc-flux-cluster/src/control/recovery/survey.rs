@@ -2,8 +2,8 @@
 //!
 //! An earlier recovery needs only one replica and any second node, so the other replicas need not
 //! know of it. Invariant: `unverified_nodes` is empty only if a voter has run since it read all
-//! other voters and no silent node can have been restarted since, or if the nodes that are silent
-//! or have lost their voter are on one machine.
+//! other voters and no silent node can have been restarted since, or if the nodes that are silent,
+//! emptied or have lost their voter are on one machine.
 
 use std::collections::BTreeSet;
 
@@ -71,6 +71,17 @@ impl<'a> Survey<'a> {
 
         let mut nodes = BTreeSet::from_iter(broadcast.silent_nodes.iter().copied());
         nodes.extend(other.iter().flat_map(|other| &other.lost_nodes));
+        // A lossless recovery may have restarted a lost voter, with an emptied member as its partner.
+        if (other.as_ref())
+            .is_none_or(|other| !other.has_quorum() || other.may_have_missed_restart())
+        {
+            nodes.extend(broadcast.iter_probes().filter_map(|(node, probe)| {
+                (probe.has_empty_disk
+                    && probe.replica.is_none()
+                    && view.members.contains_key(&node))
+                .then_some(node)
+            }));
+        }
         nodes.retain(|&node| stranded_voters.clone().all(|voter| voter.node != node));
         if count_machines(view, &nodes) < 2 {
             nodes.clear();

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::{ControlRequest, GroupState, TokenRecord};
-use zinc_flux_cluster::{RegionRequest, Request};
+use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, Request};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use super::operator::{
@@ -61,13 +60,62 @@ fn an_emptied_voter_does_not_rule_out_an_earlier_recovery() {
     assert_needs_accepted_loss(recover_all(&mut cluster, 1, false));
 }
 
-/// The survey equals that after a power loss which destroys node 0, when node 3 is a new spare.
 #[test]
-#[should_panic(expected = "the recovery has discarded a command")]
 fn an_emptied_partner_does_not_hide_an_earlier_recovery() {
     let mut cluster = start_recovered_world(4);
     cluster.execute_operation(REGION_0, mine_ore(10));
     cluster.wipe_node(3);
+    swap_nodes(&mut cluster, &[0], &[1, 2, 3]);
+    cluster.wait_until(20, |cluster| {
+        cluster.get_core(3).get_cluster_view().is_running()
+    });
+    for _ in 0..2 {
+        assert_needs_accepted_loss(recover_all(&mut cluster, 1, false));
+        swap_nodes(&mut cluster, &[3], &[3]);
+    }
+    swap_nodes(&mut cluster, &[], &[0]);
+    drop(recover_all(&mut cluster, 0, false));
+    assert_one_history(&mut cluster, 11);
+}
+
+#[test]
+fn a_node_that_was_emptied_while_every_group_served_needs_no_accepted_loss() {
+    let mut cluster = start_funded_world(4);
+    cluster.wipe_node(3);
+    cluster.start_node(3);
+    cluster.run_for(Duration::from_secs(6));
+    stop_in_turn(&mut cluster, &[2]);
+    swap_nodes(&mut cluster, &[0, 1, 3], &[1, 2, 3]);
+    recover_all(&mut cluster, 1, false).unwrap();
+    assert_eq!(read_balance(&mut cluster, 1), Some(1));
+}
+
+#[test]
+fn a_node_that_joins_a_recovered_directory_needs_no_accepted_loss() {
+    let mut cluster = start_funded_world(3);
+    stop_in_turn(&mut cluster, &[2]);
+    swap_nodes(&mut cluster, &[0, 1], &[1, 2]);
+    cluster.add_node();
+    let recovery = build_recovery(&cluster, GroupId::DIRECTORY, false);
+    cluster.execute_control(1, recovery).unwrap();
+    cluster.wait_until(20, |cluster| {
+        (cluster.get_core(1).get_cluster_view().members).contains_key(&NodeId(3))
+    });
+    recover_all(&mut cluster, 1, false).unwrap();
+    assert_eq!(read_balance(&mut cluster, 1), Some(1));
+}
+
+/// The survey equals that after a power loss which destroys node 0 and damages no other disk.
+#[test]
+#[should_panic(expected = "the recovery has discarded a command")]
+fn a_partner_with_an_old_disk_does_not_hide_an_earlier_recovery() {
+    let mut cluster = start_funded_world(4);
+    stop_in_turn(&mut cluster, &[2, 1]);
+    let old_disk = cluster.nodes[3].disk.capture_image();
+    recover_all(&mut cluster, 0, false).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.kill_process(3);
+    cluster.nodes[3].disk = SimulatedFileSystem::from_image(old_disk);
     swap_nodes(&mut cluster, &[0], &[1, 2, 3]);
     drop(recover_all(&mut cluster, 1, false));
     let balance = read_balance(&mut cluster, 1);
