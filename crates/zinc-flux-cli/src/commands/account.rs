@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zinc_flux_api::{Account, Operation, RegionStatus, StateValue};
-use zinc_flux_client::{Client, ClientError, generate_command_key};
+use zinc_flux_api::{Account, Operation, RegionStatus};
+use zinc_flux_client::{Client, ClientError};
 
 use crate::arguments::{AccountCommand, Connected};
 use crate::connection::CONCURRENT_REQUEST_COUNT;
@@ -73,15 +73,24 @@ async fn merge_account(
     print_line(format!("Account {account} is now only in region {target}."))
 }
 
-/// Returns `None` if `region` does not hold `account`.
+/// Returns `None` if `region` holds `account` neither as a resident nor in an undelivered parcel.
 async fn read_copy(
     client: &Client,
     region: u32,
     account: u64,
 ) -> Result<Option<Account>, ClientError> {
-    match client.get_account(region, account).await {
+    let result = match client.get_account(region, account).await {
+        // Only a lookup returns the contents of a parcel.
+        Err(error)
+            if (error.as_problem()).is_some_and(|problem| problem.code == "account_moved") =>
+        {
+            client.locate_account(account, Some(region)).await
+        }
+        result => result,
+    };
+    match result {
         Err(error) if error.get_status() == Some(404) => Ok(None),
-        result => result.map(Some),
+        result => result.map(|copy| (copy.region == region).then_some(copy)),
     }
 }
 
@@ -154,43 +163,29 @@ fn plan_carries(
     Ok(carries)
 }
 
-/// Carries the copy in `from` and waits for its arrival. The receiver may hold another copy, so a
-/// temporary entry marks this one.
+/// Carries the copy in `from` and waits for its arrival. The receiver may hold another copy, so only
+/// a lookup that starts at the sender shows the arrival.
 async fn carry_account(client: &Client, account_id: u64, from: u32, to_region: u32) -> Result<()> {
-    let (account, key) = (
-        account_id.into(),
-        format!("merge-{}", generate_command_key()),
-    );
+    let account = account_id.into();
     let operations = vec![
         Operation::RequireAccount { account },
-        Operation::Put {
-            account: Some(account),
-            key: key.clone(),
-            value: StateValue::default(),
-            expected_version: None,
-        },
         Operation::Carry { account, to_region },
     ];
     (client.execute_operations(from, operations).await).with_context(|| {
         format!("region {from} did not carry account {account_id} to region {to_region}")
     })?;
     let deadline = Instant::now() + ARRIVAL_TIMEOUT;
-    while !(read_copy(client, to_region, account_id).await?)
-        .is_some_and(|copy| copy.state.contains_key(&key))
+    while (client.locate_account(account_id, Some(from)).await?)
+        .in_transit_to
+        .is_some()
     {
         if Instant::now() >= deadline {
             return Err(Failure::Incomplete(format!(
-                "account {account_id} has not arrived in region {to_region} after {ARRIVAL_TIMEOUT:?}; see `zinc-flux status`, then delete its entry {key:?} and repeat this command"
+                "account {account_id} has not arrived in region {to_region} after {ARRIVAL_TIMEOUT:?}; see `zinc-flux status`, and repeat this command after its arrival"
             )).into());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let deletion = Operation::Delete {
-        account: Some(account),
-        key,
-        expected_version: None,
-    };
-    client.execute_operations(to_region, vec![deletion]).await?;
     Ok(())
 }
 

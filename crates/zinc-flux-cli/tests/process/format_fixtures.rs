@@ -355,6 +355,60 @@ fn duplicate_accounts_merge_after_a_removal_and_across_a_closed_border() {
     );
 }
 
+/// Starts a world in which regions 0, 1 and 8 hold account 2, with 5, 100 and 1 gold.
+fn start_world_with_duplicates() -> Cluster {
+    let workspace = Workspace::new();
+    let archive_path = get_archive_path("format-1-duplicate-accounts", 1);
+    run_tar(&workspace, "-xJf", &archive_path, &[]);
+    let cluster = start_nodes(workspace, 1);
+    wait_until("status names account 2", || {
+        (cluster.workspace.run_command("status")).contains("`zinc-flux account merge 2`")
+    });
+    cluster
+}
+
+#[test]
+fn duplicate_accounts_merge_at_the_limit_of_their_state() {
+    let _lock = lock_peer_ports();
+    let cluster = start_world_with_duplicates();
+    let api = cluster.connect_api();
+    let mut entry_count = 2;
+    for region in [0, 1, 8] {
+        // Each value has 3 bytes per repetition. In the end, not even an empty one fits.
+        for repetition_count in [16_384, 1024, 64, 0] {
+            loop {
+                let (key, value) = (entry_count.to_string(), "AAAA".repeat(repetition_count));
+                let put = json!([{ "type": "put", "account": "2", "key": key, "value": value }]);
+                let (status, body) = api.post_command(region, Uuid::now_v7(), &put);
+                if status != 200 {
+                    assert_eq!(body["code"], "limit_exceeded", "{body}");
+                    break;
+                }
+                entry_count += 1;
+            }
+        }
+    }
+    cluster.workspace.run_command("account merge 2 --into 1");
+    let (_, merged) = api.get_resource("/v1/regions/1/accounts/2");
+    assert_eq!(merged["balances"], json!({ "gold": "106" }));
+    assert_eq!(merged["state"].as_object().unwrap().len(), entry_count);
+    cluster.workspace.run_command("export merged.jsonl");
+}
+
+#[test]
+fn account_merge_is_refused_while_a_copy_is_in_transit() {
+    let _lock = lock_peer_ports();
+    let cluster = start_world_with_duplicates();
+    // The sum of the balances overflows, so this copy cannot arrive.
+    let operations = json!([
+        build_source(2, "gold", u64::MAX - 5, "quest"),
+        build_carry(2, 1)
+    ]);
+    cluster.connect_api().apply_command(0, operations);
+    let expected_text = "in transit from region 0 to region 1";
+    (cluster.workspace).assert_failure("account merge 2 --into 1", 3, expected_text);
+}
+
 #[test]
 #[ignore = "writes the archives of a new format version into the source tree"]
 fn write_fixtures() {
