@@ -124,6 +124,27 @@ tests:
           - exp_labels: { severity: warning, job: zinc-flux }
             exp_annotations: { summary: "2 links limit their outflow" }
 
+  # Each tick of a slow receiver frees the link for a moment.
+  - interval: 1m
+    input_series:
+      - { series: 'zinc_flux_cluster_throttled_links{job="zinc-flux", instance="a"}', values: 0x9 1 1 1 0 1 1 0 0 1 1 0 0x9 }
+    alert_rule_test:
+      - { alertname: ZincFluxLinkThrottled, eval_time: 19m }
+      - alertname: ZincFluxLinkThrottled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, job: zinc-flux }
+            exp_annotations: { summary: "1 links limit their outflow" }
+      - { alertname: ZincFluxLinkThrottled, eval_time: 23m }
+
+  # Five minutes of throttling, and a later burst, raise no alert.
+  - interval: 1m
+    input_series:
+      - { series: 'zinc_flux_cluster_throttled_links{job="zinc-flux", instance="a"}', values: 0x9 1x4 0x4 1 0x9 }
+    alert_rule_test:
+      - { alertname: ZincFluxLinkThrottled, eval_time: 20m }
+      - { alertname: ZincFluxLinkThrottled, eval_time: 22m }
+
   - interval: 1m
     input_series:
       - { series: 'zinc_flux_failed_ticks_total{job="zinc-flux", instance="a"}', values: 0x9 1x30 }

@@ -59,8 +59,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} regions lack a healthy replica" }
 
+      # Each tick of a slow receiver resets the gauge, which must not reset the delay.
       - alert: ZincFluxLinkThrottled
-        expr: max by (job) (zinc_flux_cluster_throttled_links) > 0
+        expr: max by (job) (max_over_time(zinc_flux_cluster_throttled_links[3m])) > 0
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} links limit their outflow" }
