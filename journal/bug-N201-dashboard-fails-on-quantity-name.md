@@ -8,6 +8,6 @@
 
 **Fix.** The lookups use `Object.hasOwn`.
 
-**Test.** The browser test "shows a quantity named constructor".
+**Test.** The browser test "shows a quantity named constructor". Without the fix, it times out on "No node answers".
 
 **Cost.** None.

@@ -15,6 +15,7 @@ mod healing;
 mod health;
 mod healthy_hosts;
 mod history;
+mod known_limits;
 mod operator;
 mod outdated_views;
 mod physics_failures;

@@ -256,3 +256,22 @@ fn exports_amounts_above_2_to_the_53_exactly() {
         ["7", "5"]
     );
 }
+
+/// An open bug. Version 0.2.0 could duplicate an initial region, after the audit that sets the baseline.
+#[test]
+#[should_panic(expected = "no reconciliation logs the duplicated units")]
+fn reconciliation_covers_lost_and_duplicated_initial_regions() {
+    for (baseline_total, cause) in [(300, "lost"), (100, "duplicated")] {
+        let mut auditor = CutAuditor::new(2, 2);
+        auditor.set_baseline(Some(vec![baseline_total]), None);
+        for report in build_balanced_cut() {
+            auditor.add_report(report, None);
+        }
+        let result = auditor.finish();
+        assert_eq!(result.verdict, AuditVerdict::Violation);
+        assert!(
+            !result.list_lost_totals().is_empty() || !result.list_delivery_surpluses().is_empty(),
+            "no reconciliation logs the {cause} units"
+        );
+    }
+}
