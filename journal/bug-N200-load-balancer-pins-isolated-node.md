@@ -9,10 +9,8 @@ nodes were ready.
 
 **Fix.** A node whose tokens are unconfirmed, or that is removed, closes the connection after a 503, and closes its command streams at the second of
 two checks that are at least 1 s apart. The server does it, so that every client benefits. Nodes that are cut off together confirm each other, and
-keep their connections.
+keep their connections; that is [N301](bug-N301-load-balancer-pins-minority-node.md).
 
-**Test.** `http::stream::isolated_node_closes_its_connections`. For the open case, `nodes_that_are_isolated_together_close_their_connections`
-is expected to fail. It asserts the access status on which the server closes connections. Such nodes cannot tell a partition from the loss of the
-directory, during which commands must continue.
+**Test.** `http::stream::isolated_node_closes_its_connections`.
 
 **Cost.** Clients of an isolated node reconnect. Each 503, and each second with stream input, takes the node's lock once more.
