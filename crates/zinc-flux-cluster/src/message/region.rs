@@ -328,9 +328,9 @@ pub enum RegionResponse {
     Cut(Box<CutReport>),
     /// The output of `RegionState::encode_snapshot` at a cut.
     Snapshot(Bytes),
-    /// Each neighbor with the sequence numbers sent to it and applied from it.
+    /// Each neighbor with the ID of their border, and the sequence numbers sent to it and applied from it.
     #[doc(hidden)]
-    LinkSequences(Vec<(RegionId, u64, u64)>),
+    LinkSequences(Vec<(RegionId, u64, u64, u64)>),
     /// The imported accounts whose ID was in use.
     #[doc(hidden)]
     SkippedAccounts(Vec<AccountId>),

@@ -60,7 +60,7 @@ pub(super) struct Round {
     new_nodes: BTreeMap<RegionId, ReplicaNodes>,
     attempts: Vec<(RegionId, Attempt)>,
     /// By region and neighbor, the sequence numbers that the region has sent and applied.
-    sequences: BTreeMap<[RegionId; 2], (u64, u64)>,
+    sequences: BTreeMap<[RegionId; 2], LinkSequences>,
     /// What the account registry is told once the heir has the accounts.
     pointers: Vec<(AccountId, AccountPointer)>,
     skipped_accounts: Vec<AccountId>,
@@ -77,6 +77,13 @@ pub(super) struct Round {
     pub election_deadline: Option<Duration>,
     /// The time that one copy of the largest region which this round has staged may need on a slow path.
     pub transfer_duration: Duration,
+}
+
+/// One end of a border, as its region reports it after a step.
+struct LinkSequences {
+    border_id: u64,
+    sent: u64,
+    applied: u64,
 }
 
 /// The probes of all members for the groups of an addition that may be rewound.
@@ -507,8 +514,9 @@ impl Round {
         self.return_stranded_parcels(context, input, pending);
     }
 
-    /// Once every region has closed its links, returns the parcels on those whose other end is absent.
-    /// Only a lossy recovery of one of the two regions leaves any that the other has not applied.
+    /// Once every region has closed its links, returns the parcels on those whose other end is absent,
+    /// or belongs to another border. Only a lossy recovery of one of the two regions leaves any that the
+    /// other has not applied.
     fn return_stranded_parcels(
         &mut self,
         context: &mut Context,
@@ -524,8 +532,13 @@ impl Round {
         }
         let links = (pending.borders.iter()).flat_map(|&[from, to]| [[from, to], [to, from]]);
         for [from, to] in links {
-            if !self.sequences.contains_key(&[from, to]) || self.sequences.contains_key(&[to, from])
-            {
+            let Some(end) = self.sequences.get(&[from, to]) else {
+                continue;
+            };
+            if let Some(other_end) = self.sequences.get(&[to, from]) {
+                if other_end.border_id != end.border_id {
+                    self.send_step(context, input, from, StepAction::ReturnParcels(to));
+                }
                 continue;
             }
             let regions = [from, to].into_iter();
@@ -571,11 +584,14 @@ impl Round {
             }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
             (RegionResponse::LinkSequences(sequences), _) => {
-                self.sequences.extend(
-                    sequences
-                        .into_iter()
-                        .map(|(peer, sent, applied)| ([region, peer], (sent, applied))),
-                );
+                for (peer, border_id, sent, applied) in sequences {
+                    let end = LinkSequences {
+                        border_id,
+                        sent,
+                        applied,
+                    };
+                    self.sequences.insert([region, peer], end);
+                }
                 self.report_pointers(context, input, region)?;
             }
             _ => return Err("the response belongs to another request".to_owned()),
@@ -637,11 +653,13 @@ impl Round {
             .iter()
             .flat_map(|&[first, second]| [(first, second), (second, first)]);
         for (from, to) in links.filter(|_| pending.get_phase() == Some(Phase::Drain)) {
-            if let (Some((sent, _)), Some((_, applied))) = (
+            if let (Some(sender), Some(receiver)) = (
                 self.sequences.get(&[from, to]),
                 self.sequences.get(&[to, from]),
-            ) && sent != applied
+            ) && sender.border_id == receiver.border_id
+                && sender.sent != receiver.applied
             {
+                let (sent, applied) = (sender.sent, receiver.applied);
                 return Err(format!(
                     "link {from}->{to} is not drained: sent_sequence is {sent}, and applied_sequence is {applied}"
                 ));

@@ -78,3 +78,45 @@ fn audit_keeps_the_border_of_a_region_that_the_directory_has_forgotten() {
     assert_eq!(neighbors, [REGION_0]);
     cluster.assert_balanced(0);
 }
+
+/// Makes region 1 lose the removal and the repeated addition of its border, and carries the player from `from_region`.
+fn carry_after_discarded_replacement(from_region: RegionId) -> TestCluster {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.execute_operation(from_region, mine_ore(5));
+    cluster.recover_without_changes(REGION_1_NODES, |cluster| {
+        cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+        cluster.apply_change(build_addition(Vec::new(), &[BORDER]));
+    });
+    cluster.execute_operation(from_region, carry_player(RegionId(1 - from_region.0)));
+    cluster.wait_for_full_replication(0, 40);
+    cluster
+}
+
+#[test]
+fn removal_returns_the_carries_between_the_ends_of_different_borders() {
+    for from_region in BORDER {
+        let mut cluster = carry_after_discarded_replacement(from_region);
+        cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+        for _ in 0..2 {
+            (cluster.execute_control(0, ControlRequest::ReconcileDeliveries)).unwrap();
+        }
+        cluster.assert_balanced(0);
+        assert_eq!(cluster.locate_player(), (from_region, 5));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the account stays in transit")]
+fn carry_ends_without_an_operator_after_a_region_has_lost_the_replacement_of_a_border() {
+    let mut cluster = carry_after_discarded_replacement(REGION_1);
+    cluster.run_audit(0, false);
+    cluster.run_for(Duration::from_secs(10));
+    let holds_player =
+        |region| (cluster.get_leader_state(region).get_accounts()).contains_key(&PLAYER);
+    assert!(
+        BORDER.into_iter().any(holds_player),
+        "the account stays in transit"
+    );
+}
