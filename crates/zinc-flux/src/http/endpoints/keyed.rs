@@ -66,6 +66,7 @@ impl KeyQuery {
 }
 
 #[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
 pub struct RevisionQuery {
     /// The `revision` of a dry run. The repair gets 409 `revision_changed` if the state has changed
     /// since, so a delayed attempt cannot apply to a later fault.

@@ -332,6 +332,8 @@ async fn repair_runs_only_for_the_revision_of_its_dry_run() {
         assert_problem(&answer, 409, "the revision has changed");
         let answer = post(&cluster, format!("{path}?revision=x"), body.clone()).await;
         assert_problem(&answer, 400, "is not the revision of a report");
+        let answer = post(&cluster, format!("{path}?revison=999-0"), body.clone()).await;
+        assert_problem(&answer, 400, "unknown field `revison`");
         if !path.ends_with("recover") {
             let revision = report["revision"].as_str().unwrap();
             let answer = post(&cluster, format!("{path}?revision={revision}"), body).await;
