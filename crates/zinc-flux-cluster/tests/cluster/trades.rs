@@ -4,6 +4,7 @@ mod clocks;
 mod lost_offers;
 mod merges;
 mod offer_ids;
+mod reconciliation;
 
 use std::time::Duration;
 

@@ -23,7 +23,7 @@ use crate::control::placement::{
 };
 use crate::control::protocol::{Outcome, format_nodes};
 use crate::message::AnyControlRequest::{self, Peer, Public};
-use crate::message::peer::{PeerRequest, PeerResponse};
+use crate::message::peer::{NodeReport, PeerRequest, PeerResponse};
 use crate::message::{
     ClusterStatus, ClusterView, ControlError, ControlRequest, ControlResponse, CreationProgress,
     MemberState, ReplicaNodes, RequestError, TopologyChange, WorldInput, is_region_group,
@@ -66,7 +66,15 @@ impl DirectoryLeader {
         self.observations.now = context.now.monotonic;
         let view = &state.view;
         let (expected_revision, request) = match request {
-            Public(ControlRequest::Conditional(revision, _)) if revision != self.revision => {
+            Public(ControlRequest::Conditional(revision, request)) if revision != self.revision => {
+                // No result is stored for a reconciliation, and no leader has the default revision.
+                if matches!(*request, ControlRequest::ReconcileDeliveries)
+                    && revision != LogId::default()
+                    && context.inbound_requests.is_resent(reply_to)
+                {
+                    let message = "the revision has changed, and an earlier copy of the request may have executed";
+                    return Err(ControlError::Unavailable(message.to_owned()));
+                }
                 return Ok(Some(ControlResponse::Revision(self.revision)));
             }
             Public(ControlRequest::Conditional(revision, request)) => {
@@ -88,6 +96,8 @@ impl DirectoryLeader {
         };
         let command = match request {
             Peer(PeerRequest::SubmitReport(descriptor, report)) => {
+                // A delayed reconciliation must not log the loss of a recovery after its dry run.
+                self.revision.index += u64::from(self.has_new_recovery(&report));
                 return self.handle_report(context, state, reply_to.node, *descriptor, report);
             }
             Peer(PeerRequest::PlaceWorld(ref input)) if !state.check_plan(&input.plan)? => {
@@ -147,6 +157,16 @@ impl DirectoryLeader {
         };
         self.propose_for_request(context, reply_to, request, &command);
         Ok(None)
+    }
+
+    /// Returns whether `report` is the first to show a lossy recovery of a region.
+    fn has_new_recovery(&self, report: &NodeReport) -> bool {
+        report.led_groups.iter().any(|current| {
+            let previous = self.observations.get_group_report(current.group);
+            is_region_group(current.group)
+                && LogId::count_lossy_recoveries(current.term)
+                    > previous.map_or(0, |previous| LogId::count_lossy_recoveries(previous.term))
+        })
     }
 
     /// Answers `change` from the result of its key, or else proposes its command or its refusal. A
