@@ -5,6 +5,7 @@ mod outdated_payloads;
 mod region_borders;
 mod restored_workload;
 mod reused_numbers;
+mod upgraded_worlds;
 
 use zinc_flux_cluster::{NodeId, ShardId};
 use zinc_flux_ledger::QuantityId;

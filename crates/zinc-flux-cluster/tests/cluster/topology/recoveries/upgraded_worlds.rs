@@ -1,0 +1,128 @@
+//! Lossy recoveries of the directory in a world that format 2 has created.
+
+use super::*;
+
+/// The node that keeps a replica of `DUNGEON` from before its removal.
+const OUTDATED_NODE: u32 = 6;
+const HEIR: RegionId = RegionId(DUNGEON.0 + 1);
+const HEIR_NODES: [u32; 3] = [7, 8, 9];
+
+/// Starts a world, and sets `format_version` in the directory's entry that has created it.
+fn start_world_with_format(format_version: u8) -> TestCluster {
+    let mut cluster = start_world_with_separate_directory();
+    for node in [OUTDATED_NODE].into_iter().chain(HEIR_NODES) {
+        assert_eq!(cluster.add_node(), node);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    for node in DIRECTORY_NODES {
+        cluster.kill_process(node);
+    }
+    for node in DIRECTORY_NODES {
+        cluster.edit_disk(node, |wal, mut recovered| {
+            let group = GroupId::DIRECTORY.0;
+            let log = recovered.groups.remove(&group).unwrap();
+            // That entry holds the world's plan, and ends with no topology and format 3.
+            let entries = log.entries.iter();
+            let creation = entries.max_by_key(|entry| entry.data.len()).unwrap();
+            assert!(creation.data.ends_with(&[0, 3]), "{creation:?}");
+            for entry in &log.entries {
+                let mut data = entry.data.to_vec();
+                if entry == creation {
+                    *data.last_mut().unwrap() = format_version;
+                }
+                wal.append_entry(group, entry.term, entry.index, entry.kind, &data);
+            }
+            wal.set_commit_index(group, log.commit_index);
+        });
+        cluster.start_node(node);
+    }
+    cluster.wait_for_full_replication(0, 40);
+    cluster
+}
+
+/// Discards the additions of `HEIR` and `DUNGEON`, and the removal of the latter. `OUTDATED_NODE`
+/// and `silent_nodes` return after a change of a border.
+fn check_discarded_removal(mut cluster: TestCluster, silent_nodes: &[u32]) {
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.nodes[0].is_disk_stalled = false;
+        cluster.apply_change(build_addition(vec![build_region(HEIR)], &[]));
+        cluster.complete_move(3, HEIR, HEIR_NODES);
+        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        cluster.complete_move(3, DUNGEON, [4, 5, OUTDATED_NODE]);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.kill_process(OUTDATED_NODE);
+        cluster.apply_change(build_removal(DUNGEON, HEIR));
+        cluster.run_for(Duration::from_secs(2));
+        for &node in silent_nodes {
+            cluster.kill_process(node);
+        }
+    });
+    cluster.run_for(Duration::from_secs(5));
+    let id = cluster.begin_change(TopologyChange::CloseBorder(BORDER));
+    cluster.wait_for_progress(id);
+    for &node in silent_nodes.iter().chain(&[OUTDATED_NODE]) {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(10));
+    // `status` advises this if the directory lists the region. Otherwise it is refused.
+    let request = ControlRequest::RecoverGroup {
+        group: GroupId(DUNGEON.0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: Vec::new(),
+        known_nodes: Vec::new(),
+    };
+    let response = cluster.execute_control(3, request);
+    cluster.run_for(Duration::from_secs(10));
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, 2 * REGION_TOTAL),
+        "the removed region serves beside its heir: {response:?}"
+    );
+}
+
+/// Runs a second recovery whose survivor has missed the first one's check of the nodes.
+fn check_recovery_without_node_check(format_version: u8) {
+    let mut cluster = start_world_with_format(format_version);
+    // The check cannot finish while this node is silent.
+    cluster.kill_process(OUTDATED_NODE);
+    cluster.recover_without_changes(DIRECTORY_NODES, |_| {});
+    cluster.run_for(Duration::from_secs(10));
+    // The survivor still reports, but does not store the end of the check.
+    cluster.nodes[0].is_disk_stalled = true;
+    cluster.start_node(OUTDATED_NODE);
+    cluster.run_for(Duration::from_secs(10));
+    check_discarded_removal(cluster, &[]);
+}
+
+#[test]
+fn discarded_removal_is_recorded_after_a_finished_node_check() {
+    let mut cluster = start_world_with_format(2);
+    cluster.discard_changes(DIRECTORY_NODES, |_| {});
+    check_discarded_removal(cluster, &[]);
+}
+
+#[test]
+fn discarded_removal_is_recorded_without_a_node_check_in_format_3() {
+    check_recovery_without_node_check(3);
+}
+
+/// An open bug. Format 2 may have added the region again after the first recovery.
+#[test]
+#[should_panic(expected = "the removed region serves beside its heir")]
+fn discarded_removal_is_recorded_without_a_node_check_in_format_2() {
+    check_recovery_without_node_check(2);
+}
+
+#[test]
+fn discarded_removal_is_recorded_with_a_silent_heir_in_format_3() {
+    check_discarded_removal(start_world_with_format(3), &HEIR_NODES);
+}
+
+/// An open bug. The border's change hides that the heir's step was discarded.
+#[test]
+#[should_panic(expected = "the removed region serves beside its heir")]
+fn discarded_removal_is_recorded_with_a_silent_heir_in_format_2() {
+    check_discarded_removal(start_world_with_format(2), &HEIR_NODES);
+}
