@@ -75,7 +75,13 @@ impl TopologyState {
         }
         // Only format 3 can have added such a region, and that reuses no ID.
         let is_later_addition = self.node_check.has_finished_once() && self.is_unused_id(region);
-        if is_later_addition || self.node_check.is_absent(view, observations, region) {
+        // Format 2 cannot have added an ID again after format 3 has removed it.
+        let is_later_removal = heir_status.last_format_3_inheritance == Some(region)
+            && (self.is_unused_id(region) || self.unverified_regions.contains(&region));
+        if is_later_addition
+            || is_later_removal
+            || self.node_check.is_absent(view, observations, region)
+        {
             return true;
         }
         let removal = self.find_pending_removal(region);

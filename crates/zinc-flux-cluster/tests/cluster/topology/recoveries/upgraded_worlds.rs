@@ -5,6 +5,7 @@ use super::*;
 /// The node that keeps a replica of `DUNGEON` from before its removal.
 const OUTDATED_NODE: u32 = 6;
 const HEIR: RegionId = RegionId(DUNGEON.0 + 1);
+const SIBLING: RegionId = RegionId(DUNGEON.0 + 2);
 const HEIR_NODES: [u32; 3] = [7, 8, 9];
 
 /// Starts a world, and sets `format_version` in the directory's entry that has created it.
@@ -41,17 +42,29 @@ fn start_world_with_format(format_version: u8) -> TestCluster {
 }
 
 /// Discards the additions of `HEIR` and `DUNGEON`, and the removal of the latter. `OUTDATED_NODE`
-/// and `silent_nodes` return after a change of a border.
-fn check_discarded_removal(mut cluster: TestCluster, silent_nodes: &[u32]) {
+/// and `silent_nodes` return after a change of a border. `HEIR` inherits `later_regions` afterwards.
+fn check_discarded_removal(
+    mut cluster: TestCluster,
+    silent_nodes: &[u32],
+    later_regions: &[RegionId],
+) {
     cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
         cluster.nodes[0].is_disk_stalled = false;
         cluster.apply_change(build_addition(vec![build_region(HEIR)], &[]));
         cluster.complete_move(3, HEIR, HEIR_NODES);
-        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+        for &region in [DUNGEON].iter().chain(later_regions) {
+            cluster.apply_change(build_addition(vec![build_region(region)], &[]));
+        }
+        for &region in later_regions {
+            cluster.complete_move(3, region, REGION_1_NODES);
+        }
         cluster.complete_move(3, DUNGEON, [4, 5, OUTDATED_NODE]);
         cluster.run_for(Duration::from_secs(2));
         cluster.kill_process(OUTDATED_NODE);
         cluster.apply_change(build_removal(DUNGEON, HEIR));
+        for &region in later_regions {
+            cluster.apply_change(build_removal(region, HEIR));
+        }
         cluster.run_for(Duration::from_secs(2));
         for &node in silent_nodes {
             cluster.kill_process(node);
@@ -75,15 +88,16 @@ fn check_discarded_removal(mut cluster: TestCluster, silent_nodes: &[u32]) {
     let response = cluster.execute_control(3, request);
     cluster.run_for(Duration::from_secs(10));
     let result = cluster.run_audit(3, false).result;
+    let expected_total = (0..2 + later_regions.len()).map(|_| REGION_TOTAL).sum();
     assert_eq!(
         (result.region_count, result.quantities[0].source_total),
-        (3, 2 * REGION_TOTAL),
+        (3, expected_total),
         "the removed region serves beside its heir: {response:?}"
     );
 }
 
-/// Runs a second recovery whose survivor has missed the first one's check of the nodes.
-fn check_recovery_without_node_check(format_version: u8) {
+/// Starts a world that has had a lossy recovery, whose check of the nodes has finished without node 0.
+fn start_world_with_missed_node_check(format_version: u8) -> TestCluster {
     let mut cluster = start_world_with_format(format_version);
     // The check cannot finish while this node is silent.
     cluster.kill_process(OUTDATED_NODE);
@@ -93,36 +107,42 @@ fn check_recovery_without_node_check(format_version: u8) {
     cluster.nodes[0].is_disk_stalled = true;
     cluster.start_node(OUTDATED_NODE);
     cluster.run_for(Duration::from_secs(10));
-    check_discarded_removal(cluster, &[]);
+    cluster
 }
 
 #[test]
 fn discarded_removal_is_recorded_after_a_finished_node_check() {
     let mut cluster = start_world_with_format(2);
     cluster.discard_changes(DIRECTORY_NODES, |_| {});
-    check_discarded_removal(cluster, &[]);
+    check_discarded_removal(cluster, &[], &[SIBLING]);
 }
 
 #[test]
-fn discarded_removal_is_recorded_without_a_node_check_in_format_3() {
-    check_recovery_without_node_check(3);
+fn last_removal_is_recorded_after_a_missed_node_check() {
+    check_discarded_removal(start_world_with_missed_node_check(2), &[], &[]);
 }
 
-/// An open bug. Format 2 may have added the region again after the first recovery.
+#[test]
+fn last_removal_is_recorded_if_its_heir_was_silent() {
+    check_discarded_removal(start_world_with_format(2), &HEIR_NODES, &[]);
+}
+
+#[test]
+fn earlier_removal_is_recorded_in_format_3() {
+    check_discarded_removal(start_world_with_missed_node_check(3), &[], &[SIBLING]);
+    check_discarded_removal(start_world_with_format(3), &HEIR_NODES, &[SIBLING]);
+}
+
+/// An open bug. An heir does not store which format has logged an inheritance before its last.
 #[test]
 #[should_panic(expected = "the removed region serves beside its heir")]
-fn discarded_removal_is_recorded_without_a_node_check_in_format_2() {
-    check_recovery_without_node_check(2);
+fn earlier_removal_is_recorded_after_a_missed_node_check() {
+    check_discarded_removal(start_world_with_missed_node_check(2), &[], &[SIBLING]);
 }
 
-#[test]
-fn discarded_removal_is_recorded_with_a_silent_heir_in_format_3() {
-    check_discarded_removal(start_world_with_format(3), &HEIR_NODES);
-}
-
-/// An open bug. The border's change hides that the heir's step was discarded.
+/// An open bug, with the same cause.
 #[test]
 #[should_panic(expected = "the removed region serves beside its heir")]
-fn discarded_removal_is_recorded_with_a_silent_heir_in_format_2() {
-    check_discarded_removal(start_world_with_format(2), &HEIR_NODES);
+fn earlier_removal_is_recorded_if_its_heir_was_silent() {
+    check_discarded_removal(start_world_with_format(2), &HEIR_NODES, &[SIBLING]);
 }
