@@ -14,5 +14,15 @@ The removal then waits for its repetition.
 
 **Cost.** A leader that stalls for 30 s reads the payload again. No format or protocol changes.
 
-**What remains.** By reading, an heir still executes a copy that was sent earlier, such as one in the socket of a paused node, or one within 30 s of a change of the
-directory's leader. The heir cannot tell that the payload is outdated.
+**Open.** An heir still executes a copy that was sent before the recovery. If the directory gets its confirmation, the region is deleted with its later commands.
+If the lease has ended, the region serves beside its heir, its units exist twice, and the removal's repetition is refused. Three expected failures in
+`outdated_payloads` show the latter: with a paused heir, with stalled disks in the heir, and with a directory leader that was deposed 5 s earlier.
+
+| Attempt | Result |
+|---|---|
+| The directory stops and seals the region again once that reports its recovery | Built and discarded. The region acknowledged a command before that report, and all three tests lost it. The removal completed, so nothing showed the loss |
+| The heir accepts only a payload that is still current | Cannot work. With stalled disks, it has executed `Inherit` before the recovery begins |
+| `region recover` is refused during `Inherit` | Not built. If the heir has inherited and the directory's leader changes, the removal needs the payload again, so neither could ever finish |
+
+A fix must keep the recovered region from serving until the directory has answered whether it was sealed, and log the seal with the region's first record.
+Every lossy recovery of a region would then need the directory, which none does today. That was not built.

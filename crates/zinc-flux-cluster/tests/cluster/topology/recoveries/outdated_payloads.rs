@@ -50,9 +50,11 @@ fn isolate_directory_leader(cluster: &mut TestCluster, duration: Duration) {
     cluster.nodes[leader].partition_index = 0;
 }
 
-/// Recovers `DUNGEON`, and checks that a command which it acknowledges before `resume_heir` persists.
+/// Recovers `DUNGEON`, sends it a command after `command_delay`, and calls `resume_heir`. Checks that
+/// the command and the region's other contents then exist once.
 fn check_command_after_recovery(
     mut cluster: TestCluster,
+    command_delay: Duration,
     resume_heir: impl FnOnce(&mut TestCluster),
 ) {
     for node in REGION_NODES {
@@ -67,7 +69,7 @@ fn check_command_after_recovery(
         known_nodes: Vec::new(),
     };
     cluster.execute_control(3, request).unwrap();
-    cluster.run_for(Duration::from_secs(3));
+    cluster.run_for(command_delay);
     cluster.execute_operation(DUNGEON, build_source(ORE, 77));
     resume_heir(&mut cluster);
     cluster.run_for(Duration::from_secs(40));
@@ -89,7 +91,7 @@ fn heir_inherits_no_contents_from_before_the_recovery_of_their_region() {
         if deposes_leader {
             isolate_directory_leader(&mut cluster, Duration::from_secs(35));
         }
-        check_command_after_recovery(cluster, start_heir);
+        check_command_after_recovery(cluster, Duration::from_secs(3), start_heir);
     }
 }
 
@@ -99,7 +101,7 @@ fn heir_inherits_no_contents_from_before_the_recovery_of_their_region() {
 fn heir_inherits_no_outdated_payload_from_a_recently_deposed_leader() {
     let mut cluster = start_removal_and_lose_seal(kill_heir);
     isolate_directory_leader(&mut cluster, Duration::from_secs(5));
-    check_command_after_recovery(cluster, start_heir);
+    check_command_after_recovery(cluster, Duration::ZERO, start_heir);
 }
 
 /// An open bug. The heir has executed `Inherit` before the recovery, and commits it afterwards.
@@ -112,7 +114,9 @@ fn heir_commits_no_outdated_payload_after_a_disk_stall() {
         }
     };
     let cluster = start_removal_and_lose_seal(|cluster| set_disk_stall(cluster, true));
-    check_command_after_recovery(cluster, |cluster| set_disk_stall(cluster, false));
+    check_command_after_recovery(cluster, Duration::ZERO, |cluster| {
+        set_disk_stall(cluster, false)
+    });
 }
 
 /// An open bug. The heir's nodes receive a copy before the recovery, and execute it afterwards.
@@ -125,5 +129,5 @@ fn heir_inherits_no_outdated_payload_after_a_pause() {
         }
     };
     let cluster = start_removal_and_lose_seal(|cluster| set_stall(cluster, 100));
-    check_command_after_recovery(cluster, |cluster| set_stall(cluster, 0));
+    check_command_after_recovery(cluster, Duration::ZERO, |cluster| set_stall(cluster, 0));
 }
