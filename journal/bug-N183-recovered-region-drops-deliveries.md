@@ -20,3 +20,7 @@ leader sends each unreleased batch once more. Speed is unmeasured.
 **Not covered.** A delivery soon after an earlier lossy recovery of the sender leaves the greatest epoch in its receipt permanently, so the bug remains
 on that stream (the ledger's `history::a_discarded_receipt_covers_no_delivery_after_a_second_recovery` is expected to fail). By the code, a restore, which resets
 all epochs, also exposes a discarded receipt that the backup still holds.
+
+The fix lowers a receipt that was ahead of the clock. A batch of the discarded history that arrives only after that is applied again, and raises the
+receipt above the later deliveries (`history::a_late_batch_of_a_discarded_history_is_not_applied_again` is expected to fail).
+Real processes did not show it: the recovery took 9 s, and a silent connection is closed after 1 s.

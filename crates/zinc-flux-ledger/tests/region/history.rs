@@ -207,16 +207,30 @@ fn a_version_of_another_region_is_not_reused_after_a_restore() {
     assert!(matches!(result, Err(Refusal::VersionMismatch { .. })));
 }
 
+fn create_unlinked_region(id: usize) -> Region {
+    let definition = RegionDefinition {
+        links: Vec::new(),
+        ..define_region(id, 2)
+    };
+    let state = RegionState::new(&definition, RegionContents::default()).unwrap();
+    Region::new(state, LedgerConfig::default())
+}
+
+/// Writes the entry `key` of the player, and carries the player to region 1.
+fn carry_with_entry(sender: &mut Region, key: &str) {
+    let regions = std::sync::Arc::new((0..2).map(RegionId).collect());
+    sender.get_leader().set_world_regions(&regions);
+    (sender.commit_command(&[put_entry(key, b"iron", None), carry_player(1)])).unwrap();
+}
+
+fn build_first_batch(sender: &Region) -> DeliveryBatch {
+    let stream = sender.state.list_delivery_streams().next().unwrap();
+    sender.state.build_delivery_batch(stream, 0).unwrap()
+}
+
 /// Discards a history whose clock was ahead, and that began with `discarded_recovery_count`.
 fn check_delivery_below_discarded_receipt(discarded_recovery_count: u64) {
-    let [mut sender, mut receiver] = [0, 1].map(|id| {
-        let definition = RegionDefinition {
-            links: Vec::new(),
-            ..define_region(id, 2)
-        };
-        let state = RegionState::new(&definition, RegionContents::default()).unwrap();
-        Region::new(state, LedgerConfig::default())
-    });
+    let [mut sender, mut receiver] = [0, 1].map(create_unlinked_region);
     write_entries(&mut sender, 0..1);
     let discarded_context = HistoryContext {
         recovery_count: discarded_recovery_count,
@@ -230,11 +244,8 @@ fn check_delivery_below_discarded_receipt(discarded_recovery_count: u64) {
     };
     for (context, key) in [(discarded_context, "axe"), (recovered_context, "shield")] {
         let mut region = continue_from(&sender.state, false, context);
-        let regions = std::sync::Arc::new((0..2).map(RegionId).collect());
-        region.get_leader().set_world_regions(&regions);
-        (region.commit_command(&[put_entry(key, b"iron", None), carry_player(1)])).unwrap();
-        let stream = region.state.list_delivery_streams().next().unwrap();
-        let batch = region.state.build_delivery_batch(stream, 0).unwrap();
+        carry_with_entry(&mut region, key);
+        let batch = build_first_batch(&region);
         let probe_receipt = receiver
             .get_leader()
             .receive_deliveries(&batch.build_probe());
@@ -255,4 +266,60 @@ fn a_discarded_receipt_covers_no_delivery_after_a_recovery() {
 #[should_panic(expected = "shield does not arrive")]
 fn a_discarded_receipt_covers_no_delivery_after_a_second_recovery() {
     check_delivery_below_discarded_receipt(1);
+}
+
+#[test]
+#[should_panic(expected = "the carry of the tail does not arrive")]
+fn a_discarded_receipt_covers_no_delivery_of_the_tail() {
+    let [mut survivor, mut receiver] = [0, 1].map(create_unlinked_region);
+    write_entries(&mut survivor, 0..1);
+    let context = HistoryContext {
+        recovery_count: 1,
+        tail_start: Some(survivor.state.get_history_position()),
+        ..CONTEXT
+    };
+    let mut discarded = continue_from(&survivor.state, false, CONTEXT);
+    carry_with_entry(&mut discarded, "axe");
+    carry_with_entry(&mut survivor, "shield");
+    for sender in [discarded, continue_from(&survivor.state, false, context)] {
+        (receiver.get_leader()).receive_deliveries(&build_first_batch(&sender));
+        receiver.commit_all();
+    }
+    let account = receiver.state.get_accounts().get(&PLAYER).unwrap();
+    assert!(
+        account.state.contains_key("shield"),
+        "the carry of the tail does not arrive"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the late batch is applied again")]
+fn a_late_batch_of_a_discarded_history_is_not_applied_again() {
+    let [mut sender, mut receiver] = [0, 1].map(create_unlinked_region);
+    write_entries(&mut sender, 0..1);
+    let discarded_context = HistoryContext {
+        is_unreplicated: true,
+        unix_time: CONTEXT.unix_time * 2,
+        ..CONTEXT
+    };
+    let recovered_context = HistoryContext {
+        recovery_count: 1,
+        ..CONTEXT
+    };
+    let [late_batch, _] = [discarded_context, recovered_context].map(|context| {
+        let mut region = continue_from(&sender.state, false, context);
+        carry_with_entry(&mut region, "axe");
+        let batch = build_first_batch(&region);
+        receiver.get_leader().receive_deliveries(&batch);
+        receiver.commit_all();
+        batch
+    });
+    let command_count = receiver.state.get_command_count();
+    receiver.get_leader().receive_deliveries(&late_batch);
+    receiver.commit_all();
+    assert_eq!(
+        receiver.state.get_command_count(),
+        command_count,
+        "the late batch is applied again"
+    );
 }
