@@ -126,6 +126,8 @@ pub struct DeliveryReconciliation {
     pub surpluses: BTreeMap<String, Drift>,
     /// By quantity, the initial units of lost regions. They are logged as a sink.
     pub lost_initial_totals: BTreeMap<String, Total>,
+    /// By quantity, the initial units of duplicated regions. They raise the total that audits require.
+    pub duplicated_initial_totals: BTreeMap<String, Total>,
     /// Only for a dry run. As `?revision=`, it keeps a reconciliation from following another one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<String>,

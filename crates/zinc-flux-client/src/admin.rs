@@ -61,7 +61,9 @@ impl Repair for DeliveryRepairRequest {
     }
 
     fn find_revision<'a>(&self, report: &'a DeliveryReconciliation) -> Option<&'a str> {
-        let is_intact = report.surpluses.is_empty() && report.lost_initial_totals.is_empty();
+        let is_intact = report.surpluses.is_empty()
+            && report.lost_initial_totals.is_empty()
+            && report.duplicated_initial_totals.is_empty();
         (report.revision.as_deref()).filter(|_| !self.dry_run && !is_intact)
     }
 }

@@ -33,7 +33,7 @@ async fn serve_request(
     if String::from_utf8_lossy(&body).contains(r#""dry_run":true"#) {
         let report = json!({"survivor": 0, "replicas": [], "unreachable_nodes": [], "risks": [],
             "was_halted": *is_halted, "discrepancies": [], "is_applied": false, "revision": "3-4",
-            "surpluses": {"ore": "5"}, "lost_initial_totals": {}});
+            "surpluses": {"ore": "5"}, "lost_initial_totals": {}, "duplicated_initial_totals": {}});
         let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
         return socket.write_all(response.as_bytes()).await;
     }

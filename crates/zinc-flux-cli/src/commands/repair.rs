@@ -209,13 +209,19 @@ async fn reconcile_deliveries(connection: &Connection) -> Result<()> {
     let client = connection.create_client()?;
     let reconciliation = client.reconcile_deliveries().await?;
     let (surpluses, lost_totals) = (reconciliation.surpluses, reconciliation.lost_initial_totals);
-    if surpluses.is_empty() && lost_totals.is_empty() {
+    let duplicated_totals = reconciliation.duplicated_initial_totals;
+    if surpluses.is_empty() && lost_totals.is_empty() && duplicated_totals.is_empty() {
         print_line("No delivery was duplicated or lost.")?;
         return settle_lost_offers(&client, connection).await;
     }
     for (quantity, total) in lost_totals {
         print_line(format!(
             "Logging a sink of {total} {quantity} for lost regions."
+        ))?;
+    }
+    for (quantity, total) in duplicated_totals {
+        print_line(format!(
+            "Raising the world's initial total by {total} {quantity} for duplicated regions. These units stay in the world."
         ))?;
     }
     for (quantity, surplus) in surpluses {

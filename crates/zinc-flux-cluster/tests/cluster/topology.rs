@@ -1,6 +1,7 @@
 //! Regions and borders that change while the world runs. Durations are in virtual time.
 
 mod drains;
+mod duplicated_totals;
 mod feeds;
 mod heirs;
 mod quantities;

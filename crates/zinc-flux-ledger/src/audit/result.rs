@@ -83,6 +83,23 @@ impl AuditResult {
         self.violations.iter().filter_map(find_loss).collect()
     }
 
+    /// Returns each quantity whose initial total exceeds the baseline, with the baseline and the excess.
+    pub fn list_duplicated_totals(&self) -> Vec<(QuantityId, u128, u128)> {
+        let find_excess = |violation: &Violation| match *violation {
+            Violation::InitialTotalMismatch {
+                quantity,
+                expected_total,
+                actual_total,
+            } => Some((
+                quantity,
+                expected_total,
+                actual_total.checked_sub(expected_total)?,
+            )),
+            _ => None,
+        };
+        self.violations.iter().filter_map(find_excess).collect()
+    }
+
     /// Appends zero totals up to `quantity_count`, for quantities that no region has added yet.
     pub fn extend_quantities(&mut self, quantity_count: usize) {
         let drift = self.missing_regions.is_empty().then_some(0);
@@ -181,7 +198,7 @@ pub enum Violation {
     )]
     DeliveryMismatch { quantity: QuantityId, surplus: i128 },
     #[error(
-        "quantity {quantity}: the regions' initial totals sum to {actual_total}, but the world started with {expected_total}; `zinc-flux link reconcile-deliveries` logs lost units"
+        "quantity {quantity}: the regions' initial totals sum to {actual_total}, but the world started with {expected_total}; `zinc-flux link reconcile-deliveries` accepts the difference"
     )]
     InitialTotalMismatch {
         quantity: QuantityId,

@@ -257,11 +257,13 @@ fn exports_amounts_above_2_to_the_53_exactly() {
     );
 }
 
-/// An open bug. Version 0.2.0 could duplicate an initial region, after the audit that sets the baseline.
+/// Version 0.2.0 could duplicate an initial region, after the audit that sets the baseline.
 #[test]
-#[should_panic(expected = "no reconciliation logs the duplicated units")]
 fn reconciliation_covers_lost_and_duplicated_initial_regions() {
-    for (baseline_total, cause) in [(300, "lost"), (100, "duplicated")] {
+    for (baseline_total, lost_totals, duplicated_totals) in [
+        (300, vec![(ORE, LostTotal::Initial(100))], vec![]),
+        (150, vec![], vec![(ORE, 150, 50)]),
+    ] {
         let mut auditor = CutAuditor::new(2, 2);
         auditor.set_baseline(Some(vec![baseline_total]), None);
         for report in build_balanced_cut() {
@@ -269,9 +271,7 @@ fn reconciliation_covers_lost_and_duplicated_initial_regions() {
         }
         let result = auditor.finish();
         assert_eq!(result.verdict, AuditVerdict::Violation);
-        assert!(
-            !result.list_lost_totals().is_empty() || !result.list_delivery_surpluses().is_empty(),
-            "no reconciliation logs the {cause} units"
-        );
+        assert_eq!(result.list_lost_totals(), lost_totals);
+        assert_eq!(result.list_duplicated_totals(), duplicated_totals);
     }
 }

@@ -14,8 +14,9 @@ use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
 use zinc_flux_replication::{GroupId, encode_value};
 
+use super::leader::propose_command;
 use super::quantities::needs_recovery;
-use super::state::DirectoryState;
+use super::state::{DirectoryCommand, DirectoryState};
 use super::topology::TopologyCommand;
 use crate::config::Now;
 use crate::context::Context;
@@ -79,6 +80,9 @@ struct Collection {
     topology_version: u64,
     /// The regions that were removed long before the cut, and to which no report has a delivery.
     unaddressed_regions: RegionSet,
+    /// Whether the directory had yet to hear from every region after a lossy recovery. Such a cut may
+    /// count a removed region beside its heir.
+    precedes_recovery: bool,
     auditor: CutAuditor,
 }
 
@@ -326,6 +330,7 @@ impl AuditCoordinator {
             regions,
             topology_version,
             unaddressed_regions: view.removals.list_old_regions().collect(),
+            precedes_recovery: needs_recovery(state),
         });
         self.send_due_requests(context);
     }
@@ -397,6 +402,7 @@ impl AuditCoordinator {
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         self.record_regions(context.now.monotonic, &collection);
         let topology_version = collection.topology_version;
+        let precedes_recovery = collection.precedes_recovery;
         let cut_regions: RegionSet = collection.regions.iter().copied().collect();
         let mut record = collection.into_record(context.now, view);
         if !needs_recovery(state) {
@@ -412,6 +418,9 @@ impl AuditCoordinator {
         self.is_outdated |= !record.result.missing_regions.is_empty();
         if (self.active_callers.as_ref()).is_some_and(|callers| callers.reconciles_deliveries) {
             send_delivery_surpluses(context, view, &record.result);
+            if !precedes_recovery {
+                propose_duplicated_totals(context, &record.result);
+            }
         }
         self.pending_record = Some(record.clone());
         record.result.violations.truncate(STORED_DETAIL_COUNT);
@@ -545,6 +554,17 @@ fn send_delivery_surpluses(context: &mut Context, view: &ClusterView, result: &A
         );
         let request = AnyRequest::Region(RegionId(group.0), request.into());
         context.send_request(Destination::Leader(group), request, REPORT_TIMEOUT);
+    }
+}
+
+/// The command precedes the audit's record in the log, so it commits before the callers are answered.
+fn propose_duplicated_totals(context: &mut Context, result: &AuditResult) {
+    let totals = result.list_duplicated_totals();
+    for &(quantity, baseline_total, duplicated_total) in &totals {
+        tracing::warn!(%quantity, baseline_total, duplicated_total, "accepting duplicated initial units");
+    }
+    if !totals.is_empty() {
+        propose_command(context, &DirectoryCommand::RaiseInitialTotals(totals));
     }
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::audit::AuditResult;
 use zinc_flux_ledger::limits::MAX_NAME_BYTES;
 use zinc_flux_ledger::world::{WorldDefinition, WorldError, WorldTopology};
-use zinc_flux_ledger::{QuantityDefinition, RegionId};
+use zinc_flux_ledger::{QuantityDefinition, QuantityId, RegionId};
 use zinc_flux_replication::{GroupId, LogId, NodeId, encode_value};
 
 use super::request_keys::{RequestKey, RequestKeys};
@@ -43,7 +43,7 @@ pub(in crate::control) struct DirectoryState {
     pub(super) changes: TopologyState,
     #[serde(skip)]
     pub(super) request_keys: RequestKeys,
-    /// By quantity, the units with which the world started.
+    /// By quantity, the units with which the world started, plus the duplicates that an operator accepted.
     #[serde(skip)]
     pub(super) initial_totals: Option<Vec<u128>>,
     /// The number of lossy recoveries after which the quantities were compared with the regions'.
@@ -120,6 +120,9 @@ pub(super) enum DirectoryCommand {
         format_version: u32,
     },
     CreateToken(TokenRecord),
+    /// Holds quantities, each with its baseline and its duplicated units. Adds those units to each of
+    /// the world's initial totals that still equals the baseline.
+    RaiseInitialTotals(Vec<(QuantityId, u128, u128)>),
 }
 
 impl DirectoryCommand {
@@ -267,6 +270,7 @@ impl DirectoryState {
             DirectoryCommand::SetInitialTotals(totals) => {
                 self.initial_totals.get_or_insert(totals);
             }
+            DirectoryCommand::RaiseInitialTotals(totals) => self.raise_initial_totals(totals),
             DirectoryCommand::Format2CreateToken(token) => self.create_token(version, token)?,
             DirectoryCommand::CreateToken(token) => {
                 self.require_unused_secret(&token)?;
@@ -313,6 +317,20 @@ impl DirectoryState {
             let balances = self.iter_complete_audits().next()?.quantities.iter();
             Some(balances.map(|balance| balance.initial_total).collect())
         })
+    }
+
+    fn raise_initial_totals(&mut self, duplicated_totals: Vec<(QuantityId, u128, u128)>) {
+        let Some(mut totals) = self.find_initial_totals() else {
+            return;
+        };
+        for (quantity, baseline_total, duplicated_total) in duplicated_totals {
+            let index = usize::from(quantity.0);
+            totals.resize(totals.len().max(index + 1), 0);
+            if totals[index] == baseline_total {
+                totals[index] += duplicated_total;
+            }
+        }
+        self.initial_totals = Some(totals);
     }
 
     /// Returns the world definition with every quantity added so far.
@@ -570,6 +588,26 @@ impl DirectoryState {
         }
         if audits.len() > RECENT_AUDIT_COUNT + HOURLY_AUDIT_COUNT {
             audits.pop_front();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_or_outdated_raise_of_initial_totals_changes_nothing() {
+        let mut state = DirectoryState {
+            initial_totals: Some(vec![20, 7]),
+            ..DirectoryState::default()
+        };
+        for (baseline_total, expected_total) in [(20, 24), (20, 24), (24, 28), (20, 28)] {
+            let totals = vec![(QuantityId(0), baseline_total, 4)];
+            let command = DirectoryCommand::RaiseInitialTotals(totals);
+            state.apply_command(LogId::default(), command).unwrap();
+            state = DirectoryState::decode_snapshot(&state.encode_snapshot()).unwrap();
+            assert_eq!(state.find_initial_totals(), Some(vec![expected_total, 7]));
         }
     }
 }

@@ -81,6 +81,8 @@ pub async fn reconcile_deliveries(
         }
     }
     let surpluses = (surpluses.into_iter()).map(|(quantity, surplus)| (quantity, Drift(surplus)));
+    let duplicated_totals = (record.result.list_duplicated_totals().into_iter())
+        .map(|(quantity, _, units)| (quantity, units.into()));
     // It is read last, so that other changes during a long audit do not outdate it.
     let revision = match is_dry_run {
         true => Some(format_revision(read_directory_revision(&session).await?)),
@@ -92,6 +94,7 @@ pub async fn reconcile_deliveries(
         lost_initial_totals: session
             .get_registry()
             .key_by_name(lost_totals.into_iter())?,
+        duplicated_initial_totals: session.get_registry().key_by_name(duplicated_totals)?,
     }))
 }
 
