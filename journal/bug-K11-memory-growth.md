@@ -2,15 +2,23 @@
 
 **Found** in a run of `zirconia.toml` on [separate machines](separate-machines.md), where the largest node grew from 141 to 250 MiB.
 
-**What we tried.** `zirconia.toml` with `--set run.duration_s=1800` on one machine, at `6ee1f2e`, with the RSS of all 200 nodes sampled every 30 s:
+**The full workload.** `zirconia.toml` with `--set run.duration_s=1800` on one machine, at `6ee1f2e`, with the RSS of all 200 nodes sampled every 30 s:
 
 | Minute | 2 | 6 | 10 | 15 | 20 | 25 | 30 |
 |---|---|---|---|---|---|---|---|
 | Largest node, MiB | 167 | 181 | 222 | 254 | 252 | 247 | 262 |
 | All nodes, GiB | 13.2 | 14.6 | 15.7 | 17.5 | 17.5 | 17.6 | 18.0 |
 
-The largest node stays between 242 and 267 MiB after 15 minutes. Key tables fill for their 10 minutes of retention, so the first run had ended too early to show that.
+Key tables fill for their 10 minutes of retention, so the first run had ended too early. This one was overloaded: 57% of the ticks were on time,
+3,557 regions failed over, and it failed because the generator could not send all of its commands. No unit was lost or duplicated.
 
-**It remains open.** The sum still grew by 3% in the second half. The machine was overloaded: 57% of the ticks were on time, 3,557 regions failed over, and the
-run failed because the generator could not send all of its commands. No unit was lost or duplicated. Failovers put replicas on idle nodes,
-which may explain the rest, but only a run on an idle machine can tell. We changed nothing, and have no test.
+**Smaller worlds that reach every limit sooner.** Both are `soak.toml` without faults, with 6,000 evenly spread commands/s in the mix of
+`zirconia_trades.toml`. Both passed their checks, on a busy machine. The live heap comes from a counting allocator in a patched build.
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 45 | 55 |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 nodes, 12 regions, no failover: live heap, MB | 146 | 182 | 192 | 197 | 200 | 200 | 202 | | |
+| 12 nodes, 60 regions, 49 failovers, at `13ce6f5`: RSS, MiB | 1,205 | 1,429 | 1,500 | 1,543 | 1,569 | 1,587 | 1,669 | 1,789 | 1,880 |
+
+**It remains open.** The first world's heap grew by under 1 byte per command after 20 minutes, so commands leak little or nothing. We cannot
+explain the second world's growth. We changed nothing, and have no test.
