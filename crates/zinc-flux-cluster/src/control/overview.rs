@@ -198,6 +198,9 @@ impl StatusBuilder<'_> {
         };
         Some(match state {
             GroupState::Serving => return None,
+            GroupState::Creating if self.view.world.is_some() => {
+                "the creation is incomplete; `zinc-flux init` or `restore` continues it. If that makes no progress after a disk was lost, run `zinc-flux region recover all` first".to_owned()
+            }
             GroupState::Creating => self.view.require_running().err()?.to_string(),
             GroupState::Paused => format!(
                 "paused after repeated physics failures; `zinc-flux region resume {group}` resumes it"

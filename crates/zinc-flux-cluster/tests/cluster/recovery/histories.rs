@@ -271,6 +271,27 @@ fn a_recovery_that_is_lost_before_its_sync_deletes_no_replica() {
     }
 }
 
+/// Node 1 returns with every commit, and only the disk of node 0 is lost.
+#[test]
+#[should_panic(expected = "no reachable node holds a replica")]
+fn a_recovered_group_survives_the_loss_of_the_survivors_disk_before_its_second_copy() {
+    let mut cluster = start_recovered_world(3);
+    for node in [1, 2] {
+        cluster.start_node(node);
+    }
+    cluster.wait_until(10, |cluster| {
+        [1, 2].into_iter().all(|node| {
+            let replication = cluster.get_core(node).get_replication();
+            (replication.get_group_status(REGION_GROUP))
+                .is_none_or(|status| status.quorums.find_first_voter().is_some())
+        })
+    });
+    cluster.wipe_node(0);
+    swap_nodes(&mut cluster, &[], &[0]);
+    recover_all(&mut cluster, 1, true).unwrap();
+    assert_one_history(&mut cluster, 1);
+}
+
 #[test]
 fn the_only_voter_of_a_recovery_needs_another_after_a_restart() {
     for accepts_loss in [false, true] {
