@@ -48,7 +48,7 @@ pub(super) struct Search {
     includes_contents: bool,
     /// The registry's entry, unless it is a grant that a forwarding record has shown to be used.
     entry: Option<RegistryEntry>,
-    /// The parcel whose receiver is being asked.
+    /// The parcel whose receiver is being asked, or its sender if the receiver lacks the border.
     parcel: Option<AccountLocation>,
     /// Whether a pointer has led to a removed region, and not on to its heir.
     has_reached_removed_region: bool,
@@ -171,6 +171,13 @@ impl Search {
             (AccountTrace::ParcelPending, Some(parcel)) => {
                 Step::Finish(SearchResult::Found(parcel))
             }
+            (AccountTrace::BorderAbsent(parcel), Some(location)) => {
+                let request = TraceRequest {
+                    parcel: Some(parcel),
+                    ..self.build_trace(0)
+                };
+                Step::Trace(self.parcel.insert(location).region, request)
+            }
             (AccountTrace::Departed { pointer, parcel }, _) => {
                 let (parcel, contents) = parcel.unzip();
                 self.parcel = contents.map(|account| locate(Some(pointer.region), account));
@@ -185,6 +192,7 @@ impl Search {
                 self.entry = None;
                 Step::Report(closure, marker)
             }
+            (AccountTrace::BorderAbsent(_), None) => self.query_registry(),
             (AccountTrace::Unknown | AccountTrace::ParcelPending, _) => self.query_registry(),
         }
     }

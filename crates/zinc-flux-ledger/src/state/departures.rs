@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::deliveries::{DeliveryId, Payload, StreamId};
-use super::{RegionState, RegistryFacts};
+use super::{Parcel, RegionState, RegistryFacts};
 use crate::codec::{DecodeError, Reader};
 use crate::{Account, AccountId, AccountLookup, CutMarker, RegionId};
 
@@ -74,8 +74,16 @@ enum ParcelRoute {
         from_region: RegionId,
         border_id: u64,
         sequence: u64,
+        /// Whether the sender's end was open, which it never is again once a removal has begun.
+        is_open: bool,
     },
     Delivery(StreamId, DeliveryId),
+    /// A parcel whose receiver lacks the border. It is pending while the sender's end is open and retains it.
+    UnpairedLink {
+        from_region: RegionId,
+        border_id: u64,
+        sequence: u64,
+    },
 }
 
 /// One region's step in the search for an account.
@@ -95,6 +103,10 @@ pub enum AccountTrace {
     ParcelPending,
     /// The region has neither the account nor a later forwarding record.
     Unknown,
+    /// The region lacks the border of the parcel that the search follows. Either the border has been
+    /// drained and removed since the sender's answer, or a lossy recovery has stranded the parcel.
+    /// A trace of the sender with this ID distinguishes the two.
+    BorderAbsent(ParcelId),
 }
 
 /// How a region knows an account that it lists.
@@ -174,6 +186,7 @@ impl RegionState {
                 from_region: self.id,
                 border_id: link.border_id,
                 sequence: parcel.sequence,
+                is_open: !link.is_closed,
             };
             return Some((ParcelId(route), &parcel.account));
         }
@@ -187,17 +200,30 @@ impl RegionState {
         })
     }
 
-    fn is_parcel_pending(&self, parcel: ParcelId) -> bool {
+    fn is_parcel_pending(&self, account: AccountId, parcel: ParcelId) -> bool {
         match parcel.0 {
             ParcelRoute::Link {
                 from_region,
                 border_id,
                 sequence,
+                ..
             } => (self.links.iter()).any(|link| {
                 (link.peer, link.border_id) == (from_region, border_id)
                     && link.inbound.counters.sequence < sequence
             }),
             ParcelRoute::Delivery(stream, id) => !self.deliveries.has_applied(stream, id),
+            ParcelRoute::UnpairedLink {
+                from_region,
+                border_id,
+                sequence,
+            } => {
+                let is_followed =
+                    |parcel: &Parcel| (parcel.account_id, parcel.sequence) == (account, sequence);
+                from_region == self.id
+                    && (self.links.iter())
+                        .filter(|link| link.border_id == border_id && !link.is_closed)
+                        .any(|link| link.parcels.iter().any(is_followed))
+            }
         }
     }
 
@@ -242,8 +268,23 @@ impl RegionState {
         parcel: Option<ParcelId>,
     ) -> AccountTrace {
         // While the parcel is pending, a resident account with its ID is a duplicate.
-        if parcel.is_some_and(|parcel| self.is_parcel_pending(parcel)) {
+        if parcel.is_some_and(|parcel| self.is_parcel_pending(account, parcel)) {
             return AccountTrace::ParcelPending;
+        }
+        if let Some(ParcelId(ParcelRoute::Link {
+            from_region,
+            border_id,
+            sequence,
+            is_open: true,
+        })) = parcel
+            && !(self.links.iter())
+                .any(|link| (link.peer, link.border_id) == (from_region, border_id))
+        {
+            return AccountTrace::BorderAbsent(ParcelId(ParcelRoute::UnpairedLink {
+                from_region,
+                border_id,
+                sequence,
+            }));
         }
         if let Some(contents) = self.accounts.get_account(account) {
             return AccountTrace::Present(contents.clone());

@@ -1,5 +1,7 @@
 //! Lossy recoveries of a region that discard a change of one of its borders.
 
+use zinc_flux_ledger::AccountTrace;
+
 use super::*;
 
 /// Makes region 1 lose `change`, and carries the player from `from_region` over the border's only end.
@@ -104,6 +106,61 @@ fn removal_returns_the_carries_between_the_ends_of_different_borders() {
         }
         cluster.assert_balanced(0);
         assert_eq!(cluster.locate_player(), (from_region, 5));
+    }
+}
+
+/// Returns the sender and the receiver of the player's parcel, by a lookup that starts at `region`.
+fn locate_parcel(cluster: &mut TestCluster, region: RegionId) -> (RegionId, Option<RegionId>) {
+    let request = Request::LocateAccount {
+        account: PLAYER,
+        region_hint: Some(region),
+    };
+    let response = cluster.execute_request(0, request).unwrap();
+    let location = expect_variant!(response, Response::AccountLocation).unwrap();
+    (location.region, location.in_transit_to)
+}
+
+#[test]
+fn lookup_finds_a_parcel_between_the_ends_of_different_borders() {
+    for from_region in BORDER {
+        let mut cluster = carry_after_discarded_replacement(from_region);
+        let expected = (from_region, Some(RegionId(1 - from_region.0)));
+        assert_eq!(locate_parcel(&mut cluster, from_region), expected);
+    }
+}
+
+#[test]
+fn parcel_of_an_outdated_trace_is_not_pending_after_the_removal_of_its_border() {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.execute_operation(REGION_0, mine_ore(5));
+    for node in REGION_1_NODES {
+        cluster.kill_process(node);
+    }
+    cluster.execute_operation(REGION_0, carry_player(REGION_1));
+    let trace = (cluster.get_leader_state(REGION_0)).trace_account(PLAYER, 0, None);
+    let AccountTrace::Departed {
+        parcel: Some((parcel, _)),
+        ..
+    } = trace
+    else {
+        panic!("{trace:?}");
+    };
+    for node in REGION_1_NODES {
+        cluster.start_node(node);
+    }
+    cluster.wait_for_full_replication(0, 40);
+    cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    let trace = (cluster.get_leader_state(REGION_1)).trace_account(PLAYER, 0, Some(parcel));
+    let parcel = expect_variant!(trace, AccountTrace::BorderAbsent);
+    // The heir of a removed sender answers in its place, like region 1 here.
+    for region in BORDER {
+        let state = cluster.get_leader_state(region);
+        assert_eq!(
+            state.trace_account(PLAYER, 0, Some(parcel)),
+            state.trace_account(PLAYER, 0, None)
+        );
     }
 }
 
