@@ -60,6 +60,6 @@ pub enum ReconcileReply {
     Plan(Reconciliation),
     /// The receiving end runs again.
     Resumed,
-    /// The link's generation in this region.
-    Generation(u32),
+    /// The link's generation in this region, and the number of the region's lossy recoveries.
+    Generation(u32, u64),
 }

@@ -521,7 +521,9 @@ impl Leadership {
             DeferredResponse::Read(AnyRegionRequest::Public(RegionRequest::GetStatus)) => {
                 Ok(RegionResponse::Status(self.get_status(state)))
             }
-            DeferredResponse::Read(request) => evaluate_read(&self.exchange, state, request),
+            DeferredResponse::Read(request) => {
+                evaluate_read(&self.exchange, state, self.revision.term, request)
+            }
         };
         context.respond(reply_to, result.map(Response::Region));
     }

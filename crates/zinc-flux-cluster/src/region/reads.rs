@@ -62,6 +62,7 @@ impl ReadQueue {
 pub(super) fn evaluate_read(
     exchange: &LinkExchange,
     state: &RegionState,
+    term: u64,
     request: AnyRegionRequest,
 ) -> Result<RegionResponse, RequestError> {
     let request = match request {
@@ -70,7 +71,7 @@ pub(super) fn evaluate_read(
             return read_cut(state, marker.epoch);
         }
         AnyRegionRequest::Peer(RegionPeerRequest::InspectBorder(peer, step)) => {
-            let reply = step.evaluate_read(exchange, state, peer)?;
+            let reply = step.evaluate_read(exchange, state, term, peer)?;
             return Ok(RegionResponse::ReconcileReply(Box::new(reply)));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::TraceAccount(request)) => {

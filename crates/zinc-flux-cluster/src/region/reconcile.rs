@@ -4,7 +4,8 @@
 //! until the last. An interrupted reconciliation can therefore be repeated from the start.
 //! Each write requires the generation that the coordinator read before the halt, so the delayed
 //! steps of a paused or partitioned coordinator fail once another attempt has begun.
-//! The border's revision consists of both generations, so a request for an earlier one writes nothing.
+//! The border's revision consists of both generations and both regions' counts of lossy recoveries,
+//! so a request for an earlier one writes nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -48,11 +49,15 @@ impl ReconcileStep {
         self,
         exchange: &LinkExchange,
         state: &RegionState,
+        term: u64,
         peer: RegionId,
     ) -> Result<ReconcileReply, RequestError> {
         let link = find_link(state, peer)?;
         if let Self::ReadGeneration = self {
-            return Ok(ReconcileReply::Generation(state.get_link_generation(link)));
+            return Ok(ReconcileReply::Generation(
+                state.get_link_generation(link),
+                LogId::count_lossy_recoveries(term),
+            ));
         }
         if let Self::PlanOutbound(applied) = self {
             let plan = state.plan_reconciliation(link, &applied);
@@ -114,6 +119,8 @@ struct ReconcileTask {
     expected_revision: Option<LogId>,
     /// By side, the generation of `expected_revision` plus the writes of this task.
     expected_generations: [Option<u32>; 2],
+    /// By side, the latest reported number of lossy recoveries.
+    recovery_counts: [u64; 2],
     report: ReconciliationReport,
 }
 
@@ -124,10 +131,12 @@ impl ReconcileTask {
         &mut self,
         side: usize,
         generation: u32,
+        recovery_count: u64,
     ) -> Result<Option<LogId>, RequestError> {
         let Some(expected_revision) = self.expected_revision else {
             return Ok(None);
         };
+        self.recovery_counts[side] = recovery_count;
         if *self.expected_generations[side].get_or_insert(generation) != generation {
             return Err(build_generation_error(
                 self.regions[side],
@@ -140,8 +149,8 @@ impl ReconcileTask {
         };
         // No border has the default revision.
         let revision = LogId {
-            term: u64::from(first) + 1,
-            index: second.into(),
+            term: (self.recovery_counts[0] << u32::BITS) + u64::from(first) + 1,
+            index: (self.recovery_counts[1] << u32::BITS) + u64::from(second),
         };
         Ok((revision != expected_revision).then_some(revision))
     }
@@ -150,7 +159,7 @@ impl ReconcileTask {
     fn advance(&mut self, side: usize, reply: ReconcileReply) -> Option<(usize, ReconcileStep)> {
         let other_side = 1 - side;
         match reply {
-            ReconcileReply::Generation(_) if self.inspected_count == 0 => {
+            ReconcileReply::Generation(..) if self.inspected_count == 0 => {
                 let step = match side {
                     0 => ReconcileStep::ReadGeneration,
                     _ => ReconcileStep::Inspect,
@@ -183,7 +192,7 @@ impl ReconcileTask {
                 }
             }
             ReconcileReply::Resumed => self.report.is_applied = true,
-            ReconcileReply::Generation(generation) => {
+            ReconcileReply::Generation(generation, _) => {
                 self.generations[side] = Some(generation);
                 // The receiver is read first, so the second reply leads back to it.
                 let step = match self.generations[other_side] {
@@ -259,6 +268,7 @@ impl Reconciler {
             generations: [None; 2],
             expected_revision,
             expected_generations: [None; 2],
+            recovery_counts: [0; 2],
             report: ReconciliationReport::default(),
         };
         let step = match expected_revision {
@@ -280,8 +290,10 @@ impl Reconciler {
         let Ok(Response::Region(RegionResponse::ReconcileReply(reply))) = result else {
             return context.respond(task.reply_to, result);
         };
-        if let ReconcileReply::Generation(generation) = *reply
-            && let Some(result) = task.check_generation(side, generation).transpose()
+        if let ReconcileReply::Generation(generation, recovery_count) = *reply
+            && let Some(result) = task
+                .check_generation(side, generation, recovery_count)
+                .transpose()
         {
             let result =
                 result.map(|revision| Response::Region(RegionResponse::Revision(revision)));

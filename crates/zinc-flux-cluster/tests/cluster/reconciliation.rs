@@ -7,8 +7,10 @@ use zinc_flux_cluster::{
 };
 use zinc_flux_ledger::audit::AuditVerdict;
 use zinc_flux_ledger::{Operation, RegionId};
+use zinc_flux_replication::GroupId;
 use zinc_flux_storage::SimulatedFileSystem;
 
+use crate::accounts::start_cluster;
 use crate::harness::TestCluster;
 use crate::player::{PLAYER, REGION_0, expect_variant, mine_ore};
 
@@ -211,5 +213,30 @@ fn an_error_does_not_reveal_an_uncommitted_reconciliation() {
     for id in [0, 1].map(|node| cluster.submit_request(node, request.clone())) {
         let message = cluster.wait_for_response(id).unwrap_err().to_string();
         assert!(!message.contains("another reconciliation"), "{message}");
+    }
+}
+
+#[test]
+fn a_lossy_recovery_of_either_end_outdates_the_revision() {
+    let send_reconciliation = |cluster: &mut TestCluster, revision| {
+        let request = RegionRequest::ReconcileLink {
+            peer: RegionId(6),
+            is_dry_run: false,
+        };
+        let request = RegionRequest::Conditional(revision, request.into());
+        let response = cluster.execute_request(0, Request::Region(RegionId(5), request));
+        expect_variant!(response.unwrap(), Response::Region)
+    };
+    for recovered_region in [5, 6] {
+        let mut cluster = start_cluster();
+        let response = send_reconciliation(&mut cluster, LogId::default());
+        let revision = expect_variant!(response, RegionResponse::Revision);
+        let groups = [GroupId(recovered_region)];
+        cluster.lose_commits(recovered_region as usize, &groups, |_| ());
+        cluster.run_for(Duration::from_secs(5));
+        let response = send_reconciliation(&mut cluster, revision);
+        let current_revision = expect_variant!(response, RegionResponse::Revision);
+        let response = send_reconciliation(&mut cluster, current_revision);
+        expect_variant!(response, RegionResponse::Reconciliation);
     }
 }
