@@ -24,6 +24,9 @@ trait Repair: Serialize {
 
     /// Returns `None` if the report of the dry run is the result.
     fn find_revision<'a>(&self, report: &'a Self::Report) -> Option<&'a str>;
+
+    /// Returns whether both reports list the same amounts to log.
+    fn has_same_amounts(first: &Self::Report, second: &Self::Report) -> bool;
 }
 
 impl Repair for RecoveryRequest {
@@ -39,6 +42,10 @@ impl Repair for RecoveryRequest {
     fn find_revision<'a>(&self, report: &'a RecoveryReport) -> Option<&'a str> {
         (!self.dry_run).then_some(&report.revision)
     }
+
+    fn has_same_amounts(_: &RecoveryReport, _: &RecoveryReport) -> bool {
+        true
+    }
 }
 
 impl Repair for RepairRequest {
@@ -50,6 +57,10 @@ impl Repair for RepairRequest {
 
     fn find_revision<'a>(&self, report: &'a ReconciliationReport) -> Option<&'a str> {
         (!self.dry_run && report.was_halted).then_some(&report.revision)
+    }
+
+    fn has_same_amounts(first: &ReconciliationReport, second: &ReconciliationReport) -> bool {
+        first.discrepancies == second.discrepancies
     }
 }
 
@@ -65,6 +76,12 @@ impl Repair for DeliveryRepairRequest {
             && report.lost_initial_totals.is_empty()
             && report.duplicated_initial_totals.is_empty();
         (report.revision.as_deref()).filter(|_| !self.dry_run && !is_intact)
+    }
+
+    fn has_same_amounts(first: &DeliveryReconciliation, second: &DeliveryReconciliation) -> bool {
+        first.surpluses == second.surpluses
+            && first.lost_initial_totals == second.lost_initial_totals
+            && first.duplicated_initial_totals == second.duplicated_initial_totals
     }
 }
 
@@ -319,6 +336,8 @@ impl Client {
         let deadline = Backoff::new(self.transport.config.retry_timeout).get_deadline();
         // The latest repair that may have executed.
         let (mut unknown_key, mut unknown_error) = (None, None);
+        // The dry run of the first such repair.
+        let mut first_report = None;
         loop {
             let request = build_repair_request(&path, &repair.build_dry_run()).without_effect();
             let report = (self.transport.fetch_json(request).await)
@@ -330,7 +349,12 @@ impl Client {
             let request = build_repair_request(&path, repair).with_revision(revision);
             let error = match self.transport.fetch_json(request).await {
                 Err(error) => error,
-                report => return report,
+                Ok(report) => {
+                    // It may omit the amounts that an interrupted attempt has logged.
+                    let is_partial =
+                        first_report.is_some_and(|first| !T::has_same_amounts(&first, &report));
+                    return unknown_error.filter(|_| is_partial).map_or(Ok(report), Err);
+                }
             };
             let mut cause = &error;
             if let ClientError::OutcomeUnknown {
@@ -340,6 +364,7 @@ impl Client {
             {
                 (unknown_key, cause) = (Some(*key), last_error);
                 unknown_error = Some(error.clone());
+                first_report.get_or_insert(report);
             }
             let is_outdated =
                 (cause.as_problem()).is_some_and(|problem| problem.code == "revision_changed");

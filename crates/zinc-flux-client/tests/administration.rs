@@ -13,6 +13,8 @@ const FUTURE_KEY_REGION: u32 = 8;
 const CHANGING_REGION: u32 = 9;
 /// The first repair resumes the border between `CHANGING_REGION` and this region.
 const RESUMING_PEER: u32 = 10;
+/// A dry run for this peer has a discrepancy that the report of the repair lacks.
+const INTERRUPTED_PEER: u32 = 77;
 
 /// Answers with the next of `statuses` and a problem document, or with nothing for status 0. A dry
 /// run succeeds, and the repair must have its revision.
@@ -30,9 +32,13 @@ async fn serve_request(
         let response = b"HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
         return socket.write_all(response).await;
     }
+    let is_interrupted = head.contains(&format!("/links/{INTERRUPTED_PEER}/"));
     if String::from_utf8_lossy(&body).contains(r#""dry_run":true"#) {
+        let discrepancy =
+            json!({"from": 0, "to": 1, "quantity": "ore", "sources": "5", "sinks": "0"});
+        let discrepancies = Vec::from_iter(is_interrupted.then_some(discrepancy));
         let report = json!({"survivor": 0, "replicas": [], "unreachable_nodes": [], "risks": [],
-            "was_halted": *is_halted, "discrepancies": [], "is_applied": false, "revision": "3-4",
+            "was_halted": *is_halted, "discrepancies": discrepancies, "is_applied": false, "revision": "3-4",
             "surpluses": {"ore": "5"}, "lost_initial_totals": {}, "duplicated_initial_totals": {}});
         let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
         return socket.write_all(response.as_bytes()).await;
@@ -43,6 +49,12 @@ async fn serve_request(
     let Some(status @ 1..) = statuses.next() else {
         return Ok(());
     };
+    if status == 200 && is_interrupted {
+        let report =
+            json!({"was_halted": true, "discrepancies": [], "is_applied": true, "revision": "3-4"});
+        let response = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{report}");
+        return socket.write_all(response.as_bytes()).await;
+    }
     let code = if status == 410 && head.contains(&format!("/regions/{REMOVED_REGION}/")) {
         "region_removed"
     } else if status == 400 && head.contains(&format!("/regions/{FUTURE_KEY_REGION}/")) {
@@ -198,6 +210,19 @@ async fn reconciliation_with_a_lost_response_does_not_report_an_intact_border() 
         .reconcile_link(CHANGING_REGION, RESUMING_PEER, false)
         .await;
     assert!(!result.unwrap().was_halted);
+}
+
+#[tokio::test]
+async fn reconciliation_does_not_omit_the_amounts_of_an_interrupted_attempt() {
+    for (statuses, is_unknown) in [(&[0, 409, 200][..], true), (&[409, 200], false)] {
+        let client = create_client(statuses).await;
+        let result = (client.reconcile_link(CHANGING_REGION, INTERRUPTED_PEER, false)).await;
+        let outcome = result.map(|report| report.is_applied);
+        assert_eq!(
+            outcome.map_err(|error| is_outcome_unknown(&error)),
+            if is_unknown { Err(true) } else { Ok(true) }
+        );
+    }
 }
 
 #[tokio::test]
