@@ -4,6 +4,7 @@ mod known_limits;
 mod outdated_payloads;
 mod region_borders;
 mod restored_workload;
+mod reused_ids;
 mod reused_numbers;
 mod upgraded_worlds;
 

@@ -48,8 +48,12 @@ impl TopologyState {
         }
         // The recovered directory may not have known a node of the heir when it accepted a change.
         let status = observations.get_region_status(get_group_id(region));
-        let may_be_added_again = self.recovery_count
-            == LogId::count_lossy_recoveries(view.version.term)
+        let has_later_change =
+            self.recovery_count == LogId::count_lossy_recoveries(view.version.term);
+        // A further recovery has not discarded the inheritance, unless it has discarded a step of the heir.
+        let is_earlier_inheritance =
+            self.recovery_count > 0 && heir.1.step_version <= self.topology.version;
+        let may_be_added_again = (has_later_change || is_earlier_inheritance)
             && self.topology.regions.contains_key(&region)
             && !self.unverified_regions.contains(&region)
             && status.is_none_or(|status| status.phase != RegionPhase::Sealed);
