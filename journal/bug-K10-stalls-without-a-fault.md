@@ -12,6 +12,7 @@ at that frame skips a tick, which counts as late until the next. The library's s
 
 **The failovers remain open.** They occurred on virtual machines that lost up to 60% of their CPU time. None occurred in those six runs or in virtual time.
 On a machine with four times more runnable threads than cores, 3,557 occurred in 30 minutes. A node that is not scheduled for
-115 ms cannot be told from a failed one, so starvation would explain them, but we have not shown that for the original runs. No test shows a failover without a cause.
+115 ms cannot be told from a failed one, so starvation would explain them, but we have not shown that for the original runs.
+The expected failure `known_limits::cpu_steal_of_200_ms_causes_no_failover` shows that trigger. A longer timeout would break the promised detection time.
 
 **Cost.** None beyond N23's.
