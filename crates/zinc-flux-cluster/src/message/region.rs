@@ -12,8 +12,9 @@ use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{
     AccountId, AccountLookup, AccountTrace, AssetSelection, ClaimStatus, Command, CommandError,
     CommandKey, CommandReply, CutMarker, DeliveryBatch, DeliveryReceipt, FeedPage, FrozenFeeds,
-    KnownAccount, LostOffer, MergePayload, Occupancy, Operation, QuantityDefinition, QuantityId,
-    RegionId, RegionPhase, Removal, StateEntry, TickRate, TopologyStep,
+    HistoryReceipts, KnownAccount, LostOffer, MergePayload, Occupancy, Operation,
+    QuantityDefinition, QuantityId, RegionId, RegionPhase, Removal, StateEntry, TickRate,
+    TopologyStep,
 };
 use zinc_flux_replication::LogId;
 
@@ -337,9 +338,9 @@ pub enum RegionResponse {
     /// The region's quantities, each with its default escrow bound.
     #[doc(hidden)]
     Quantities(Vec<(QuantityDefinition, u64)>),
-    /// What a sealed region gives to its heir, the regions that it has inherited, and their feeds.
+    /// What a sealed region gives to its heir, the regions that it has inherited, their feeds and their receipts.
     #[doc(hidden)]
-    MergePayload(Box<MergePayload>, RegionSet, FrozenFeeds),
+    MergePayload(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
     /// The sizes of the region's contents, and the removal that has sealed it.
     #[doc(hidden)]
     Occupancy(Occupancy, Option<Removal>),

@@ -92,6 +92,7 @@ pub(super) fn evaluate_read(
                 state.build_merge_payload().into(),
                 state.list_inherited_regions(),
                 state.freeze_feeds(),
+                state.get_history_receipts().clone(),
             ));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {

@@ -21,8 +21,10 @@ fn check_bound(bound: u64) -> Result<(), WriteError> {
 }
 
 impl RegionLeader {
-    /// Skips the numbers that a discarded history may have used. Call it before any other write.
+    /// Skips the numbers that a discarded history may have used, and chooses the history ID of this
+    /// leader's deliveries. Call it before any other write.
     pub fn continue_history(&mut self, context: HistoryContext) {
+        self.history_id = context.choose_history_id(self.logged.deliveries.history_id);
         if let Some(skip) = NumberSkip::for_new_leader(&self.logged, context) {
             self.append_event(&match context.tail_start {
                 Some(start) => Event::SkipNumbersFrom(start, skip),

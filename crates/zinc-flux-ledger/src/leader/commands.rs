@@ -163,6 +163,7 @@ impl RegionLeader {
             effects: &mut self.command_buffers.effects,
             registry_facts: &self.registry_facts,
             unrouted_accounts: &mut self.unrouted_accounts,
+            history_id: self.history_id,
             unix_time_ms,
             earliest_time_ms: (self.clock).map_or(unix_time_ms, |clock| clock.earliest_time_ms),
         };

@@ -57,22 +57,22 @@ impl RegionLeader {
     pub fn receive_deliveries(&mut self, batch: &DeliveryBatch) -> DeliveryReceipt {
         self.append_marker(batch.marker);
         let stream = batch.stream;
-        // The stored receipt may be from a discarded history, and would release unapplied deliveries.
-        let is_in_order = (self.logged.deliveries).has_applied(stream, batch.previous_id);
+        // The answer names only this batch's numbers, because other histories may have used greater ones.
+        let is_in_order = (self.logged.deliveries).has_applied(stream, batch.previous_position);
         let mut sequence = if is_in_order {
-            batch.previous_id.sequence
+            batch.previous_position.id.sequence
         } else {
             0
         };
         let groups = batch.deliveries.chunk_by(|_, next| next.is_continuation);
         for group in groups.filter(|_| is_in_order) {
-            let last_id = group[group.len() - 1].id;
-            if !self.logged.deliveries.has_applied(stream, last_id)
-                && !self.receive_group(stream, group)
+            let last_position = batch.get_last_position(group);
+            if !self.logged.deliveries.has_applied(stream, last_position)
+                && !self.receive_group(batch, group)
             {
                 break;
             }
-            sequence = last_id.sequence;
+            sequence = last_position.id.sequence;
         }
         DeliveryReceipt {
             marker: self.logged.marker,
@@ -81,7 +81,7 @@ impl RegionLeader {
         }
     }
 
-    fn receive_group(&mut self, stream: StreamId, group: &[Delivery]) -> bool {
+    fn receive_group(&mut self, batch: &DeliveryBatch, group: &[Delivery]) -> bool {
         let list_accounts = || {
             group.iter().map(|delivery| match &delivery.payload {
                 Payload::Account(account, _) => (*account, false),
@@ -94,7 +94,7 @@ impl RegionLeader {
         if (is_full
             && list_accounts()
                 .any(|(account, is_message)| is_message && !self.holds_account(account)))
-            || !self.append_effects(|execution| execution.receive_deliveries(stream, group))
+            || !self.append_effects(|execution| execution.receive_deliveries(batch, group))
         {
             return false;
         }
@@ -127,7 +127,7 @@ impl RegionLeader {
         ));
     }
 
-    /// Drops the receipts below `epoch`. An audit must have shown that no region holds or will
+    /// Lets the receipts below `epoch` be dropped. An audit must have shown that no region holds or will
     /// create a delivery of an earlier epoch.
     pub fn settle_epoch(&mut self, epoch: u64) {
         if self.logged.deliveries.needs_settlement(epoch) {

@@ -96,6 +96,8 @@ pub struct RegionLeader {
     tick_searches: TickSearches,
     /// The addressees of newly held messages.
     unrouted_accounts: Vec<AccountId>,
+    /// The history of the deliveries that this leader creates.
+    history_id: u64,
     command_buffers: commands::CommandBuffers,
     /// `None` until the first [`set_time`](Self::set_time).
     clock: Option<key_clock::LeaderClock>,
@@ -136,6 +138,7 @@ impl RegionLeader {
                 .keys()
                 .map(|&(account, _)| account))
             .collect(),
+            history_id: state.deliveries.history_id,
             command_buffers: Default::default(),
             clock: None,
         }

@@ -16,8 +16,8 @@ use crate::state::{TopologyEvent, raise_versions};
 use crate::world::{DEFAULT_ESCROW_BOUND, RegionSet};
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, FrozenFeeds,
-    LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId, RecordError,
-    Refusal, RegionId, RegionPhase, StepPosition,
+    HistoryReceipts, LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId,
+    RecordError, Refusal, RegionId, RegionPhase, StepPosition,
 };
 
 /// What one region does in one phase of a topology change.
@@ -59,8 +59,8 @@ pub enum StepAction {
     Stop,
     /// Makes the contents of the stopped region final, for `heir`. It must have no links.
     Seal { heir: RegionId },
-    /// Takes over a sealed region, the regions that it has inherited, and their feeds.
-    Inherit(Box<MergePayload>, RegionSet, FrozenFeeds),
+    /// Takes over a sealed region, the regions that it has inherited, their feeds and their receipts.
+    Inherit(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
     /// Makes the region ignore every step up to this position, unless it has inherited this region.
     ExcludeInheritance(RegionId),
     /// Takes back the unacknowledged parcels to this region, which lacks the link. It has the position
@@ -177,7 +177,7 @@ impl RegionLeader {
             },
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
             StepAction::ReturnParcels(_) => unreachable!("it was executed above"),
-            StepAction::Inherit(mut payload, mut regions, feeds) => {
+            StepAction::Inherit(mut payload, mut regions, feeds, receipts) => {
                 self.credit_merge_payload_cells(&mut payload)?;
                 self.logged.raise_inherited_versions(&mut payload);
                 self.unrouted_accounts.extend(payload.list_addressees());
@@ -186,6 +186,7 @@ impl RegionLeader {
                 following_events.extend([
                     TopologyEvent::RecordInheritances(regions),
                     TopologyEvent::InheritFeeds(feeds),
+                    TopologyEvent::InheritReceipts(receipts),
                 ]);
                 TopologyEvent::Inherit(payload)
             }

@@ -129,6 +129,8 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
         regions.swap(0, 1);
         let [(leader, state), (peer_leader, peer_state)] = &mut regions;
         let (from_region, to_region) = (peer_state.id, state.id);
+        // As after a failover, the next delivery begins a history.
+        leader.history_id = step / 300;
         leader.set_time(Duration::from_millis(20 * step), 20 * step);
         let stream = StreamId {
             from_region,

@@ -1,17 +1,20 @@
 //! Exactly-once delivery between any two regions, without a link.
 //!
 //! Invariant: a delivery stays in its sender's outbox until the receiver has committed it. The
-//! receiver applies each sender's deliveries in order and remembers only the latest. It drops that
-//! receipt once an audit has shown that no outbox holds a delivery of its epoch, and from then on
-//! ignores such deliveries. See `journal/deliveries.md`.
+//! receiver applies each sender's deliveries in order and remembers only the latest of each history.
+//! It may drop that receipt once an audit has shown that no outbox holds a delivery of its epoch, and
+//! from then on ignores such deliveries. See `journal/deliveries.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use super::Undo;
 use super::message::Message;
+use super::receipts::{DeliveryPosition, HistoryReceipts, UNNAMED_HISTORY_ID};
 use super::sizes::measure_parcel;
 use crate::audit::{DeliveryCut, add_totals};
+use crate::codec::{DecodeError, check_field};
 use crate::limits::{MAX_DELIVERY_COUNT, MAX_PARCEL_BYTES};
 use crate::sign::{Sign, add_to_totals, adjust_total, get_or_extend};
 use crate::{Account, AccountId, QuantityId, RegionId};
@@ -50,7 +53,7 @@ pub struct StreamId {
     pub to_region: RegionId,
 }
 
-/// The identity of a delivery among those of its sender.
+/// The identity of a delivery within its history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DeliveryId {
     /// Increases with each delivery to any region.
@@ -59,12 +62,40 @@ pub(crate) struct DeliveryId {
     pub epoch: u64,
 }
 
+impl DeliveryId {
+    /// Makes this receipt cover `id`. The epoch decreases after that of a recovered sender, which never settles.
+    pub fn advance_to(&mut self, id: Self) {
+        (self.sequence, self.epoch) = (id.sequence, self.epoch.max(id.epoch));
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Delivery {
     pub id: DeliveryId,
+    /// Snapshots, effects and batches store it separately.
+    #[serde(skip)]
+    pub history_id: u64,
     /// Whether one command sent it and its predecessor, so that they arrive in one record.
     pub is_continuation: bool,
     pub payload: Payload,
+}
+
+impl Delivery {
+    pub fn get_position(&self) -> DeliveryPosition {
+        DeliveryPosition {
+            history_id: self.history_id,
+            id: self.id,
+        }
+    }
+}
+
+/// The parts of [`Deliveries`] that its own encoding lacks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DeliveryHistories {
+    history_id: u64,
+    /// One for each delivery of the outbox, in its order.
+    pending_history_ids: Vec<u64>,
+    receipts: HistoryReceipts,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,7 +109,7 @@ struct DeliveryQueue {
 pub(crate) struct Deliveries {
     /// No queue is empty.
     outbox: BTreeMap<StreamId, DeliveryQueue>,
-    /// The latest applied sequence number and the greatest applied epoch.
+    /// The latest applied sequence number and the greatest applied epoch of the unnamed history.
     receipts: BTreeMap<StreamId, DeliveryId>,
     /// Every delivery of an earlier epoch, from any region, has been applied.
     settled_epoch: u64,
@@ -88,9 +119,40 @@ pub(crate) struct Deliveries {
     received_totals: Vec<u128>,
     /// The region's epoch at its latest reconciliation. Only later cuts include that.
     pub reconciled_epoch: u64,
+    /// The history of the latest delivery that the region has created.
+    #[serde(skip)]
+    pub history_id: u64,
+    #[serde(skip)]
+    pub history_receipts: HistoryReceipts,
 }
 
 impl Deliveries {
+    /// Returns `None` if the region has neither sent nor received a delivery of a named history.
+    pub(super) fn extract_histories(&self) -> Option<DeliveryHistories> {
+        (self.history_id != UNNAMED_HISTORY_ID || !self.history_receipts.is_default()).then(|| {
+            DeliveryHistories {
+                history_id: self.history_id,
+                pending_history_ids: (self.list_pending().map(|delivery| delivery.history_id))
+                    .collect(),
+                receipts: self.history_receipts.clone(),
+            }
+        })
+    }
+
+    pub(super) fn restore_histories(
+        &mut self,
+        histories: DeliveryHistories,
+    ) -> Result<(), DecodeError> {
+        let id_count = histories.pending_history_ids.len();
+        let is_complete = id_count == self.list_pending().count();
+        check_field(is_complete, "pending history ID count", id_count)?;
+        for (delivery, id) in self.list_pending_mut().zip(histories.pending_history_ids) {
+            delivery.history_id = id;
+        }
+        (self.history_id, self.history_receipts) = (histories.history_id, histories.receipts);
+        Ok(())
+    }
+
     pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
         self.outbox.keys().copied()
     }
@@ -104,11 +166,27 @@ impl Deliveries {
         self.outbox.values().flat_map(|queue| &queue.deliveries)
     }
 
-    pub fn list_receipt_streams(&self) -> impl Iterator<Item = StreamId> {
-        self.receipts.keys().copied()
+    fn list_pending_mut(&mut self) -> impl Iterator<Item = &mut Delivery> {
+        (self.outbox.values_mut()).flat_map(|queue| &mut queue.deliveries)
     }
 
-    /// Takes over the receipts and totals of a removed region, whose outbox is empty.
+    /// Iterates over the stream and the epoch of each receipt.
+    fn list_receipt_epochs(&self) -> impl Iterator<Item = (StreamId, u64)> {
+        (self.receipts.iter())
+            .map(|(&stream, receipt)| (stream, receipt.epoch))
+            .chain(self.history_receipts.list_epochs())
+    }
+
+    fn list_unsettled_receipts(&self) -> impl Iterator<Item = (StreamId, u64)> {
+        (self.list_receipt_epochs()).filter(|&(_, epoch)| epoch >= self.settled_epoch)
+    }
+
+    /// Iterates over the stream of each receipt.
+    pub fn list_receipt_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.list_receipt_epochs().map(|(stream, _)| stream)
+    }
+
+    /// Takes over the totals and the unnamed history's receipts of a removed region, whose outbox is empty.
     pub fn inherit_receipts(&mut self, other: Self) {
         self.receipts.extend(other.receipts);
         self.settled_epoch = self.settled_epoch.max(other.settled_epoch);
@@ -117,7 +195,7 @@ impl Deliveries {
     }
 
     pub fn count_receipts(&self) -> usize {
-        self.receipts.len()
+        BTreeSet::from_iter(self.list_unsettled_receipts().map(|(stream, _)| stream)).len()
     }
 
     pub fn measure_outbox(&self) -> usize {
@@ -196,51 +274,69 @@ impl Deliveries {
         Some(delivery)
     }
 
-    /// Returns the next deliveries of `stream` above `after_sequence`, after the ID of the
-    /// unacknowledged one that precedes them, or the default ID.
+    /// Returns the next deliveries of one history of `stream` above `after_sequence`, after the
+    /// position of the unacknowledged one that precedes them, or the default position.
     pub fn select_batch(
         &self,
         stream: StreamId,
         after_sequence: u64,
-    ) -> Option<(DeliveryId, Vec<Delivery>)> {
+    ) -> Option<(DeliveryPosition, Vec<Delivery>)> {
         let queue = &self.outbox.get(&stream)?.deliveries;
         let start = queue.partition_point(|delivery| delivery.id.sequence <= after_sequence);
-        let previous_id = start
+        let previous_position = start
             .checked_sub(1)
-            .map_or(DeliveryId::default(), |index| queue[index].id);
+            .map_or(DeliveryPosition::default(), |index| {
+                queue[index].get_position()
+            });
+        let history_id = queue.get(start)?.history_id;
         let mut byte_count = 0;
         let deliveries = queue.range(start..).take_while(|delivery| {
             let is_included = byte_count < FULL_BATCH_BYTES || delivery.is_continuation;
             byte_count += delivery.payload.measure_bytes();
-            is_included
+            is_included && delivery.history_id == history_id
         });
-        (start < queue.len()).then(|| (previous_id, deliveries.cloned().collect()))
+        Some((previous_position, deliveries.cloned().collect()))
     }
 
-    pub fn get_receipt(&self, stream: StreamId) -> Option<DeliveryId> {
-        self.receipts.get(&stream).copied()
-    }
-
-    /// A receipt covers no delivery of a later epoch. Its sequence number may come from a history
-    /// that the sender's lossy recovery discarded, and then exceed those of new deliveries.
-    pub fn has_applied(&self, stream: StreamId, id: DeliveryId) -> bool {
-        let receipt = self.get_receipt(stream).unwrap_or_default();
+    pub fn has_applied(&self, stream: StreamId, position: DeliveryPosition) -> bool {
+        if position.history_id != UNNAMED_HISTORY_ID {
+            return self.history_receipts.has_applied(stream, position);
+        }
+        // The receipt may come from commits that the sender's lossy recovery discarded, so it covers
+        // no delivery of a later epoch.
+        let (id, receipt) = (position.id, self.receipts.get(&stream).copied());
+        let receipt = receipt.unwrap_or_default();
         id.epoch < self.settled_epoch
             || (id.sequence <= receipt.sequence && id.epoch <= receipt.epoch)
     }
 
-    /// Sets the receipt of `stream`, and counts `units` as received or reverts that.
+    /// Records that the delivery at `position` has been applied, and counts its `units` as received.
     pub fn write_receipt(
         &mut self,
         stream: StreamId,
-        receipt: Option<DeliveryId>,
-        sign: Sign,
-        units: &[(QuantityId, u64)],
-    ) {
-        match receipt {
-            Some(receipt) => self.receipts.insert(stream, receipt),
-            None => self.receipts.remove(&stream),
-        };
+        position: DeliveryPosition,
+        units: Vec<(QuantityId, u64)>,
+    ) -> Undo {
+        self.count_received_units(Sign::Credit, &units);
+        if position.history_id != UNNAMED_HISTORY_ID {
+            let previous = self.history_receipts.record_position(stream, position);
+            return Undo::from_closure(move |state| {
+                (state.deliveries.history_receipts).restore_stream(stream, previous);
+                state.deliveries.count_received_units(Sign::Debit, &units);
+            });
+        }
+        let previous = self.receipts.get(&stream).copied();
+        (self.receipts.entry(stream).or_default()).advance_to(position.id);
+        Undo::from_closure(move |state| {
+            match previous {
+                Some(receipt) => state.deliveries.receipts.insert(stream, receipt),
+                None => state.deliveries.receipts.remove(&stream),
+            };
+            state.deliveries.count_received_units(Sign::Debit, &units);
+        })
+    }
+
+    fn count_received_units(&mut self, sign: Sign, units: &[(QuantityId, u64)]) {
         add_to_totals(&mut self.received_totals, sign, units.iter().copied());
         trim_totals(&mut self.received_totals);
     }
@@ -248,12 +344,15 @@ impl Deliveries {
     /// Returns whether [`settle_epoch`](Self::settle_epoch) is worth a log entry.
     pub fn needs_settlement(&self, epoch: u64) -> bool {
         epoch > self.settled_epoch
-            && (self.is_epoch_stale || self.receipts.values().any(|receipt| receipt.epoch < epoch))
+            && (self.is_epoch_stale
+                || self.receipts.values().any(|receipt| receipt.epoch < epoch)
+                || (self.list_unsettled_receipts()).any(|(_, receipt_epoch)| receipt_epoch < epoch))
     }
 
     pub fn settle_epoch(&mut self, epoch: u64) {
         (self.settled_epoch, self.is_epoch_stale) = (epoch, false);
         self.receipts.retain(|_, receipt| receipt.epoch >= epoch);
+        self.history_receipts.drop_settled_receipts(epoch);
     }
 
     /// Prepares for a restored world, whose epochs start at 0.
@@ -265,10 +364,13 @@ impl Deliveries {
             settled_epoch,
             is_epoch_stale,
             reconciled_epoch,
+            history_receipts,
+            history_id: _,
             sent_totals: _,
             received_totals: _,
         } = self;
         (*settled_epoch, *is_epoch_stale, *reconciled_epoch) = (0, false, 0);
+        history_receipts.reset_epochs();
         let deliveries = outbox.values_mut().flat_map(|queue| &mut queue.deliveries);
         for id in deliveries
             .map(|delivery| &mut delivery.id)

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::deliveries::{DeliveryId, Payload, StreamId};
+use super::deliveries::{Payload, StreamId};
+use super::receipts::DeliveryPosition;
 use super::{Parcel, RegionState, RegistryFacts};
 use crate::codec::{DecodeError, Reader};
 use crate::{Account, AccountId, AccountLookup, CutMarker, RegionId};
@@ -77,7 +78,7 @@ enum ParcelRoute {
         /// Whether the sender's end was open, which it never is again once a removal has begun.
         is_open: bool,
     },
-    Delivery(StreamId, DeliveryId),
+    Delivery(StreamId, DeliveryPosition),
     /// A parcel whose receiver lacks the border. It is pending while the sender's end is open and retains it.
     UnpairedLink {
         from_region: RegionId,
@@ -193,7 +194,7 @@ impl RegionState {
         let stream = self.get_stream_to(to_region);
         (self.deliveries.list_queue(stream).rev()).find_map(|delivery| match &delivery.payload {
             Payload::Account(id, contents) if *id == account => Some((
-                ParcelId(ParcelRoute::Delivery(stream, delivery.id)),
+                ParcelId(ParcelRoute::Delivery(stream, delivery.get_position())),
                 contents,
             )),
             _ => None,
@@ -211,7 +212,9 @@ impl RegionState {
                 (link.peer, link.border_id) == (from_region, border_id)
                     && link.inbound.counters.sequence < sequence
             }),
-            ParcelRoute::Delivery(stream, id) => !self.deliveries.has_applied(stream, id),
+            ParcelRoute::Delivery(stream, position) => {
+                !self.deliveries.has_applied(stream, position)
+            }
             ParcelRoute::UnpairedLink {
                 from_region,
                 border_id,

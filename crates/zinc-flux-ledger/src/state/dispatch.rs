@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
 use super::departures::to_pointer_version;
 use super::message::Message;
+use super::receipts::{DeliveryPosition, HistoryReceipts};
 use super::{RegionState, Undo};
 use crate::sign::Sign;
 use crate::{AccountId, AccountPointer, CutMarker, QuantityId, Refusal, RegionId};
@@ -14,22 +15,33 @@ use crate::{AccountId, AccountPointer, CutMarker, QuantityId, Refusal, RegionId}
 /// The reason under which discrepancies are logged.
 const RECONCILIATION_REASON: &str = "delivery_reconciliation";
 
-/// Consecutive deliveries from one region to another.
+/// Consecutive deliveries of one history from one region to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeliveryBatch {
     /// The sender's latest marker.
     pub marker: CutMarker,
     pub(crate) stream: StreamId,
     /// The receiver must have applied this delivery.
-    pub(crate) previous_id: DeliveryId,
+    pub(crate) previous_position: DeliveryPosition,
+    pub(crate) history_id: u64,
+    /// The sender's state version, to which an account's arrival raises the receiver's.
+    pub(crate) state_version: u64,
     pub(crate) deliveries: Vec<Delivery>,
 }
 
 impl DeliveryBatch {
+    /// Returns the position of the last of `deliveries`, or `previous_position` if there is none.
+    pub(crate) fn get_last_position(&self, deliveries: &[Delivery]) -> DeliveryPosition {
+        (deliveries.last()).map_or(self.previous_position, |delivery| DeliveryPosition {
+            history_id: self.history_id,
+            id: delivery.id,
+        })
+    }
+
     /// Returns a batch without deliveries, which only asks whether this one has been applied.
     pub fn build_probe(&self) -> Self {
         Self {
-            previous_id: (self.deliveries.last()).map_or(self.previous_id, |delivery| delivery.id),
+            previous_position: self.get_last_position(&self.deliveries),
             deliveries: Vec::new(),
             ..*self
         }
@@ -68,7 +80,12 @@ impl RegionState {
         self.deliveries.list_streams()
     }
 
-    /// Returns the number of senders whose latest delivery the region remembers.
+    /// Returns what an heir needs to recognize the deliveries that this region has applied.
+    pub fn get_history_receipts(&self) -> &HistoryReceipts {
+        &self.deliveries.history_receipts
+    }
+
+    /// Returns the number of senders with a receipt that no audit has settled.
     pub fn count_delivery_receipts(&self) -> usize {
         self.deliveries.count_receipts()
     }
@@ -79,11 +96,14 @@ impl RegionState {
         stream: StreamId,
         after_sequence: u64,
     ) -> Option<DeliveryBatch> {
-        let (previous_id, deliveries) = self.deliveries.select_batch(stream, after_sequence)?;
+        let (previous_position, deliveries) =
+            self.deliveries.select_batch(stream, after_sequence)?;
         Some(DeliveryBatch {
             marker: self.marker,
             stream,
-            previous_id,
+            previous_position,
+            history_id: deliveries.first()?.history_id,
+            state_version: self.accounts.state_version,
             deliveries,
         })
     }
@@ -129,6 +149,7 @@ impl RegionState {
             stream,
             Delivery {
                 id,
+                history_id: self.deliveries.history_id,
                 is_continuation,
                 payload,
             },
@@ -205,31 +226,24 @@ impl RegionState {
         Undo::from_closure(move |state| state.held_messages.revert_push(key))
     }
 
-    /// Credits the account of `delivery`, or holds its message.
+    /// Credits the account of `delivery`, whose sender has `state_version`, or holds its message.
     pub(super) fn receive_delivery(
         &mut self,
         stream: StreamId,
         delivery: Delivery,
+        state_version: u64,
     ) -> Result<Undo, Refusal> {
-        let units = delivery.payload.list_units();
+        let (position, units) = (delivery.get_position(), delivery.payload.list_units());
         self.check_quantities(units.iter().copied())?;
         let credit_undo = match delivery.payload {
             Payload::Account(id, account) => {
-                let undo = self.credit_account(id, &account, delivery.id.sequence)?;
+                let undo = self.credit_account(id, &account, state_version)?;
                 self.record_arrival(id);
                 undo
             }
             Payload::Message(message) => self.hold_message(message),
         };
-        let previous = self.deliveries.get_receipt(stream);
-        let receipt = DeliveryId {
-            sequence: delivery.id.sequence,
-            epoch: delivery.id.epoch.max(previous.unwrap_or_default().epoch),
-        };
-        (self.deliveries).write_receipt(stream, Some(receipt), Sign::Credit, &units);
-        let receipt_undo = Undo::from_closure(move |state| {
-            (state.deliveries).write_receipt(stream, previous, Sign::Debit, &units);
-        });
+        let receipt_undo = self.deliveries.write_receipt(stream, position, units);
         Ok(Undo::Pair(Box::new([credit_undo, receipt_undo])))
     }
 }

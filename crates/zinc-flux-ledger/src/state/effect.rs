@@ -70,6 +70,7 @@ pub(crate) enum Effect {
         message: Box<Message>,
         is_continuation: bool,
     },
+    /// Only in records from before histories had IDs.
     ReceiveDelivery(StreamId, Box<Delivery>),
     HoldMessage(Box<Message>),
     ReleaseMessage(MessageKey),
@@ -85,6 +86,15 @@ pub(crate) enum Effect {
     DropOfferIds(AccountId, usize, Option<OfferId>),
     /// Moves this many of the account's oldest retained IDs to its ranges of evicted IDs.
     EvictOfferIds(AccountId, usize),
+    /// Later deliveries belong to this history.
+    SetHistoryId(u64),
+    ReceiveHistoryDelivery {
+        stream: StreamId,
+        history_id: u64,
+        /// The sender's, when it built the batch.
+        state_version: u64,
+        delivery: Box<Delivery>,
+    },
 }
 
 /// A linear hash of the units that effects have added and removed. It is zero if they balance.
@@ -201,7 +211,21 @@ impl RegionState {
                 self.send_payload(to_region, Payload::Message(*message), is_continuation)?
             }
             Effect::ReceiveDelivery(stream, delivery) => {
-                self.receive_delivery(stream, *delivery)?
+                let state_version = delivery.id.sequence;
+                self.receive_delivery(stream, *delivery, state_version)?
+            }
+            Effect::ReceiveHistoryDelivery {
+                stream,
+                history_id,
+                state_version,
+                mut delivery,
+            } => {
+                delivery.history_id = history_id;
+                self.receive_delivery(stream, *delivery, state_version)?
+            }
+            Effect::SetHistoryId(id) => {
+                let previous_id = std::mem::replace(&mut self.deliveries.history_id, id);
+                Undo::from_closure(move |state| state.deliveries.history_id = previous_id)
             }
             Effect::HoldMessage(message) => {
                 self.check_quantities(message.assets.list_units())?;

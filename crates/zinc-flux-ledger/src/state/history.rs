@@ -15,6 +15,8 @@ const MAX_SKIPPED_RANGE_COUNT: usize = 16;
 const CLOCK_JITTER: u64 = 1 << 20;
 /// The distance, and the width of the random range, of a skip while the wall clock is wrong.
 const FALLBACK_DISTANCE: u64 = 1 << 32;
+/// Makes the random range of a history ID 2 s wide, and keeps the clock's part within 2^63.
+const HISTORY_CLOCK_SHIFT: u32 = 11;
 
 /// The last feed position and state version that a region had issued at one log index.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,6 +47,16 @@ impl HistoryContext {
 }
 
 impl HistoryContext {
+    /// Returns an ID above `previous_id`. The random part distinguishes it from the IDs of discarded
+    /// histories, and the wall clock orders it after them.
+    pub(crate) fn choose_history_id(&self, previous_id: u64) -> u64 {
+        let clock_id = match self.unix_time <= HistoryContext::MAX_UNIX_TIME {
+            true => (self.unix_time.as_micros() as u64) << HISTORY_CLOCK_SHIFT,
+            false => 0,
+        };
+        (previous_id.max(clock_id)).saturating_add(1 + self.random_bits % FALLBACK_DISTANCE)
+    }
+
     /// Returns a number above `last_number` that no discarded history has used.
     ///
     /// No counter advances by one per microsecond, so the wall clock exceeds every used number and

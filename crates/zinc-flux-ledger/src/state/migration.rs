@@ -84,8 +84,8 @@ impl<'a> SettledCut<'a> {
                     .unwrap_or(&stream.to_region);
                 let receipts = &states[&receiver].deliveries;
                 let deliveries = state.deliveries.list_queue(stream);
-                for delivery in
-                    deliveries.filter(|delivery| !receipts.has_applied(stream, delivery.id))
+                for delivery in deliveries
+                    .filter(|delivery| !receipts.has_applied(stream, delivery.get_position()))
                 {
                     match &delivery.payload {
                         Payload::Account(id, account) => cut.add_account(receiver, *id, account),

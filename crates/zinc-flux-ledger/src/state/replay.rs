@@ -77,7 +77,10 @@ impl RegionState {
                 }
             }
             match &effect {
-                Effect::ReceiveDelivery(stream, delivery) => {
+                Effect::ReceiveDelivery(stream, delivery)
+                | Effect::ReceiveHistoryDelivery {
+                    stream, delivery, ..
+                } => {
                     if let Payload::Account(account, _) = delivery.payload {
                         summary.arrivals.push(Arrival {
                             account,

@@ -4,7 +4,10 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::accounts::AccountStore;
+use super::deliveries::DeliveryHistories;
 use super::dense_link::DenseLink;
 use super::departures::decode_departures;
 use super::format_1_account::decode_accounts;
@@ -21,14 +24,26 @@ use crate::limits::{
 };
 use crate::{AccountId, CutMarker, LinkDefinition, RegionContents, RegionDefinition};
 
+/// An optional part of a snapshot. Sections follow the fields, so a snapshot without any stays valid.
+#[derive(Serialize, Deserialize)]
+enum Section {
+    DeliveryHistories(DeliveryHistories),
+}
+
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
     fields.count_stored_values() * 4
 }
 
-fn append_fields(mut snapshot: Vec<u8>, fields: &LoggedFields, links: &[Link]) -> Vec<u8> {
+fn append_fields(
+    mut snapshot: Vec<u8>,
+    fields: &LoggedFields,
+    links: &[Link],
+    sections: &[u8],
+) -> Vec<u8> {
     // Growing the buffer would touch more than twice its final size in new pages.
-    snapshot.reserve_exact(estimate_field_bytes(fields));
+    snapshot.reserve_exact(estimate_field_bytes(fields) + sections.len());
     fields.encode(links, &mut snapshot);
+    snapshot.extend_from_slice(sections);
     snapshot.shrink_to_fit();
     snapshot
 }
@@ -135,15 +150,21 @@ impl RegionState {
 
     /// Encodes everything except the retained cuts. Equal states have equal snapshots.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        append_fields(self.encode_head(), &self.fields, &self.links)
+        append_fields(
+            self.encode_head(),
+            &self.fields,
+            &self.links,
+            &self.encode_sections(),
+        )
     }
 
     /// Like [`encode_snapshot`](Self::encode_snapshot), but takes no time per cell until the result is
     /// encoded.
     pub fn capture_snapshot(&self) -> LazySnapshot {
         let (head, fields, links) = (self.encode_head(), self.fields.clone(), self.links.clone());
-        let estimated_bytes = head.len() + estimate_field_bytes(&fields);
-        let encode = move || append_fields(head, &fields, &links).into();
+        let sections = self.encode_sections();
+        let estimated_bytes = head.len() + estimate_field_bytes(&fields) + sections.len();
+        let encode = move || append_fields(head, &fields, &links, &sections).into();
         LazySnapshot::new(estimated_bytes, Box::new(encode))
     }
 
@@ -183,6 +204,14 @@ impl RegionState {
         write_value(&self.topology.frozen_feeds, &mut snapshot);
         write_value(&self.list_arrivals(None, usize::MAX), &mut snapshot);
         snapshot
+    }
+
+    fn encode_sections(&self) -> Vec<u8> {
+        let mut sections = Vec::new();
+        if let Some(histories) = self.deliveries.extract_histories() {
+            write_value(&Section::DeliveryHistories(histories), &mut sections);
+        }
+        sections
     }
 
     /// Decodes and validates the result of [`encode_snapshot`](Self::encode_snapshot), in this or
@@ -238,6 +267,13 @@ impl RegionState {
         let (quantity_count, cell_count) = (state.quantities.len(), state.cell_count as usize);
         state.fields = LoggedFields::decode(&mut reader, quantity_count, cell_count, &state.links)?;
         state.keys.finish_decoding(&mut reader)?;
+        while reader.get_version() > 2 && !reader.is_empty() {
+            match reader.read_value()? {
+                Section::DeliveryHistories(histories) => {
+                    state.deliveries.restore_histories(histories)?
+                }
+            }
+        }
         reader.check_end()?;
         state.recount_bytes();
         Ok(state)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::frozen_feeds::FrozenFeeds;
 use super::frozen_keys::FrozenKeys;
 use super::merge_payload::MergePayload;
-use super::{AppliedRecord, Arrival, Link, RecordError, RegionState};
+use super::{AppliedRecord, Arrival, HistoryReceipts, Link, RecordError, RegionState};
 use crate::audit::{RetiredTotals, TopologyCut, add_totals};
 use crate::codec::check_field;
 use crate::sign::Sign;
@@ -130,6 +130,8 @@ pub(crate) enum TopologyEvent {
     InheritFeeds(FrozenFeeds),
     /// Takes back the oldest unacknowledged parcel to this region, which lacks the link.
     ReturnParcel(RegionId),
+    /// Follows the `Inherit` at the same position.
+    InheritReceipts(HistoryReceipts),
 }
 
 impl RegionState {
@@ -366,6 +368,9 @@ impl RegionState {
             TopologyEvent::SkipSteps => {}
             TopologyEvent::ReturnParcel(peer) => self.return_parcel(peer)?,
             TopologyEvent::InheritFeeds(feeds) => self.inherit_feeds(feeds),
+            TopologyEvent::InheritReceipts(receipts) => {
+                self.deliveries.history_receipts.inherit_receipts(receipts)
+            }
             TopologyEvent::SetPhase(phase) => self.topology.phase = phase,
             TopologyEvent::Inherit(payload) => self.apply_merge_payload(*payload)?,
         }

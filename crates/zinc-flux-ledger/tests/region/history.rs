@@ -7,7 +7,7 @@ use zinc_flux_ledger::*;
 
 use crate::harness::*;
 
-const CONTEXT: HistoryContext = HistoryContext {
+pub const CONTEXT: HistoryContext = HistoryContext {
     recovery_count: 0,
     tail_start: None,
     is_unreplicated: false,
@@ -21,7 +21,7 @@ fn create_backup() -> RegionState {
     region.state
 }
 
-fn continue_from(state: &RegionState, is_restore: bool, context: HistoryContext) -> Region {
+pub fn continue_from(state: &RegionState, is_restore: bool, context: HistoryContext) -> Region {
     let mut state = state.clone();
     if is_restore {
         state.reset_for_restore();
@@ -207,7 +207,7 @@ fn a_version_of_another_region_is_not_reused_after_a_restore() {
     assert!(matches!(result, Err(Refusal::VersionMismatch { .. })));
 }
 
-fn create_unlinked_region(id: usize) -> Region {
+pub fn create_unlinked_region(id: usize) -> Region {
     let definition = RegionDefinition {
         links: Vec::new(),
         ..define_region(id, 2)
@@ -263,13 +263,11 @@ fn a_discarded_receipt_covers_no_delivery_after_a_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "shield does not arrive")]
 fn a_discarded_receipt_covers_no_delivery_after_a_second_recovery() {
     check_delivery_below_discarded_receipt(1);
 }
 
 #[test]
-#[should_panic(expected = "the carry of the tail does not arrive")]
 fn a_discarded_receipt_covers_no_delivery_of_the_tail() {
     let [mut survivor, mut receiver] = [0, 1].map(create_unlinked_region);
     write_entries(&mut survivor, 0..1);
@@ -293,7 +291,6 @@ fn a_discarded_receipt_covers_no_delivery_of_the_tail() {
 }
 
 #[test]
-#[should_panic(expected = "the late batch is applied again")]
 fn a_late_batch_of_a_discarded_history_is_not_applied_again() {
     let [mut sender, mut receiver] = [0, 1].map(create_unlinked_region);
     write_entries(&mut sender, 0..1);

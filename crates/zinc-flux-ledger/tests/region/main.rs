@@ -19,6 +19,7 @@ mod offer_ids;
 mod overdrafts;
 mod parcels;
 mod random_schedules;
+mod receipts;
 mod reconciliation;
 mod replay;
 mod ticks;

@@ -33,11 +33,17 @@ fn commit_step(region: &mut Region, step: TopologyStep) -> Result<Vec<AccountId>
     result
 }
 
-fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep {
+pub fn build_inheritance(version: u64, removed_region: &Region) -> TopologyStep {
     let payload = removed_region.state.build_merge_payload();
+    let receipts = removed_region.state.get_history_receipts().clone();
     build_step(
         version,
-        StepAction::Inherit(payload.into(), Default::default(), Default::default()),
+        StepAction::Inherit(
+            payload.into(),
+            Default::default(),
+            Default::default(),
+            receipts,
+        ),
     )
 }
 

@@ -56,6 +56,7 @@ impl Execution<'_> {
         to_region: RegionId,
         message: Message,
     ) -> Result<(), Refusal> {
+        self.begin_history()?;
         self.emit_effect(Effect::SendMessage {
             to_region,
             message: message.into(),

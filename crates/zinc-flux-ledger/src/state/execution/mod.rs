@@ -9,11 +9,11 @@ mod trades;
 use std::collections::BTreeMap;
 
 use super::accounts::check_limit;
-use super::deliveries::{Delivery, Payload, StreamId};
+use super::deliveries::{Delivery, Payload};
 use super::effect::{Effect, Imbalance};
 use super::offers::OfferKey;
 use super::sizes::{measure_entry, measure_parcel};
-use super::{RegionState, Undo};
+use super::{DeliveryBatch, RegionState, Undo};
 use crate::codec::write_value;
 use crate::fields::FieldStore;
 use crate::limits::{
@@ -48,6 +48,8 @@ pub(crate) struct LeaderParts<'a> {
     pub registry_facts: &'a RegistryFacts,
     /// Receives the addressee of each message that is held.
     pub unrouted_accounts: &'a mut Vec<AccountId>,
+    /// The history of the deliveries that this leader creates.
+    pub history_id: u64,
     pub unix_time_ms: u64,
     /// The earliest time that may be correct.
     pub earliest_time_ms: u64,
@@ -240,6 +242,16 @@ impl<'a> Execution<'a> {
         self.emit_effect(Effect::Notice(self.get_unix_time_ms(), notice.into()))
     }
 
+    /// Logs the leader's history ID before its first delivery.
+    fn begin_history(&mut self) -> Result<(), Refusal> {
+        match self.leader.as_ref().map(|leader| leader.history_id) {
+            Some(id) if id != self.state.deliveries.history_id => {
+                self.emit_effect(Effect::SetHistoryId(id))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns whether this execution has created a delivery to `to_region`.
     fn has_sent_to(&self, to_region: RegionId) -> bool {
         let mut deliveries =
@@ -267,6 +279,7 @@ impl<'a> Execution<'a> {
         if !leader.registry_facts.regions.contains(to_region) {
             return Err(Refusal::UnknownRegion { to_region });
         }
+        self.begin_history()?;
         self.emit_effect(Effect::SendAccount {
             account,
             to_region,
@@ -276,11 +289,16 @@ impl<'a> Execution<'a> {
 
     pub fn receive_deliveries(
         &mut self,
-        stream: StreamId,
+        batch: &DeliveryBatch,
         deliveries: &[Delivery],
     ) -> Result<(), Refusal> {
         for delivery in deliveries {
-            self.emit_effect(Effect::ReceiveDelivery(stream, delivery.clone().into()))?;
+            self.emit_effect(Effect::ReceiveHistoryDelivery {
+                stream: batch.stream,
+                history_id: batch.history_id,
+                state_version: batch.state_version,
+                delivery: delivery.clone().into(),
+            })?;
             if let Payload::Account(account, _) = delivery.payload {
                 self.emit_notice(Notice::new(NoticeKind::AccountArrived, account))?;
             }

@@ -569,11 +569,11 @@ impl Round {
     ) -> Result<(), String> {
         match (response, &*pending.change) {
             (
-                RegionResponse::MergePayload(payload, regions, feeds),
+                RegionResponse::MergePayload(payload, regions, feeds, receipts),
                 &TopologyChange::RemoveRegion { heir, .. },
             ) => {
                 self.pointers = payload.list_pointers(heir).collect();
-                let action = StepAction::Inherit(payload, regions, feeds);
+                let action = StepAction::Inherit(payload, regions, feeds, receipts);
                 self.inheritance_request = Some(self.send_step(context, input, heir, action));
                 self.renew_lease(context, input, pending);
             }

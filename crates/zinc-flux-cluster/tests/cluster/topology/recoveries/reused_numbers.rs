@@ -57,3 +57,40 @@ fn recovery_from_an_isolated_leader_lists_every_discarded_position() {
         "skipped_ranges omits the discarded position"
     );
 }
+
+#[test]
+fn uncommitted_carry_of_a_survivor_arrives_after_a_discarded_one() {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    let (account, to_region) = (AccountId(77), REGION_0);
+    let source = Operation::Source {
+        to: zinc_flux_ledger::Location::Account(account),
+        quantity: ORE,
+        amount: 1,
+        reason: "reward".to_owned(),
+    };
+    cluster.execute_operation(REGION_1, source);
+    cluster.execute_operation(REGION_1, mine_ore(5));
+    cluster.wait_until(10, |cluster| cluster.find_leader(REGION_1) == Some(3));
+    cluster.nodes[3].partition_index = 1;
+    let commands = vec![cluster.build_command(1, carry_player(REGION_0))];
+    let request = Request::Region(REGION_1, RegionRequest::ExecuteCommands(commands));
+    cluster.submit_request(3, request);
+    cluster.recover_without_changes(REGION_1_NODES, |cluster| {
+        cluster.nodes[3].partition_index = 0;
+        cluster.execute_operation(REGION_1, Operation::Carry { account, to_region });
+        cluster.run_for(Duration::from_secs(3));
+        // These settle the epoch of both carries.
+        (0..2).for_each(|_| cluster.assert_balanced(0));
+        let receiver = cluster.get_leader_state(REGION_0);
+        assert!(receiver.get_accounts().contains_key(&account));
+        assert_eq!(receiver.count_delivery_receipts(), 0);
+    });
+    cluster.run_for(Duration::from_secs(10));
+    assert!(
+        (cluster.get_leader_state(REGION_0).get_accounts()).contains_key(&PLAYER),
+        "the carry of the tail does not arrive"
+    );
+}

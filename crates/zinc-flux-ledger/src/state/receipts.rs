@@ -1,0 +1,188 @@
+//! What a region has applied of each history of its senders.
+//!
+//! A history is the series of deliveries that one leader creates. A lossy recovery can keep the
+//! deliveries of one leader and discard others with the same sequence numbers, but no history forks.
+//!
+//! Invariant: an applied delivery stays covered. A receipt is dropped only if `expired_epoch`, or
+//! the first receipt of a truncated stream, covers it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::deliveries::{DeliveryId, StreamId};
+
+/// The history of the deliveries that were created before histories had IDs.
+pub(crate) const UNNAMED_HISTORY_ID: u64 = 0;
+/// Bounds the receipts of one stream, also while no audit completes.
+const MAX_HISTORY_COUNT: usize = 32;
+/// No outbox holds a delivery of a settled epoch, but the survivor of a lossy recovery may.
+const MAX_SETTLED_RECEIPT_COUNT: usize = 1024;
+
+/// The identity of a delivery among all histories of its sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DeliveryPosition {
+    /// Increases from each leader to its successor.
+    pub history_id: u64,
+    pub id: DeliveryId,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct StreamReceipts {
+    /// By ascending history ID, the latest applied sequence number and the greatest applied epoch.
+    receipts: Vec<DeliveryPosition>,
+    /// Whether the first receipt also covers every earlier history.
+    is_truncated: bool,
+}
+
+impl StreamReceipts {
+    fn find_index(&self, history_id: u64) -> Result<usize, usize> {
+        (self.receipts).binary_search_by_key(&history_id, |receipt| receipt.history_id)
+    }
+
+    fn covers_position(&self, position: DeliveryPosition) -> bool {
+        match self.find_index(position.history_id) {
+            Ok(index) => position.id.sequence <= self.receipts[index].id.sequence,
+            Err(index) => index == 0 && self.is_truncated,
+        }
+    }
+
+    fn record_position(&mut self, position: DeliveryPosition) {
+        match self.find_index(position.history_id) {
+            Ok(index) => self.receipts[index].id.advance_to(position.id),
+            Err(index) => self.receipts.insert(index, position),
+        }
+        if self.receipts.len() > MAX_HISTORY_COUNT {
+            let evicted_epoch = self.receipts.remove(0).id.epoch;
+            let first_id = &mut self.receipts[0].id;
+            first_id.epoch = first_id.epoch.max(evicted_epoch);
+            self.is_truncated = true;
+        }
+    }
+
+    fn drop_receipts_below(&mut self, epoch: u64) {
+        self.is_truncated &= (self.receipts.first()).is_some_and(|first| first.id.epoch >= epoch);
+        self.receipts.retain(|receipt| receipt.id.epoch >= epoch);
+    }
+}
+
+/// A region's receipts for the deliveries whose histories have IDs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryReceipts {
+    streams: BTreeMap<StreamId, StreamReceipts>,
+    /// The receipts below this settled epoch have been dropped, so such deliveries count as applied.
+    expired_epoch: u64,
+}
+
+impl HistoryReceipts {
+    pub(super) fn is_default(&self) -> bool {
+        self.streams.is_empty() && self.expired_epoch == 0
+    }
+
+    /// Iterates over the stream and the epoch of each receipt.
+    pub(super) fn list_epochs(&self) -> impl Iterator<Item = (StreamId, u64)> {
+        self.streams.iter().flat_map(|(&stream, receipts)| {
+            (receipts.receipts.iter()).map(move |receipt| (stream, receipt.id.epoch))
+        })
+    }
+
+    pub(super) fn has_applied(&self, stream: StreamId, position: DeliveryPosition) -> bool {
+        position.id.epoch < self.expired_epoch
+            || (self.streams.get(&stream))
+                .is_some_and(|receipts| receipts.covers_position(position))
+    }
+
+    /// Returns the argument with which [`restore_stream`](Self::restore_stream) reverts the write.
+    pub(super) fn record_position(
+        &mut self,
+        stream: StreamId,
+        position: DeliveryPosition,
+    ) -> Option<StreamReceipts> {
+        let previous = self.streams.get(&stream).cloned();
+        (self.streams.entry(stream).or_default()).record_position(position);
+        previous
+    }
+
+    pub(super) fn restore_stream(&mut self, stream: StreamId, previous: Option<StreamReceipts>) {
+        match previous {
+            Some(receipts) => self.streams.insert(stream, receipts),
+            None => self.streams.remove(&stream),
+        };
+    }
+
+    /// Drops the oldest epochs until at most [`MAX_SETTLED_RECEIPT_COUNT`] receipts are below `settled_epoch`.
+    pub(super) fn drop_settled_receipts(&mut self, settled_epoch: u64) {
+        let epochs = self.list_epochs().map(|(_, epoch)| epoch);
+        let mut epochs = Vec::from_iter(epochs.filter(|&epoch| epoch < settled_epoch));
+        let Some(index) = epochs.len().checked_sub(MAX_SETTLED_RECEIPT_COUNT + 1) else {
+            return;
+        };
+        let expired_epoch = *epochs.select_nth_unstable(index).1 + 1;
+        self.expired_epoch = self.expired_epoch.max(expired_epoch);
+        self.streams.retain(|_, receipts| {
+            receipts.drop_receipts_below(expired_epoch);
+            !receipts.receipts.is_empty()
+        });
+    }
+
+    /// Takes over the receipts of a removed region.
+    pub(super) fn inherit_receipts(&mut self, other: Self) {
+        self.streams.extend(other.streams);
+        self.expired_epoch = self.expired_epoch.max(other.expired_epoch);
+    }
+
+    /// Prepares for a restored world, whose epochs start at 0.
+    pub(super) fn reset_epochs(&mut self) {
+        self.expired_epoch = 0;
+        let receipts = (self.streams.values_mut()).flat_map(|receipts| &mut receipts.receipts);
+        receipts.for_each(|receipt| receipt.id.epoch = 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RegionId;
+
+    fn build_stream(from_region: usize) -> StreamId {
+        StreamId {
+            from_region: RegionId(from_region as u32),
+            to_region: RegionId(0),
+        }
+    }
+
+    /// Each sender has up to 300 leaders. Audits complete only in the second half.
+    #[test]
+    fn bounded_receipts_cover_exactly_the_applied_deliveries() {
+        const STREAM_COUNT: usize = 50;
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut receipts = HistoryReceipts::default();
+        let mut positions = [DeliveryPosition::default(); STREAM_COUNT];
+        let mut applied_positions = Vec::new();
+        for step in 0..20_000 {
+            let (index, epoch) = (rng.usize(..STREAM_COUNT), step / 100);
+            let (stream, position) = (build_stream(index), &mut positions[index]);
+            position.history_id += u64::from(position.history_id == 0 || rng.bool());
+            position.id = DeliveryId {
+                sequence: position.id.sequence + 1,
+                epoch,
+            };
+            assert!(!receipts.has_applied(stream, *position), "step {step}");
+            receipts.record_position(stream, *position);
+            applied_positions.push((stream, *position));
+            if step % 500 != 499 {
+                continue;
+            }
+            assert!(receipts.list_epochs().count() <= STREAM_COUNT * MAX_HISTORY_COUNT);
+            if step > 10_000 {
+                receipts.drop_settled_receipts(epoch);
+                let settled_receipts = receipts.list_epochs().filter(|&(_, other)| other < epoch);
+                assert!(settled_receipts.count() <= MAX_SETTLED_RECEIPT_COUNT);
+            }
+            for &(stream, position) in &applied_positions {
+                assert!(receipts.has_applied(stream, position), "{position:?}");
+            }
+        }
+        assert!(receipts.expired_epoch > 0);
+    }
+}

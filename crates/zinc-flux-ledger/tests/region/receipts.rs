@@ -1,0 +1,284 @@
+//! Deliveries across failovers, restores and lossy recoveries of their sender.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use zinc_flux_ledger::audit::CutAuditor;
+use zinc_flux_ledger::*;
+
+use crate::harness::*;
+use crate::history::{CONTEXT, continue_from, create_unlinked_region};
+
+const STREAM: StreamId = StreamId {
+    from_region: RegionId(0),
+    to_region: RegionId(1),
+};
+
+/// Each delivery is a new account with one unit, so a repeated one has a greater balance.
+struct Stream {
+    sender: Region,
+    receiver: Region,
+    context: HistoryContext,
+    /// The accounts that the sender's log has carried.
+    sent_accounts: BTreeSet<AccountId>,
+    account_count: u64,
+    epoch: u64,
+    rng: Rng,
+}
+
+/// A log of the sender from which a lossy recovery can continue.
+type Survivor = (RegionState, BTreeSet<AccountId>);
+
+impl Stream {
+    /// The sender's first history has no ID, as in format 2.
+    fn new(seed: u64) -> Self {
+        let [sender, receiver] = [0, 1].map(create_unlinked_region);
+        Self {
+            sender,
+            receiver,
+            context: CONTEXT,
+            sent_accounts: BTreeSet::new(),
+            account_count: 0,
+            epoch: 0,
+            rng: Rng::with_seed(seed),
+        }
+    }
+
+    fn elect_leader(&mut self, is_restore: bool) {
+        self.context.random_bits = self.rng.u64(..);
+        self.context.unix_time += Duration::from_secs(3);
+        self.sender = continue_from(&self.sender.state, is_restore, self.context);
+    }
+
+    fn send_account(&mut self) {
+        self.account_count += 1;
+        let (account, to_region) = (AccountId(self.account_count), STREAM.to_region);
+        let operations = [
+            create_ore(Location::Account(account), 1),
+            Operation::Carry { account, to_region },
+        ];
+        let leader = self.sender.get_leader();
+        leader.set_world_regions(&Arc::new((0..2).map(RegionId).collect()));
+        leader.add_claim(account, false);
+        let reply = leader.execute_command(&build_command(account.0, &operations), UNIX_TIME_MS);
+        assert!(matches!(
+            reply.unwrap().outcome,
+            CommandOutcome::Applied { .. }
+        ));
+        self.sender.commit_all();
+        self.sent_accounts.insert(account);
+    }
+
+    fn copy_log(&self) -> Survivor {
+        (self.sender.state.clone(), self.sent_accounts.clone())
+    }
+
+    /// Returns the log of a leader with one uncommitted carry, and elects its successor.
+    fn isolate_leader(&mut self) -> Survivor {
+        let committed_log = self.copy_log();
+        self.send_account();
+        let survivor = self.copy_log();
+        (self.sender.state, self.sent_accounts) = committed_log;
+        self.elect_leader(false);
+        survivor
+    }
+
+    fn recover_sender(&mut self, survivor: Survivor) {
+        (self.sender.state, self.sent_accounts) = survivor;
+        self.context.recovery_count += 1;
+        self.elect_leader(false);
+    }
+
+    fn restore_world(&mut self) {
+        (self.epoch, self.context.recovery_count) = (0, 0);
+        self.elect_leader(true);
+        self.receiver = continue_from(&self.receiver.state, true, CONTEXT);
+    }
+
+    fn list_batches(&self) -> Vec<DeliveryBatch> {
+        let build_batch = |sequence| self.sender.state.build_delivery_batch(STREAM, sequence);
+        std::iter::successors(build_batch(0), |batch| {
+            build_batch(batch.get_last_sequence())
+        })
+        .collect()
+    }
+
+    fn receive_batch(&mut self, batch: &DeliveryBatch) -> DeliveryReceipt {
+        let receipt = self.receiver.get_leader().receive_deliveries(batch);
+        self.receiver.commit_all();
+        receipt
+    }
+
+    fn release_deliveries(&mut self, receipt: DeliveryReceipt) {
+        self.sender.get_leader().release_deliveries(STREAM, receipt);
+        self.sender.commit_all();
+    }
+
+    fn drain_outbox(&mut self) {
+        for batch in self.list_batches() {
+            let receipt = self.receive_batch(&batch);
+            self.release_deliveries(receipt);
+        }
+        assert!(self.list_batches().is_empty(), "the stream is blocked");
+    }
+
+    /// Returns the settled epoch, which both regions have then logged.
+    fn run_audit(&mut self) -> u64 {
+        self.epoch += 1;
+        let marker = CutMarker {
+            epoch: self.epoch,
+            ..CutMarker::default()
+        };
+        let mut auditor = CutAuditor::new(self.epoch, 2);
+        for region in [&mut self.sender, &mut self.receiver] {
+            region.get_leader().append_marker(marker);
+            region.commit_all();
+            auditor.add_report(region.state.build_cut_report(), None);
+        }
+        let settled_epoch = auditor.find_settled_epoch().unwrap();
+        for region in [&mut self.sender, &mut self.receiver] {
+            region.get_leader().settle_epoch(settled_epoch);
+            region.commit_all();
+        }
+        settled_epoch
+    }
+
+    fn assert_exactly_once(&mut self, description: &str) {
+        self.drain_outbox();
+        let accounts = self.receiver.state.get_accounts();
+        for id in &self.sent_accounts {
+            assert!(accounts.contains_key(id), "{description}: {id} is lost");
+        }
+        for (id, account) in accounts {
+            let count = account.get_balance(ORE);
+            assert_eq!(count, 1, "{description}: {id} has arrived {count} times");
+        }
+    }
+}
+
+#[test]
+fn every_kept_delivery_arrives_once_in_random_histories() {
+    for seed in 0..300 {
+        let mut stream = Stream::new(seed);
+        let (mut survivors, mut late_batches) = (Vec::new(), Vec::new());
+        // Settled receipts of format 2 are dropped at once, which the next test shows with a restore.
+        let is_upgraded = seed % 2 == 0;
+        if is_upgraded {
+            stream.send_account();
+        }
+        stream.elect_leader(false);
+        for _ in 0..60 {
+            match stream.rng.u8(..20) {
+                0..=5 => stream.send_account(),
+                6..=8 => late_batches.extend(stream.list_batches()),
+                9..=11 if !late_batches.is_empty() => {
+                    let index = stream.rng.usize(..late_batches.len());
+                    stream.receive_batch(&late_batches[index]);
+                }
+                12 => stream.drain_outbox(),
+                13 => _ = stream.run_audit(),
+                14 => {
+                    stream.context.unix_time = CONTEXT.unix_time * stream.rng.u32(..3);
+                    stream.context.is_unreplicated = stream.rng.bool();
+                    stream.elect_leader(false);
+                    stream.receiver.fail_over();
+                }
+                15 => survivors.push(stream.copy_log()),
+                16 => survivors.push(stream.isolate_leader()),
+                17 if !survivors.is_empty() => {
+                    let index = stream.rng.usize(..survivors.len());
+                    stream.recover_sender(survivors.swap_remove(index));
+                }
+                18 if !is_upgraded => {
+                    (survivors, late_batches) = Default::default();
+                    stream.restore_world();
+                }
+                _ => {}
+            }
+        }
+        stream.assert_exactly_once(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "1 has arrived 2 times")]
+fn restore_repeats_no_recovered_delivery_whose_receipt_has_been_dropped() {
+    let mut stream = Stream::new(1);
+    stream.send_account();
+    let survivor = stream.copy_log();
+    stream.drain_outbox();
+    stream.run_audit();
+    stream.recover_sender(survivor);
+    stream.restore_world();
+    stream.assert_exactly_once("the restore");
+}
+
+/// Recovers from an isolated leader, after `leader_count` successors have each sent and been audited.
+fn check_tail_after_successors(leader_count: usize) {
+    let mut stream = Stream::new(1);
+    stream.elect_leader(false);
+    stream.send_account();
+    let survivor = stream.isolate_leader();
+    for _ in 0..leader_count {
+        stream.send_account();
+        stream.drain_outbox();
+        stream.run_audit();
+        stream.elect_leader(false);
+    }
+    stream.recover_sender(survivor);
+    stream.assert_exactly_once("the tail");
+}
+
+#[test]
+fn uncommitted_delivery_arrives_although_its_epoch_has_been_settled() {
+    check_tail_after_successors(31);
+}
+
+#[test]
+#[should_panic(expected = "the tail: 2 is lost")]
+fn uncommitted_delivery_arrives_although_its_receipt_has_been_dropped() {
+    check_tail_after_successors(32);
+}
+
+#[test]
+fn late_batch_stays_applied_after_any_number_of_failovers() {
+    let mut stream = Stream::new(1);
+    let mut late_batches = Vec::new();
+    for _ in 0..100 {
+        stream.elect_leader(false);
+        stream.send_account();
+        late_batches.extend(stream.list_batches());
+        stream.drain_outbox();
+    }
+    for batch in late_batches {
+        stream.receive_batch(&batch);
+    }
+    stream.assert_exactly_once("the failovers");
+}
+
+#[test]
+fn heir_ignores_a_delivery_that_the_removed_region_has_applied() {
+    let mut stream = Stream::new(1);
+    stream.elect_leader(false);
+    stream.send_account();
+    stream.receive_batch(&stream.list_batches()[0]);
+    stream.send_account();
+    let step = crate::topology::build_inheritance(1, &stream.receiver);
+    stream.receiver = create_unlinked_region(2);
+    stream.receiver.get_leader().execute_step(step).unwrap();
+    stream.receiver.commit_all();
+    stream.receiver.fail_over();
+    stream.assert_exactly_once("the heir");
+}
+
+#[test]
+fn audit_settles_no_epoch_with_a_pending_delivery() {
+    let mut stream = Stream::new(1);
+    stream.run_audit();
+    stream.send_account();
+    assert_eq!(stream.run_audit(), 1, "a pending epoch is settled");
+    stream.drain_outbox();
+    assert_eq!(stream.run_audit(), 3);
+}
