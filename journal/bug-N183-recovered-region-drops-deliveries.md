@@ -8,19 +8,14 @@ receipt (`n183_recovered_region_drops_deliveries.py`). The audit names the units
 
 **Cause.** A delivery's sequence number is the state version, and the skip after a recovery assumes that the clock exceeds every used one.
 
-**Fix.** A receipt holds the greatest epoch that it has applied, so it no longer covers a delivery of a later epoch, which a recovered
-region's deliveries have. A receiver acknowledges only the numbers of the batch that it answers, and a batch or probe names its predecessor with
-the epoch. Otherwise the discarded receipt would release the new deliveries.
+**Fix.** Receipts are kept per history, as [N366](bug-N366-receipt-covers-delivery-of-kept-tail.md) describes, so a discarded one covers no later leader's
+delivery, and stays in place against a late batch. A receiver acknowledges only the numbers of the batch that it answers.
 
-**Test.** `reused_numbers::recovered_region_delivers_after_losing_a_version_ahead_of_the_clock`, which fails without the fix.
+**Failed attempt.** A single receipt that covered no later epoch failed after a second recovery and after a restore, and let a late batch apply twice.
+That rule still applies to deliveries from before the upgrade.
 
-**Cost.** One more integer per batch in the peer protocol; no stored format changes. A probe no longer reports a partly applied batch, and a new
-leader sends each unreleased batch once more. Speed is unmeasured.
+**Test.** `reused_numbers::recovered_region_delivers_after_losing_a_version_ahead_of_the_clock`, and the ledger's
+`history::a_discarded_receipt_covers_no_delivery_after_a_second_recovery`, `history::a_late_batch_of_a_discarded_history_is_not_applied_again` and
+`receipts::every_kept_delivery_arrives_once_in_random_histories`, which includes restores. Each fails without the fix.
 
-**Not covered.** A delivery soon after an earlier lossy recovery of the sender leaves the greatest epoch in its receipt permanently, so the bug remains
-on that stream (the ledger's `history::a_discarded_receipt_covers_no_delivery_after_a_second_recovery` is expected to fail). By the code, a restore, which resets
-all epochs, also exposes a discarded receipt that the backup still holds.
-
-The fix lowers a receipt that was ahead of the clock. A batch of the discarded history that arrives only after that is applied again, and raises the
-receipt above the later deliveries (`history::a_late_batch_of_a_discarded_history_is_not_applied_again` is expected to fail).
-Real processes did not show it: the recovery took 9 s, and a silent connection is closed after 1 s.
+**Cost.** That of N366. A probe reports no partly applied batch, and a new leader sends each unreleased batch once more.
