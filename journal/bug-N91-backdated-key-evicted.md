@@ -8,7 +8,7 @@ followed it. The command is not executed twice.
 **Cause.** The table retained the 4,096 keys with the latest dates, not those that were executed last. Keys far in the future had no such protection at all.
 
 **Fix.** The table stores the date bucket of each of its last 4,096 insertions, and eviction leaves those rows. A leader starts this with an appended event,
-so earlier records replay unchanged. Keys from before that event are [ordered by their buckets' ages](bug-N291-upgrade-misorders-last-keys.md). Deriving the order from the rows' ticks was rejected:
+so earlier records replay unchanged. Keys from before that event are [all retained for 4,096 commands](bug-N291-upgrade-misorders-last-keys.md). Deriving the order from the rows' ticks was rejected:
 a paused region would never evict.
 
 The probe now sends its 4,096 further commands after the key, not before it. It expects the same 410.

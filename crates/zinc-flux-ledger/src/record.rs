@@ -193,6 +193,8 @@ pub(crate) enum Event {
     TrackRecentKeys,
     /// Like `SkipNumbers`, but the skip begins at this position, and what follows it is renumbered.
     SkipNumbersFrom(crate::HistoryPosition, NumberSkip),
+    /// Like `TrackRecentKeys`, but the table retains all earlier keys until later ones have displaced them.
+    RetainUnorderedKeys,
 }
 
 impl<'a> Entry<'a> {

@@ -55,7 +55,7 @@ impl RegionLeader {
     /// Appends a reading if one is due.
     pub(super) fn log_key_clock(&mut self) {
         if self.clock.is_some() && !self.logged.keys.tracks_recent_keys() {
-            self.append_event(&Event::TrackRecentKeys);
+            self.append_event(&Event::RetainUnorderedKeys);
         }
         let Some(clock) = &mut self.clock else {
             return;

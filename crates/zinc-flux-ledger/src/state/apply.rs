@@ -218,6 +218,7 @@ impl RegionState {
                 | Event::SettleEpoch(_)
                 | Event::KeyClock(_)
                 | Event::TrackRecentKeys
+                | Event::RetainUnorderedKeys
                 | Event::RequestKey { .. }
                 | Event::SkipNumbers(_)
                 | Event::SkipNumbersFrom(..)
@@ -229,7 +230,8 @@ impl RegionState {
                 self.take_cut(marker)?;
                 summary.marker = Some(marker);
             }
-            Event::TrackRecentKeys => self.keys.track_recent_keys(),
+            Event::TrackRecentKeys => self.keys.track_recent_keys(false),
+            Event::RetainUnorderedKeys => self.keys.track_recent_keys(true),
             Event::KeyClock(clock) => {
                 self.keys.advance_clock(clock, format_version);
                 self.expire_frozen_keys();

@@ -436,9 +436,7 @@ fn a_backdated_key_among_the_last_keys_is_retained() {
     timed.assert_retained(&backdated);
 }
 
-/// An open bug: a table of an earlier release has no record of the order of its keys.
 #[test]
-#[should_panic(expected = "KeyExpired")]
 fn a_backdated_key_from_before_the_upgrade_is_retained_among_the_last_keys() {
     let mut timed = TimedRegion::new();
     let mut commands = Vec::from_iter(
@@ -453,4 +451,38 @@ fn a_backdated_key_from_before_the_upgrade_is_retained_among_the_last_keys() {
     }
     timed.run_load(2 * KEY_RETENTION_MS, 10_000_000, 0, &write_nothing());
     timed.assert_retained(&commands[MIN_KEY_COUNT]);
+}
+
+#[test]
+fn a_full_table_from_before_the_upgrade_accepts_reads_and_retains_its_last_keys_until_they_are_displaced()
+ {
+    // Results of this size keep their values in the table.
+    const VALUE_BYTES: usize = 2000;
+    let mut timed = TimedRegion::new();
+    let execute_untracked = |timed: &mut TimedRegion, ahead_ms, operation: &Operation| {
+        let command = timed.create_command(ahead_ms, operation);
+        let reply = (timed.region.get_leader()).execute_command(&command, UNIX_TIME_MS);
+        timed.region.commit_all();
+        reply.map(|reply| (command, reply.outcome))
+    };
+    let put_map = |value_bytes| put_entry("map", &vec![3; value_bytes], None);
+    execute_untracked(&mut timed, SECOND_MS, &put_map(VALUE_BYTES)).unwrap();
+    for _ in 0..MAX_READ_RESULT_BYTES / VALUE_BYTES {
+        execute_untracked(&mut timed, SECOND_MS, &read_map()).unwrap();
+    }
+    execute_untracked(&mut timed, SECOND_MS, &put_map(MAX_STATE_VALUE_BYTES)).unwrap();
+    let (backdated_read, outcome) = execute_untracked(&mut timed, 0, &read_map()).unwrap();
+    assert!(execute_untracked(&mut timed, 0, &read_map()).is_err());
+
+    timed.elapsed_ms = 2 * SECOND_MS;
+    timed.run_load(1, 1000, 0, &write_nothing());
+    timed.elapsed_ms += 2 * KEY_RETENTION_MS;
+    timed.overwrite_map();
+    timed.run_load(10 * (MIN_KEY_COUNT as u64 - 3), 10_000, 0, &read_map());
+    timed.reload_snapshot();
+    assert!(timed.execute_command(&backdated_read).unwrap().outcome == outcome);
+
+    timed.run_load(3 * SECOND_MS, 1_000_000, 0, &read_map());
+    timed.assert_expired(&backdated_read);
+    assert!(timed.region.state.encode_snapshot().len() < MAX_OUTCOME_BYTES);
 }

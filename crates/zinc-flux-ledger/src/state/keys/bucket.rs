@@ -130,6 +130,9 @@ pub(super) struct Bucket {
     index: HashTable<u32>,
     #[serde(skip)]
     indexed_bytes: usize,
+    /// Whether no row was appended since the latest `drop_large_outcomes`.
+    #[serde(skip)]
+    pub is_trimmed: bool,
 }
 
 fn serialize_rows<S: Serializer>(rows: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -149,6 +152,7 @@ impl Bucket {
             rows: Arc::default(),
             index: HashTable::new(),
             indexed_bytes: 0,
+            is_trimmed: false,
         }
     }
 
@@ -195,6 +199,7 @@ impl Bucket {
 
     /// Appends a row, and returns what it adds to `usage`.
     pub fn push_row(&mut self, key: CommandKey, result: StoredResult<&CommandOutcome>) -> Usage {
+        self.is_trimmed = false;
         let rows = Arc::make_mut(&mut self.rows);
         let start_offset = rows.len();
         let mut outcome_bytes = Vec::new();
@@ -242,6 +247,7 @@ impl Bucket {
     /// Replaces each read value of the outcomes above `MAX_SMALL_OUTCOME_BYTES` with the result of
     /// `replace_value`, which also receives the number of later rows.
     pub fn drop_large_outcomes(&mut self, mut replace_value: impl FnMut(usize, Bytes) -> Bytes) {
+        self.is_trimmed = true;
         let (mut reader, mut rows) = (Reader::new(&self.rows), Vec::new());
         let mut later_row_count = self.usage.key_count;
         while let Ok((suffix, mut result)) = read_row(&mut reader, self.first_tick) {

@@ -62,19 +62,38 @@ enum TableMode {
     /// It holds every key.
     Format1(Box<Format1Keys>),
     Tracked(Box<RecentKeys>),
+    TrackedAfterUnordered(Box<RecentKeys>, UnorderedKeys),
+}
+
+/// The keys that a table had when it began to record their order. Any of them may be among the last
+/// `MIN_KEY_COUNT`, so none is evicted before that many later keys exist.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct UnorderedKeys {
+    /// The sequence number of the first later key.
+    end_sequence: u64,
+    /// It does not count against the limits, or a full table would never accept the later keys.
+    usage: Usage,
 }
 
 impl TableMode {
+    /// Returns the unordered keys while some of them are among the last `MIN_KEY_COUNT`.
+    fn get_unordered_keys(&self) -> Option<UnorderedKeys> {
+        let Self::TrackedAfterUnordered(keys, unordered_keys) = self else {
+            return None;
+        };
+        (keys.get_sequence_range().start < unordered_keys.end_sequence).then_some(*unordered_keys)
+    }
+
     fn get_recent_keys(&self) -> Option<&RecentKeys> {
         match self {
-            Self::Tracked(keys) => Some(keys),
+            Self::Tracked(keys) | Self::TrackedAfterUnordered(keys, _) => Some(keys),
             _ => None,
         }
     }
 
     fn get_recent_keys_mut(&mut self) -> Option<&mut RecentKeys> {
         match self {
-            Self::Tracked(keys) => Some(keys),
+            Self::Tracked(keys) | Self::TrackedAfterUnordered(keys, _) => Some(keys),
             _ => None,
         }
     }
@@ -203,10 +222,17 @@ impl KeyTable {
     /// Checks that the table can store the result of `command`. Large reads block only other reads.
     pub fn check_capacity(&self, command: &Command) -> Result<(), CommandError> {
         let is_read = |operation: &Operation| matches!(operation, Operation::Get { .. });
-        let max_bytes = if self.usage.byte_count - self.usage.read_byte_count >= MAX_KEY_TABLE_BYTES
+        let count_other_bytes =
+            |usage: Usage| usage.byte_count.saturating_sub(usage.read_byte_count);
+        let exempt_usage =
+            (self.mode.get_unordered_keys()).map_or_else(Usage::default, |keys| keys.usage);
+        let max_bytes = if count_other_bytes(self.usage)
+            .saturating_sub(count_other_bytes(exempt_usage))
+            >= MAX_KEY_TABLE_BYTES
         {
             MAX_KEY_TABLE_BYTES
-        } else if self.usage.read_byte_count >= MAX_READ_RESULT_BYTES
+        } else if (self.usage.read_byte_count).saturating_sub(exempt_usage.read_byte_count)
+            >= MAX_READ_RESULT_BYTES
             && command.operations.iter().any(is_read)
         {
             MAX_READ_RESULT_BYTES
@@ -270,8 +296,9 @@ impl KeyTable {
         self.mode.get_recent_keys().is_some()
     }
 
-    /// Begins to record the order of insertions. Earlier ones are ordered by their buckets' ages.
-    pub fn track_recent_keys(&mut self) {
+    /// Begins to record the order of insertions. Earlier ones are ordered by their buckets' ages, which is
+    /// only an estimate.
+    pub fn track_recent_keys(&mut self, retains_unordered_keys: bool) {
         let mut buckets = Vec::from_iter(&self.buckets);
         buckets.sort_by_key(|(_, bucket)| bucket.insertion_time_ms.unwrap_or(u64::MAX));
         let mut keys = RecentKeys::default();
@@ -280,7 +307,14 @@ impl KeyTable {
                 keys.push_key(bucket_id);
             }
         }
-        self.mode = TableMode::Tracked(keys.into());
+        let unordered_keys = UnorderedKeys {
+            end_sequence: keys.get_sequence_range().end,
+            usage: self.usage,
+        };
+        self.mode = match retains_unordered_keys {
+            true => TableMode::TrackedAfterUnordered(keys.into(), unordered_keys),
+            false => TableMode::Tracked(keys.into()),
+        };
     }
 
     /// Ages the keys, and evicts those that the table need not retain. In a record of format 2, large
@@ -299,14 +333,17 @@ impl KeyTable {
             }
         }
         let retains_last_keys = format_version > 2;
-        for bucket_id in self.select_evicted_buckets(clock.unix_time_ms, retains_last_keys) {
-            self.evict_bucket(bucket_id, retains_last_keys);
+        let retains_all_keys = self.mode.get_unordered_keys().is_some();
+        if !retains_all_keys {
+            for bucket_id in self.select_evicted_buckets(clock.unix_time_ms, retains_last_keys) {
+                self.evict_bucket(bucket_id, retains_last_keys);
+            }
         }
         if retains_last_keys {
             self.drop_large_outcomes();
         }
         if let Some(keys) = self.mode.get_recent_keys_mut() {
-            keys.evict_values();
+            keys.evict_values(retains_all_keys);
         }
         let past_time_ms = self.get_trusted_time_ms().saturating_sub(MIN_AGE_MS);
         (self.expired_keys).merge_ranges(past_time_ms, clock.unix_time_ms);
@@ -339,19 +376,27 @@ impl KeyTable {
 
     /// Shrinks a table that is above its target, without evicting the keys with small results.
     fn drop_large_outcomes(&mut self) {
+        // The values of a key that only the estimated order has displaced are the first to be evicted.
+        let displaced_sequence = self.mode.get_unordered_keys().map(|_| 0);
         for (&bucket_id, bucket) in &mut self.buckets {
             if self.usage.byte_count <= MAX_OUTCOME_BYTES {
                 break;
             }
-            if bucket.usage.read_byte_count > 0 && bucket.has_age(self.elapsed_ms, MIN_AGE_MS) {
+            if bucket.usage.read_byte_count > 0
+                && !bucket.is_trimmed
+                && bucket.has_age(self.elapsed_ms, MIN_AGE_MS)
+            {
                 let sequences = self.mode.list_recent_sequences(bucket_id);
                 self.usage -= bucket.usage;
                 bucket.drop_large_outcomes(|later_row_count, value| {
-                    let sequence = sequences.iter().nth_back(later_row_count);
-                    (self.mode.get_recent_keys_mut().zip(sequence))
-                        .map_or_else(Bytes::new, |(keys, &sequence)| {
-                            keys.store_value(sequence, value)
-                        })
+                    let sequence = sequences.iter().nth_back(later_row_count).copied();
+                    (self
+                        .mode
+                        .get_recent_keys_mut()
+                        .zip(sequence.or(displaced_sequence)))
+                    .map_or_else(Bytes::new, |(keys, sequence)| {
+                        keys.store_value(sequence, value)
+                    })
                 });
                 self.usage += bucket.usage;
             }

@@ -4,6 +4,7 @@
 //! ID is never reused, so a row that outlives its value finds no other one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,12 @@ impl RecentKeys {
         }
     }
 
+    /// Returns the sequence numbers of the keys.
+    pub fn get_sequence_range(&self) -> Range<u64> {
+        let key_count = self.bucket_ids.len() as u64;
+        self.first_sequence..self.first_sequence.wrapping_add(key_count)
+    }
+
     /// Returns the ascending sequence numbers of the keys in `bucket_id`.
     pub fn list_sequences(&self, bucket_id: BucketId) -> Vec<u64> {
         (self.bucket_ids.iter().enumerate())
@@ -87,10 +94,11 @@ impl RecentKeys {
         Some(self.values.get(&id)?.bytes.clone())
     }
 
-    /// Drops the values that only displaced keys have read, and then the oldest ones beyond
-    /// `MAX_RECENT_READ_BYTES`.
-    pub fn evict_values(&mut self) {
-        (self.values).retain(|_, value| value.sequence >= self.first_sequence);
+    /// Drops the values that only displaced keys have read, unless `retains_displaced_keys`, and then the
+    /// oldest ones beyond `MAX_RECENT_READ_BYTES`.
+    pub fn evict_values(&mut self, retains_displaced_keys: bool) {
+        (self.values)
+            .retain(|_, value| retains_displaced_keys || value.sequence >= self.first_sequence);
         let mut byte_count = self.measure_value_bytes();
         if byte_count <= MAX_RECENT_READ_BYTES {
             return;
