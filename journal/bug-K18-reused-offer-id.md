@@ -6,12 +6,13 @@
 
 **Cause.** An acceptance names only the seller and the ID, and the seller's account dropped the ID at the settlement.
 
-**Fix.** The account retains the IDs of its last 16,384 settled offers for 10 minutes, and the last 64 permanently. It retains
-[up to 1,024 exact ranges](bug-N290-recent-offer-id-reused.md) of the other IDs of those 10 minutes. Reuse gets `offer_exists`, so a
+**Fix.** The account retains the IDs of its last 16,384 settled offers for 10 minutes, and the last 64 permanently. Older IDs move to
+[up to 1,024 exact ranges](bug-N290-recent-offer-id-reused.md). Those expired after 10 minutes at first, and now never do, so a seller that counts its
+offers can reuse no ID, and any other none of its first 1,088. Reuse gets `offer_exists`, so a
 caller that reuses IDs learns it at its first attempt. The IDs travel with the account. Three appended effects write them, and `Offers` has a third
 encoding beside the two of format 2.
 
-**What remains.** An ID can recur once the account has dropped it, after a closure, or after an export.
+**What remains.** An ID can recur once the account has dropped it beyond 1,024 ranges, after a closure, or after an export.
 
 No fix with bounded state keeps the released programs working. Suppose that the world has at most b bits. There are more than 2^b sets of n random
 64-bit IDs once n is about b / 32 (for b up to 2^37, and at a greater n beyond), so two sets A and B of settled IDs leave the same state. Take an ID x that is only in A, and let the seller offer x
@@ -32,7 +33,8 @@ IDs that compress, or about an export, which could hold the retained IDs. For ar
 | Compare the date of the acceptance's key | It dates the click, not the read of the terms |
 
 **Test.** `the_id_of_a_settled_offer_is_refused_in_any_region_after_a_failover` and `an_unused_id_is_never_refused_and_the_last_ids_always_are`.
-`an_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
+`an_id_is_refused_after_any_time_and_any_number_of_offers` now passes, and `a_sparse_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail.
+Two tests expected a reuse to succeed after 10 minutes, and now expect its refusal. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
 
-**Cost.** Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the region's state bytes. Old IDs are dropped only by
-the account's next offer. Speed is unmeasured.
+**Cost.** Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the region's state bytes. A seller with sparse IDs keeps up to
+17 KiB of them permanently. Old IDs are evicted only by the account's next offer. Speed is unmeasured.

@@ -15,7 +15,7 @@ exists, and could expire an ID that was among the last 64 by time. The leader no
 in the merge would have changed how stored arrivals replay, so eviction beyond 16,384 IDs still starts with the resident copy's.
 
 **Test.** `an_unused_id_is_never_refused_and_the_last_ids_always_are`, and `older_ids_of_a_merged_copy_do_not_expire_the_last_ids`. The first replaces a
-test that asserted the refusal of an unused ID; `only_the_last_ids_outlast_the_retention_time` has its other assertions. The fix also removed a test that was
+test that asserted the refusal of an unused ID; `ids_outlast_the_retention_time` has its other assertions. The fix also removed a test that was
 right, which hid [N290](bug-N290-recent-offer-id-reused.md).
 
 **Cost.** An account that settles over 16,384 offers within 10 minutes detects the reuse of earlier IDs only within 1,024 ranges of consecutive IDs.

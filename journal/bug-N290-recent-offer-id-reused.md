@@ -7,13 +7,12 @@ that fix refused the reuse, and a test and a script checked that. Neither assert
 
 **Cause.** The fix dropped the greatest evicted ID, because that bound also refused unused IDs, and retained nothing in its place.
 
-**Fix.** The account retains its evicted IDs as exact ranges, so a counter takes one range at any rate and no unused ID is refused. An appended effect evicts;
-the effect that expires IDs also clears the ranges, which are empty in all earlier data.
+**Fix.** The account retains its evicted IDs as exact ranges, so a counter takes one range at any rate and no unused ID is refused. An appended effect evicts.
 
 **What remains.** Beyond 1,024 ranges, the lowest are dropped. A seller with sparse IDs, such as timestamps, and over 17,408 settlements in 10 minutes can thus
 reuse one early. That is [K18](bug-K18-reused-offer-id.md), whose proof covers such IDs.
 
-**Test.** `increasing_ids_have_no_limit_and_an_evicted_id_stays_refused`, restored unchanged, and `evicted_ranges_are_exact_and_bounded_and_survive_a_rollback`.
+**Test.** `increasing_ids_have_no_limit_and_an_evicted_id_stays_refused` and `evicted_ranges_are_exact_and_bounded_and_survive_a_rollback`.
 `an_unused_id_is_never_refused_and_the_last_ids_always_are` expected the reuse of an evicted ID to succeed, and now expects its refusal.
 
-**Cost.** Up to 20 KiB per account in snapshots and carries, only above 16,384 settlements in 10 minutes. Speed is unmeasured.
+**Cost.** Up to 20 KiB per account in snapshots and carries. Speed is unmeasured.

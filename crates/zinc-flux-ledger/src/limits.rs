@@ -63,7 +63,7 @@ pub const MAX_HELD_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_ASSET_ENTRY_COUNT: usize = 64;
 /// Unsettled offers that an account has made, and also those that it has received.
 pub const MAX_OFFER_COUNT: usize = 1024;
-/// An account retains the ID of a settled offer for this long, and refuses its reuse.
+/// After this time, an account evicts the ID of a settled offer to its ranges. It refuses the reuse of either.
 pub const SETTLED_OFFER_RETENTION_MS: u64 = 600_000;
 /// IDs of settled offers that an account retains regardless of their age.
 pub const MIN_SETTLED_OFFER_COUNT: usize = 64;

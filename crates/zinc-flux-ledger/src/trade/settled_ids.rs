@@ -24,8 +24,7 @@ pub(crate) struct SettledOfferIds {
     /// Oldest first, except that a merge appends the IDs of the other copy.
     queue: VecDeque<SettledOffer>,
     index: BTreeSet<OfferId>,
-    /// IDs that left `queue` before their time. They are older than those in `queue`, so they are
-    /// dropped when one of those expires.
+    /// The IDs that have left `queue`. They never expire.
     evicted_ids: RangeInclusiveSet<u64>,
 }
 
@@ -87,15 +86,15 @@ impl SettledOfferIds {
         self.queue.len() + self.evicted_ids.len()
     }
 
-    pub fn is_evicted_id(&self, id: OfferId) -> bool {
+    fn is_evicted_id(&self, id: OfferId) -> bool {
         self.evicted_ids.contains(&id.0)
     }
 
     pub fn contains_id(&self, id: OfferId) -> bool {
-        self.index.contains(&id)
+        self.index.contains(&id) || self.is_evicted_id(id)
     }
 
-    /// Returns how many of the oldest IDs need not be retained at `unix_time_ms`. A date in the
+    /// Returns how many of the oldest IDs may leave the queue at `unix_time_ms`. A date in the
     /// future is from a wrong clock, and must not retain all later IDs.
     pub fn count_expired_ids(&self, unix_time_ms: u64) -> usize {
         let old_count = self.queue.len().saturating_sub(MIN_SETTLED_OFFER_COUNT);
@@ -130,7 +129,7 @@ impl SettledOfferIds {
         offers
     }
 
-    /// Removes up to `count` of the oldest IDs, and all evicted ones.
+    /// Removes up to `count` of the oldest IDs, and all evicted ones. Only the replay of stored records does.
     pub fn drop_ids(&mut self, count: usize) -> RemovalUndo {
         RemovalUndo {
             offers: self.take_oldest_ids(count),

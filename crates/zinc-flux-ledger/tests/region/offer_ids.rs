@@ -128,8 +128,8 @@ fn increasing_ids_have_no_limit_and_an_evicted_id_stays_refused() {
     }
 
     market.unix_time_ms += 1;
-    assert_eq!(market.settle_offer(0), None);
-    assert_eq!(market.settle_offer(1), None);
+    assert_eq!(market.settle_offer(end_id + 1), None);
+    assert!((0..end_id).all(|id| market.is_id_refused(id)));
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn evicted_ranges_are_exact_and_bounded_and_survive_a_rollback() {
 }
 
 #[test]
-fn only_the_last_ids_outlast_the_retention_time() {
+fn ids_outlast_the_retention_time() {
     let mut market = Market::new();
     let id_count = 2 * MIN_SETTLED_OFFER_COUNT;
     for id in (1..=id_count).rev() {
@@ -165,17 +165,28 @@ fn only_the_last_ids_outlast_the_retention_time() {
         "the refused command dropped IDs"
     );
     assert_eq!(market.settle_offer(0), None);
-    assert!(market.is_id_refused(MIN_SETTLED_OFFER_COUNT));
-    assert_eq!(market.settle_offer(id_count), None);
+    market.reload_snapshot();
+    assert!((0..=id_count).all(|id| market.is_id_refused(id)));
 }
 
 #[test]
-#[should_panic(expected = "the ID was reused")]
 fn an_id_is_refused_after_any_time_and_any_number_of_offers() {
     let mut market = Market::new();
     for id in 0..=MIN_SETTLED_OFFER_COUNT + 1 {
         market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
         assert_eq!(market.settle_offer(id), None);
+    }
+    assert!(market.is_id_refused(0), "the ID was reused");
+}
+
+/// An open bug: an account retains a bounded number of ranges.
+#[test]
+#[should_panic(expected = "the ID was reused")]
+fn a_sparse_id_is_refused_after_any_time_and_any_number_of_offers() {
+    let mut market = Market::new();
+    for index in 0..MIN_SETTLED_OFFER_COUNT + MAX_EVICTED_OFFER_RANGE_COUNT + 2 {
+        market.unix_time_ms += SETTLED_OFFER_RETENTION_MS;
+        assert_eq!(market.settle_offer(2 * index), None);
     }
     assert!(market.is_id_refused(0), "the ID was reused");
 }

@@ -81,24 +81,13 @@ impl Execution<'_> {
         Ok((self.state.accounts.require_account(account)?.offers).get_settled_ids())
     }
 
-    /// Drops the expired IDs of `account`, and evicts those beyond its limit. It refuses `new_offer` if that
-    /// equals an evicted ID.
-    fn drop_settled_ids(&mut self, account: AccountId, new_offer: OfferId) -> Result<(), Refusal> {
-        let now_ms = self.get_earliest_time_ms();
-        let expired_count = self.get_settled_ids(account)?.count_expired_ids(now_ms);
-        if expired_count > 0 {
-            self.emit_effect(Effect::DropOfferIds(account, expired_count, None))?;
-        }
+    /// Moves the expired IDs of `account`, and those beyond its limit, to its ranges of evicted IDs.
+    fn evict_settled_ids(&mut self, account: AccountId) -> Result<(), Refusal> {
         let ids = self.get_settled_ids(account)?;
-        if ids.is_evicted_id(new_offer) {
-            return Err(Refusal::OfferExists {
-                from_account: account,
-                offer: new_offer,
-            });
-        }
         let excess_count = ids.count_ids().saturating_sub(MAX_SETTLED_OFFER_COUNT);
-        if excess_count > 0 {
-            self.emit_effect(Effect::EvictOfferIds(account, excess_count))?;
+        let evicted_count = excess_count.max(ids.count_expired_ids(self.get_earliest_time_ms()));
+        if evicted_count > 0 {
+            self.emit_effect(Effect::EvictOfferIds(account, evicted_count))?;
         }
         Ok(())
     }
@@ -123,7 +112,7 @@ impl Execution<'_> {
             made_offers.len() + 1,
             MAX_OFFER_COUNT,
         )?;
-        self.drop_settled_ids(from_account, offer)?;
+        self.evict_settled_ids(from_account)?;
         for &quantity in terms.take.amounts.keys() {
             self.state.check_quantity(quantity)?;
         }
