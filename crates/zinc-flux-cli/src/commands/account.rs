@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zinc_flux_api::{Account, Operation, RegionStatus};
-use zinc_flux_client::{Client, ClientError};
+use zinc_flux::{AccountId, RegionState};
+use zinc_flux_api::{Account, Operation};
+use zinc_flux_client::Client;
 
+use super::audit::{download_cut, require_all_regions, retry_evicted_cut, take_cut};
 use crate::arguments::{AccountCommand, Connected};
-use crate::connection::CONCURRENT_REQUEST_COUNT;
+use crate::connection::{CONCURRENT_REQUEST_COUNT, choose_transfer_count};
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
 
@@ -23,7 +26,16 @@ pub async fn run_account_command(arguments: Connected<AccountCommand>) -> Result
             account,
             into,
             dry_run,
-        } => merge_account(&client, account, into, dry_run).await,
+        } => {
+            merge_account(
+                &client,
+                account,
+                into,
+                dry_run,
+                arguments.connection.timeout,
+            )
+            .await
+        }
         AccountCommand::RebuildRegistry => {
             client.scan_registry(true).await?;
             print_line(
@@ -38,19 +50,14 @@ async fn merge_account(
     account: u64,
     into: Option<u32>,
     is_dry_run: bool,
+    timeout: Duration,
 ) -> Result<()> {
     let regions = client.get_status().await?.regions;
-    let copies = read_copies(client, &regions, account).await?;
+    let holders = find_holders(client, account, timeout).await?;
+    let copies = read_copies(client, &holders, account).await?;
     let Some((&first_region, _)) = copies.first_key_value() else {
         bail!("no region holds account {account}");
     };
-    if let Some((region, to_region)) =
-        (copies.values()).find_map(|copy| Some((copy.region, copy.in_transit_to?)))
-    {
-        return Err(Failure::Incomplete(format!(
-            "a copy of account {account} is in transit from region {region} to region {to_region}; see `zinc-flux status`, and repeat this command after its arrival"
-        )).into());
-    }
     check_balance_sums(&copies)?;
     let target = into.unwrap_or(first_region);
     ensure!(
@@ -61,7 +68,7 @@ async fn merge_account(
     let closed_neighbors = (regions.into_iter())
         .map(|region| (region.id, region.closed_neighbors))
         .collect();
-    let carries = plan_carries(&closed_neighbors, target, copies.keys().copied().collect())?;
+    let carries = plan_carries(&closed_neighbors, target, holders)?;
     print_copies(&copies, target)?;
     if is_dry_run {
         return print_line("Dry run: nothing was changed.");
@@ -70,41 +77,78 @@ async fn merge_account(
         carry_account(client, account, from, to).await?;
     }
     client.scan_registry(false).await?;
+    let holders = find_holders(client, account, timeout).await?;
+    if holders != [target].into() {
+        return Err(Failure::Incomplete(format!(
+            "a copy of account {account} has moved or closed during the merge, and the regions that hold it are [{}]; stop its commands, and repeat this command",
+            format_list(&holders)
+        )).into());
+    }
     print_line(format!("Account {account} is now only in region {target}."))
 }
 
-/// Returns `None` if `region` holds `account` neither as a resident nor in an undelivered parcel.
-async fn read_copy(
-    client: &Client,
-    region: u32,
-    account: u64,
-) -> Result<Option<Account>, ClientError> {
-    let result = match client.get_account(region, account).await {
-        // Only a lookup returns the contents of a parcel.
-        Err(error)
-            if (error.as_problem()).is_some_and(|problem| problem.code == "account_moved") =>
-        {
-            client.locate_account(account, Some(region)).await
+/// Returns the regions that hold `account` at one cut, and fails if a copy is in transit there. Reads of
+/// the regions would miss a copy that moves between them, or that another copy hides from a lookup.
+async fn find_holders(client: &Client, account: u64, timeout: Duration) -> Result<BTreeSet<u32>> {
+    retry_evicted_cut(timeout, async || {
+        try_find_holders(client, AccountId(account)).await
+    })
+    .await
+}
+
+async fn try_find_holders(client: &Client, account: AccountId) -> Result<BTreeSet<u32>> {
+    let audit = take_cut(client, true).await?;
+    require_all_regions(&audit)?;
+    let transfer_count = choose_transfer_count(&client.get_world_definition().await?);
+    let decode_state = |snapshot: Bytes| Ok(RegionState::decode_cut_snapshot(&snapshot)?);
+    let (mut holders, mut senders) = (BTreeSet::new(), Vec::new());
+    download_cut(client, &audit, transfer_count, decode_state, |state| {
+        if state.get_accounts().contains_key(&account) {
+            holders.insert(state.get_id().0);
         }
-        result => result,
-    };
-    match result {
-        Err(error) if error.get_status() == Some(404) => Ok(None),
-        result => result.map(|copy| (copy.region == region).then_some(copy)),
+        if state.list_carry_receivers(account, None).next().is_some() {
+            senders.push(state);
+        }
+        Ok(())
+    })
+    .await?;
+    for sender in &senders {
+        for to_region in sender.list_carry_receivers(account, None) {
+            let mut receiver = None;
+            if audit.list_regions().any(|region| region == to_region.0) {
+                let snapshot = client.read_cut_snapshot(to_region.0, audit.epoch).await?;
+                receiver = Some(decode_state(snapshot)?);
+            }
+            if (sender.list_carry_receivers(account, receiver.as_ref()))
+                .any(|region| region == to_region)
+            {
+                return Err(Failure::Incomplete(format!(
+                    "a copy of account {account} is in transit from region {} to region {to_region}; see `zinc-flux status`, and repeat this command after its arrival",
+                    sender.get_id()
+                )).into());
+            }
+        }
     }
+    Ok(holders)
 }
 
 async fn read_copies(
     client: &Client,
-    regions: &[RegionStatus],
+    holders: &BTreeSet<u32>,
     account: u64,
 ) -> Result<BTreeMap<u32, Account>> {
-    let copies: Vec<_> = stream::iter(regions)
-        .map(|region| read_copy(client, region.id, account))
+    let read_copy = async |&region| {
+        match client.get_account(region, account).await {
+        Err(error) if error.get_status() == Some(404) => Err(Failure::Incomplete(format!(
+            "account {account} has just left region {region}; stop its commands, and repeat this command"
+        )).into()),
+        result => anyhow::Ok((region, result?)),
+    }
+    };
+    (stream::iter(holders).map(read_copy))
         .buffered(CONCURRENT_REQUEST_COUNT)
         .try_collect()
-        .await?;
-    Ok((copies.into_iter().flatten().map(|copy| (copy.region, copy))).collect())
+        .await
 }
 
 fn print_copies(copies: &BTreeMap<u32, Account>, target: u32) -> Result<()> {

@@ -51,7 +51,7 @@ pub async fn take_backup(path: &Path, connection: &Connection) -> Result<Audit> 
 }
 
 /// Repeats `run_attempt` while a region move or a concurrent export evicts its cut.
-async fn retry_evicted_cut<T>(
+pub async fn retry_evicted_cut<T>(
     timeout: Duration,
     run_attempt: impl AsyncFn() -> Result<T>,
 ) -> Result<T> {
@@ -177,7 +177,7 @@ async fn export_cut(client: &Client, audit: &Audit, mut file: AtomicFile) -> Res
 }
 
 /// Downloads and converts the regions' snapshots concurrently, and stores them in order of ID.
-async fn download_cut<T: Send + 'static>(
+pub async fn download_cut<T: Send + 'static>(
     client: &Client,
     audit: &Audit,
     transfer_count: usize,

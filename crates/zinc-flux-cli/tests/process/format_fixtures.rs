@@ -410,6 +410,28 @@ fn account_merge_is_refused_while_a_copy_is_in_transit() {
 }
 
 #[test]
+fn account_merge_is_refused_while_the_sender_of_a_copy_in_transit_holds_another_copy() {
+    let _lock = lock_peer_ports();
+    // Region 1 is a neighbor of region 0, and region 8 is not.
+    for (to_region, other_region) in [(1, 8), (8, 1)] {
+        let cluster = start_world_with_duplicates();
+        let api = cluster.connect_api();
+        // The sum of the balances overflows, so this copy cannot arrive.
+        let operations = json!([
+            build_source(2, "gold", u64::MAX - 5, "quest"),
+            build_carry(2, to_region)
+        ]);
+        api.apply_command(0, operations);
+        api.apply_command(other_region, json!([build_carry(2, 0)]));
+        wait_until("region 0 holds the other copy", || {
+            api.get_resource("/v1/regions/0/accounts/2").0 == 200
+        });
+        let expected_text = format!("in transit from region 0 to region {to_region}");
+        (cluster.workspace).assert_failure("account merge 2 --into 0", 3, &expected_text);
+    }
+}
+
+#[test]
 #[ignore = "writes the archives of a new format version into the source tree"]
 fn write_fixtures() {
     let _lock = lock_peer_ports();

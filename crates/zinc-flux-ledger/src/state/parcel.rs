@@ -5,12 +5,41 @@
 use super::accounts::merge_state;
 use super::departures::FORMAT_1_VERSION;
 use super::sizes::measure_parcel;
-use super::{Message, MessageKind, Parcel, RegionState, Undo};
+use super::{Message, MessageKind, Parcel, Payload, RegionState, Undo};
 use crate::limits::MAX_OUTBOUND_BYTES;
 use crate::sign::Sign;
 use crate::{Account, AccountId, AccountPointer, Location, Refusal, RegionId};
 
 impl RegionState {
+    /// Iterates over the receivers of the unacknowledged carries of `account`. It omits those that
+    /// `receiver`, which is from the same cut, has applied.
+    pub fn list_carry_receivers(
+        &self,
+        account: AccountId,
+        receiver: Option<&Self>,
+    ) -> impl Iterator<Item = RegionId> {
+        let find_receiver = move |region| receiver.filter(|state| state.id == region);
+        let links = self.links.iter().filter(move |link| {
+            let applied_sequence = (find_receiver(link.peer).into_iter())
+                .flat_map(|state| &state.links)
+                .find(|end| (end.peer, end.border_id) == (self.id, link.border_id))
+                .map_or(0, |end| end.inbound.counters.get_sequence());
+            (link.parcels.iter())
+                .any(|parcel| parcel.account_id == account && parcel.sequence > applied_sequence)
+        });
+        let streams = self.deliveries.list_streams().filter(move |&stream| {
+            self.deliveries.list_queue(stream).any(|delivery| {
+                matches!(delivery.payload, Payload::Account(id, _) if id == account)
+                    && !find_receiver(stream.to_region).is_some_and(|state| {
+                        state
+                            .deliveries
+                            .has_applied(stream, delivery.get_position())
+                    })
+            })
+        });
+        (links.map(|link| link.peer)).chain(streams.map(|stream| stream.to_region))
+    }
+
     /// Moves an account into a parcel to `to_region`.
     pub(super) fn send_parcel(
         &mut self,
