@@ -8,8 +8,8 @@ nodes were ready.
 **Cause.** The node kept answering pings and 503, so each retry reused a connection to it.
 
 **Fix.** A node whose tokens are unconfirmed, or that is removed, closes the connection after a 503, and closes its command streams at the second of
-two checks that are at least 1 s apart. The server does it, so that every client benefits. Nodes that are cut off together confirm each other, and
-keep their connections; that is [N301](bug-N301-load-balancer-pins-minority-node.md).
+two checks that are at least 1 s apart. The server does it, so that every client benefits. Nodes that are cut off together confirm each other;
+that is [N301](bug-N301-load-balancer-pins-minority-node.md).
 
 **Test.** `http::stream::isolated_node_closes_its_connections`.
 

@@ -56,6 +56,8 @@ enum ProbeKind {
 #[derive(Default)]
 pub(super) struct AccessMonitor {
     probe_start_time: Duration,
+    /// The end of the latest confirmation that came from the directory itself.
+    directory_deadline: Duration,
     next_probe_times: FxHashMap<NodeId, Duration>,
     next_fetch_time: Duration,
     confirmation_deadline: Duration,
@@ -66,6 +68,12 @@ pub(super) struct AccessMonitor {
     fetch_deadline: Duration,
     /// The access version of the latest peer that refused this node as removed.
     removal_version: LogId,
+}
+
+impl super::Control {
+    pub(crate) fn is_directory_silent(&self, now: Duration) -> bool {
+        now >= self.agent.access.directory_deadline
+    }
 }
 
 impl AccessMonitor {
@@ -87,6 +95,7 @@ impl AccessMonitor {
 
     pub fn handle_directory_response(&mut self, now: Duration, request_time: Duration) {
         self.probe_start_time = now + DIRECTORY_SILENCE_TIMEOUT;
+        self.directory_deadline = now + CONFIRMATION_TIMEOUT;
         self.confirmation_deadline = self
             .confirmation_deadline
             .max(request_time + CONFIRMATION_TIMEOUT);

@@ -23,6 +23,12 @@ impl NodeCore {
             .get_access_status(self.context.config.node_id, now)
     }
 
+    /// Returns whether the directory has not answered for 5 s at the monotonic time `now`. It has
+    /// failed, or this node is cut off from it, perhaps together with other nodes.
+    pub fn is_directory_silent(&self, now: Duration) -> bool {
+        self.control.is_directory_silent(now)
+    }
+
     /// Returns the key of a request that came without one. It is dated by the median of this node's
     /// clock and its peers', because a group refuses the dates of a wrong clock.
     pub fn build_request_key(&self, now: Now, random_bits: u128) -> CommandKey {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::control::AccessStatus;
 use zinc_flux_cluster::{ChangeCursor, ChangeSet, RegionRequest, RegionResponse, Request};
 use zinc_flux_ledger::Operation;
 
@@ -101,9 +100,8 @@ fn polled_feed_has_no_gap_after_a_burst() {
     assert_eq!(read_feed(&mut cluster)[0].sequence, 1, "the feed has a gap");
 }
 
-/// The HTTP server closes its clients' connections only if its node is not `Confirmed`.
+/// While the directory is silent, the HTTP server closes each connection that gets a 503.
 #[test]
-#[should_panic(expected = "node 5 fails commands and keeps its connections")]
 fn nodes_that_are_isolated_together_close_their_connections() {
     let mut cluster = start_world(6, 1);
     for node in [4, 5] {
@@ -118,9 +116,9 @@ fn nodes_that_are_isolated_together_close_their_connections() {
     majority_result.unwrap();
     minority_result.unwrap_err();
     let now = cluster.time;
-    assert_ne!(
-        cluster.get_core(5).get_access_status(now),
-        AccessStatus::Confirmed,
+    assert!(!cluster.get_core(0).is_directory_silent(now));
+    assert!(
+        cluster.get_core(5).is_directory_silent(now),
         "node 5 fails commands and keeps its connections"
     );
 }

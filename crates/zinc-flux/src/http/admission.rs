@@ -223,8 +223,7 @@ pub(super) async fn finish_response(
     let headers = response.headers_mut();
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    if status == StatusCode::SERVICE_UNAVAILABLE && server.is_unconfirmed() {
-        // Behind a load balancer, only a new connection reaches another node.
+    if status == StatusCode::SERVICE_UNAVAILABLE && server.may_be_partitioned() {
         headers.insert(CONNECTION, HeaderValue::from_static("close"));
     }
     server.metrics.record_response(status, start_time.elapsed());

@@ -66,6 +66,15 @@ impl ServerState {
         (self.node).inspect_core(|core| core.get_access_status(now)) != AccessStatus::Confirmed
     }
 
+    /// Returns whether another node may serve a request to which this one answers 503. The connection
+    /// then closes, because behind a load balancer only a new one reaches another node.
+    pub fn may_be_partitioned(&self) -> bool {
+        let now = self.node.get_time().monotonic;
+        (self.node).inspect_core(|core| {
+            core.is_directory_silent(now) || core.get_access_status(now) != AccessStatus::Confirmed
+        })
+    }
+
     pub fn find_leader_url<'a>(&self, view: &'a ClusterView, region: u32) -> Option<&'a str> {
         let leader = (self.node).inspect_core(|core| core.get_leader_hint(GroupId(region)))?;
         Some(&view.members.get(&leader)?.descriptor.http_url)

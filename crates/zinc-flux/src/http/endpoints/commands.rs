@@ -118,15 +118,21 @@ pub async fn execute_batch(
             Err(error) => Some(Err(error.clone())),
         }
     });
+    let mut has_unavailable_result = false;
     let results = results
         .map(|result| {
-            result.inspect_err(|error| session.server.metrics.record_command_error(error))
+            result.inspect_err(|error| {
+                session.server.metrics.record_command_error(error);
+                has_unavailable_result |= error.0.status == StatusCode::SERVICE_UNAVAILABLE;
+            })
         })
         .map(|result| {
             result.map_or_else(|error| BatchResult::Problem(error.0), BatchResult::Applied)
         })
         .collect();
+    let closes_connection = has_unavailable_result && session.server.may_be_partitioned();
     Ok((
+        closes_connection.then_some([(CONNECTION, "close")]),
         (commands.iter().flatten().next())
             .and_then(|command| create_leader_header(&session, command.region)),
         Json(BatchResponse { results }),

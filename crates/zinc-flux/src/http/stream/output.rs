@@ -7,6 +7,7 @@ use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
+use axum::http::StatusCode;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use zinc_flux_api::limits::MAX_BATCH_GET_COUNT;
 use zinc_flux_api::{CommandResult, StreamReply};
@@ -60,6 +61,8 @@ pub(super) struct Output {
     pub is_reader_waiting: bool,
     /// Whether the stream is in the list of those to flush.
     pub is_queued: bool,
+    /// Whether a command has got 503 since the reader's latest check for isolation.
+    pub has_unavailable_result: bool,
     bytes: Vec<u8>,
     reservation: Option<OwnedSemaphorePermit>,
     /// `None` once the stream is closed, which frees its place among the node's connections.
@@ -77,6 +80,7 @@ impl SharedOutput {
             activity_time: Instant::now(),
             is_reader_waiting: false,
             is_queued: false,
+            has_unavailable_result: false,
             bytes: Vec::new(),
             reservation: None,
             open_marker: Some(open_marker),
@@ -131,7 +135,11 @@ impl Output {
         for (index, result) in results {
             let fields = match result {
                 Ok(result) => (Some(result), None),
-                Err(error) => (None, Some(error.0)),
+                Err(error) => {
+                    self.has_unavailable_result |=
+                        error.0.status == StatusCode::SERVICE_UNAVAILABLE;
+                    (None, Some(error.0))
+                }
             };
             if (&fields.0, &fields.1) != (&reply.applied, &reply.problem) {
                 self.push_pending_results(&mut reply);

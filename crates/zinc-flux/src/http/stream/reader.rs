@@ -122,12 +122,23 @@ impl Reader {
 
     /// Closes every stream if two consecutive checks find the node isolated. Behind a load balancer,
     /// only a new connection reaches another node. One check could fall in a start or a resumption.
+    /// If the node may be cut off together with others, it closes only the streams that have got a 503.
     fn check_isolation(&mut self) {
         self.isolation_check_time = self.read_time + ISOLATION_CHECK_INTERVAL;
         let is_isolated = self.replies.server.is_unconfirmed();
         if is_isolated && self.was_isolated {
             (self.streams.drain()).for_each(|(_, input)| input.output.lock().close_stream());
         }
+        let may_be_partitioned = self.replies.server.may_be_partitioned();
+        self.streams.retain(|_, input| {
+            let mut output = input.output.lock();
+            let is_closing =
+                std::mem::take(&mut output.has_unavailable_result) && may_be_partitioned;
+            if is_closing {
+                output.close_stream();
+            }
+            !is_closing
+        });
         self.was_isolated = is_isolated && !self.streams.is_empty();
     }
 

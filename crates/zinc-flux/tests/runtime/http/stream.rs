@@ -280,6 +280,42 @@ async fn metrics_count_the_unavailable_commands_of_streams_and_batches() {
 
 /// Behind a load balancer, only a new connection reaches another node.
 #[tokio::test]
+async fn nodes_that_are_isolated_together_close_connections_that_get_503() {
+    let mut cluster = HttpCluster::start(5);
+    let view = cluster.nodes[0].get_cluster_view();
+    let majority = Vec::from_iter(view.directory_nodes.iter().map(|node| node.0));
+    poll_until(async || {
+        let progress = cluster.client.move_region(0, &majority).await;
+        progress.unwrap().is_complete
+    })
+    .await;
+    (cluster.nodes).retain(|node| !majority.contains(&node.get_config().node_id.0));
+
+    let line = format_new_line(json!({"type": "get", "key": "name"}));
+    poll_until(async || {
+        let request = cluster.build_request(Method::POST, "/v1/commands");
+        let request = request.body(format!(r#"{{"commands": [{line}]}}"#));
+        let response = request.send().await.unwrap();
+        response
+            .headers()
+            .get("connection")
+            .is_some_and(|value| value == "close")
+    })
+    .await;
+    let request = cluster.build_request(Method::GET, "/v1/regions/0/state?key=name");
+    let (mut writer, mut replies) =
+        open_stream(&cluster, &cluster.client_config.token, &line).await;
+    let response = request.send().await.unwrap();
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["connection"], "close");
+    // Pings prevent the idle timeout.
+    poll_until(async || {
+        writer.write_all(b"\n").await.is_err() || replies.read_line().await.is_none()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn isolated_node_closes_its_connections() {
     let mut cluster = HttpCluster::start(3);
     let secret = super::access::create_token(&cluster, "gateway", &[Scope::Read]).await;
