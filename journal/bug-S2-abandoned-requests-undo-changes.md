@@ -29,20 +29,24 @@ asks the kernel (`POLLRDHUP`) after each read of a revision. The script then pas
 sends it as `?revision=`. That of a border consists of the link generations of both regions, and each write of the coordinator is checked against it. The client
 requests a reconciliation only for a halted border. The Python client has no repairs.
 
-**Open, and impossible to fix.** A request with neither a key nor a revision, whose closure a proxy or a partition hides. Take two runs.
+**A partition.** It hid the closure from the kernel too. After each read of a revision, the node now sends the next byte of its response, and waits until TCP
+has acknowledged it; a closed socket answers with a reset. Every response starts with `HTTP/1.`, so the caller reads the same bytes as before. Only further
+probes, under contention, add a `100 Continue`. On three processes, a paused node deleted the new token of a silent caller before this change, and not after it.
+It needs `SIOCOUTQ`, which only Linux has.
+
+**Open, and impossible to fix.** A request with neither a key nor a revision, whose closure a proxy hides. Take two runs.
 In the first, a caller sends `DELETE /v1/tokens?name=shop`, gives up, repeats it, and creates a new `shop`; the proxy then delivers the
 first attempt. In the second, the caller revokes `shop`, creates it, and revokes it again through the same proxy. Every node receives
 the same bytes at the same times on open connections, so it acts alike in both. The manual of 0.2.0 requires the second run's revocation, so
 the first run's executes too. Only the caller can add what differs, and refusing requests without it would break every program that follows that
 manual. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is expected to fail.
-The argument needs a proxy. After a mere partition, the node could write an interim response and wait for the caller's
-acknowledgement or reset; we have not tried that.
 
 **Test.** `request_keys::late_copies_neither_admit_a_removed_node_nor_pin_a_region`, `request_keys::late_copy_does_not_revert_a_tick_rate`,
 `request_keys::conditional_*`, `http::retries::abandoned_attempt_without_a_key_is_not_submitted`, `redelivery`,
-`http::retries::closure_that_the_server_has_not_read_*`, `http::retries::repair_runs_only_for_*` and `reconciliation::*conditional_*`.
+`http::retries::closure_that_the_server_has_not_read_*`, `http::retries::*_while_its_caller_is_unreachable`, `http::probe`, `http::retries::repair_runs_only_for_*` and `reconciliation::*conditional_*`.
 
-**Cost.** One event variant in format 3. A request without a key takes one more round trip. A recovery probes twice, so it
+**Cost.** One event variant in format 3. A request without a key takes one more round trip to the group, and one to its caller. On a reused
+connection, the caller's delayed acknowledgement raised a tick rate change from 10 to 54 ms (one run of 20). An HTTP/1.0 request gets 503 after 7 revisions. A recovery probes twice, so it
 waits 6 s for lost nodes instead of 3 s. Each read or write of an HTTP connection takes an uncontended lock. A reconciliation takes two to four more
 reads, and the reports gain `revision`. Other times are unmeasured.
 

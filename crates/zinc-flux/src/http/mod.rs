@@ -10,6 +10,7 @@ mod dashboard;
 mod endpoints;
 mod limits;
 mod operations;
+mod probe;
 mod problem;
 mod registry;
 mod request_metrics;

@@ -22,6 +22,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
 use super::connections::{Connection, ConnectionTable};
+use super::probe::CallerProbe;
 use super::router::build_router;
 use super::session::{ServerState, Session};
 use super::socket::{SharedSocket, SocketMonitor};
@@ -183,14 +184,17 @@ impl Acceptor {
     /// the input that followed it.
     async fn serve_requests(
         &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: Connection,
         monitor: SocketMonitor,
     ) -> io::Result<Option<(Session, Vec<u8>)>> {
+        let (mut stream, probe) = CallerProbe::attach_to_stream(stream, monitor);
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
-            request.extensions_mut().insert(monitor.clone());
+            let mut probe = probe.clone();
+            probe.version = request.version();
+            request.extensions_mut().insert(probe);
             router.call(request)
         });
         let mut http = http1::Builder::new()

@@ -13,10 +13,10 @@ use zinc_flux_cluster::{GroupId, RegionRequest, RegionResponse, Request, Respons
 use zinc_flux_ledger::RegionId;
 
 use super::limits::{BodyReservation, HttpLimits, Quota, RateLimiter, RequestQuota};
+use super::probe::CallerProbe;
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
-use super::socket::SocketMonitor;
 use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 
@@ -91,7 +91,7 @@ pub(super) struct Session {
     token_hash: [u8; 32],
     /// Whether this node may have missed the revocation of the token.
     is_token_unconfirmed: bool,
-    socket: SocketMonitor,
+    probe: CallerProbe,
 }
 
 impl Session {
@@ -102,13 +102,12 @@ impl Session {
             .ok_or_else(|| {
                 create_authentication_error("the header `Authorization: Bearer TOKEN` is required")
             })?;
-        let socket = (request.extensions.get().cloned()).expect("the server adds a SocketMonitor");
-        Self::authenticate_token(server, hash_secret(secret.trim()), socket)
+        let probe = (request.extensions.get().cloned()).expect("the server adds a CallerProbe");
+        Self::authenticate_token(server, hash_secret(secret.trim()), probe)
     }
 
     pub fn renew_authentication(&mut self) -> ApiResult<()> {
-        *self =
-            Self::authenticate_token(self.server.clone(), self.token_hash, self.socket.clone())?;
+        *self = Self::authenticate_token(self.server.clone(), self.token_hash, self.probe.clone())?;
         Ok(())
     }
 
@@ -116,7 +115,7 @@ impl Session {
     fn authenticate_token(
         server: Arc<ServerState>,
         token_hash: [u8; 32],
-        socket: SocketMonitor,
+        probe: CallerProbe,
     ) -> ApiResult<Self> {
         let now = server.node.get_time().monotonic;
         let (view, access_status) = server
@@ -153,18 +152,15 @@ impl Session {
             scopes,
             token_hash,
             is_token_unconfirmed: !is_bootstrap_token && access_status == AccessStatus::Unconfirmed,
-            socket,
+            probe,
         })
     }
 
-    /// Fails if the caller has closed its connection.
-    pub fn require_open_connection(&self) -> ApiResult<()> {
-        if (self.socket.is_closed()).map_err(ApiError::from_unavailable)? {
-            return Err(ApiError::from_unavailable(
-                "the connection was closed before a change without a key could be submitted",
-            ));
-        }
-        Ok(())
+    /// Fails if the caller has closed its connection, or is unreachable and may have.
+    pub async fn require_open_connection(&self) -> ApiResult<()> {
+        self.probe.confirm_open_socket().await.map_err(|error| {
+            ApiError::from_unavailable(format!("a change without a key was not submitted: {error}"))
+        })
     }
 
     pub fn require_confirmed_token(&self) -> ApiResult<()> {

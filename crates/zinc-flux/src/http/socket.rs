@@ -43,6 +43,33 @@ impl SocketMonitor {
             None => Ok(true),
         }
     }
+
+    /// Returns whether the client's kernel has acknowledged all that was written to the socket.
+    pub fn is_output_acknowledged(&self) -> io::Result<bool> {
+        match self.0.upgrade() {
+            Some(stream) => has_empty_send_queue(&SharedSocket(stream).lock_stream()),
+            None => Ok(false),
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn has_empty_send_queue(stream: &TcpStream) -> io::Result<bool> {
+    use rustix::ioctl::{Getter, Opcode, ioctl};
+    // SAFETY: on a socket, `TIOCOUTQ` is `SIOCOUTQ`, which only writes one `int`.
+    let byte_count = unsafe {
+        ioctl(
+            stream,
+            Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new(),
+        )
+    }?;
+    Ok(byte_count == 0)
+}
+
+/// Other systems have no `SIOCOUTQ`, so a partition can hide a closure there.
+#[cfg(not(target_os = "linux"))]
+fn has_empty_send_queue(_: &TcpStream) -> io::Result<bool> {
+    Ok(true)
 }
 
 #[cfg(target_os = "linux")]

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a change without a key takes effect only at a revision that its group had while the
 //! caller was connected, so it follows no change that the caller made after it gave up. Each read
-//! of a revision is therefore followed by a check of the socket.
+//! of a revision is therefore followed by a probe of the socket.
 
 use std::time::Instant;
 
@@ -148,7 +148,7 @@ async fn call_region_conditionally(
         let request = RegionRequest::Conditional(revision, request.clone().into());
         match session.call_region(region, request).await? {
             RegionResponse::Revision(current) => {
-                update_revision(session, &mut revision, current, deadline)?
+                update_revision(session, &mut revision, current, deadline).await?
             }
             response => return Ok((revision, response)),
         }
@@ -165,7 +165,7 @@ pub(super) async fn read_directory_revision(session: &Session) -> ApiResult<LogI
     // No leader has the default revision.
     let request = ControlRequest::Conditional(LogId::default(), ControlRequest::GetTopology.into());
     expect_response!(ControlResponse::Revision(revision) = session.call_control(request).await?);
-    session.require_open_connection()?;
+    session.require_open_connection().await?;
     Ok(revision)
 }
 
@@ -180,20 +180,20 @@ pub(super) async fn call_conditionally(
         let request = ControlRequest::Conditional(revision, request.clone().into());
         match session.call_control(request).await? {
             ControlResponse::Revision(current) => {
-                update_revision(session, &mut revision, current, deadline)?
+                update_revision(session, &mut revision, current, deadline).await?
             }
             response => return Ok(response),
         }
     }
 }
 
-fn update_revision(
+async fn update_revision(
     session: &Session,
     revision: &mut LogId,
     current: LogId,
     deadline: Instant,
 ) -> ApiResult<()> {
-    session.require_open_connection()?;
+    session.require_open_connection().await?;
     if std::mem::replace(revision, current) != LogId::default() && Instant::now() >= deadline {
         return Err(ApiError::from_unavailable(
             "concurrent changes have preceded each attempt of this request, which has no key",

@@ -99,6 +99,53 @@ async fn abandoned_attempt_without_a_key_is_not_submitted() {
     poll_until(async || client.list_tokens().await.unwrap().len() == 2).await;
 }
 
+/// A socket filter drops the node's packets, and the open socket sends no closure, as in a partition.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn attempt_without_a_key_is_not_submitted_while_its_caller_is_unreachable() {
+    const BPF_RETURN_CONSTANT: u16 = 6;
+    let cluster = HttpCluster::start(1);
+    let client = &cluster.client;
+    client.create_token("shop", &[Scope::Read]).await.unwrap();
+    let address = cluster.get_http_config().listen_address;
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let filter = [socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0)];
+    (socket2::SockRef::from(&stream).attach_filter(&filter)).unwrap();
+    let token = &cluster.client_config.token;
+    let request =
+        format!("DELETE /v1/tokens?name=shop HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(client.list_current_tokens().await.unwrap().len(), 1);
+
+    // The caller has given up, and repeats the revocation and then reuses the name.
+    client.revoke_token("shop").await.unwrap();
+    client.create_token("shop", &[Scope::Read]).await.unwrap();
+    // The partition ends, and the caller's closure reaches the node.
+    socket2::SockRef::from(&stream).detach_filter().unwrap();
+    drop(stream);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.list_current_tokens().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn concurrent_attempts_without_a_key_get_valid_responses() {
+    const TOKEN_COUNT: usize = 32;
+    let cluster = HttpCluster::start(1);
+    let requests = Vec::from_iter((0..TOKEN_COUNT).map(|index| {
+        let body = json!({"name": format!("shop{index}"), "secret": format!("{index:032}"), "scopes": ["read"]});
+        KeyedRequest(Method::POST, "/v1/tokens".into(), body)
+    }));
+    let answers = requests
+        .iter()
+        .map(|request| request.fetch_answer(&cluster));
+    for (status, body) in futures_util::future::join_all(answers).await {
+        assert_eq!(status, 204, "{body}");
+    }
+    let tokens = cluster.client.list_current_tokens().await.unwrap();
+    assert_eq!(tokens.len(), TOKEN_COUNT);
+}
+
 /// The server does not read while it holds unparsed input, so only the socket shows the closure.
 #[cfg(target_os = "linux")]
 #[tokio::test]
