@@ -37,4 +37,4 @@ IDs that compress, or about an export, which could hold the retained IDs. For ar
 Two tests expected a reuse to succeed after 10 minutes, and now expect its refusal. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
 
 **Cost.** Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the region's state bytes. A seller with sparse IDs keeps up to
-17 KiB of them permanently. Old IDs are evicted only by the account's next offer. Speed is unmeasured.
+20 KiB of them permanently. Old IDs are evicted only by the account's next offer. Speed is unmeasured.
