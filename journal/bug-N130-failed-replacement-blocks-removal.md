@@ -10,11 +10,11 @@ heir had capacity, and the region's accounts got 503 until the operator repeated
 **Fix.** The heir excludes only the attempts so far. The directory logs either the replacement or an attempt at a later position, whichever
 comes first.
 
-**Limit.** For a removal that precedes a lossy recovery of the directory, an exclusion is permanent. The discarded log may hold a replacement whose
-heir has the region, so another attempt could duplicate it. `status` asks for the repetition that completes it. At first this applied to every
-removal in a world that had ever had such a recovery.
+For a removal that precedes a lossy recovery of the directory, the exclusion stayed permanent, because the discarded log may hold a replacement whose
+heir has the region. Such a replacement seals the region again first, so the directory now reads the region's seal, and makes another attempt if that is unchanged.
+The heir excludes 2^20 attempts per recovery, which covers the discarded ones.
 
-**Tests.** In `topology::heirs`, `removal_completes_after_its_replacement_is_refused` and `removal_after_a_lossy_recovery_completes_after_its_replacement_is_refused`
-failed without their fixes. Two more tests there replace a renewed removal. `removal_before_a_lossy_recovery_completes_after_its_replacement_is_refused` is expected to fail.
+**Tests.** In `topology::heirs`, three `*_completes_after_its_replacement_is_refused` tests failed without their fixes. Two more replace a renewed removal.
+`removal_gets_no_further_attempt_after_its_replacement_is_discarded` covers the opposite case, in which `status` asks for the repetition.
 
-**Cost.** One directory command in format 3.
+**Cost.** Two directory commands in format 3.

@@ -13,6 +13,6 @@ region of a discarded addition has had no leader. A replica counts if its log ho
 
 **Tests.** `rewound_addition_waits_for_a_discarded_heir_without_a_leader` and `rewound_addition_waits_for_the_silent_nodes_of_a_discarded_heir`.
 
-**Limit.** That of N73: the heir stays unknown if the registrations of all its nodes were discarded too, and those are silent.
+**Limit.** That of N73: the heir stays unknown if only the lost nodes of the directory have seen its nodes join, and those are silent.
 
 **Cost.** The addition waits until that region has a leader, as new changes do.

@@ -13,10 +13,11 @@ retiring the link dropped its parcels.
 finds one end, and one of the two regions has had a lossy recovery, that end takes its unacknowledged parcels back. Units on its cell lanes
 remain a drift, which `link reconcile-deliveries` logs.
 
-**Test.** The three tests in `topology::recoveries::region_borders`, which fail without the fix.
+A closed end fails no audit, and neither does a border whose removal both regions have lost. Such a link blocked a new border between the two regions for good,
+and a removal of its region dropped its parcels. An addition now drains and retires it first, and a seal retires every remaining link and takes its parcels back.
 
-**Cost.** One appended step and one appended event. A discarded addition must be repeated. A returned account that the other end had
+**Tests.** In `topology::recoveries::region_borders`, the three `carry_returns_*` tests, `border_can_be_added_after_a_region_has_lost_its_removal` and
+`region_can_be_removed_after_it_has_lost_the_removal_of_a_border` fail without the fixes.
+
+**Cost.** Two appended steps and one appended event. A discarded addition must be repeated. A returned account that the other end had
 already applied exists twice, as after `link reconcile`; a deposed directory leader's drain can cause that too, in a region that once had a lossy recovery.
-
-**Not covered.** A remaining end that is closed fails no audit, so it stays, and blocks a new border between the two regions. So does an
-open one if that border is added before the next audit.

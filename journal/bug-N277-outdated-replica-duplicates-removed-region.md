@@ -8,17 +8,16 @@ A border was closed, and the node returned. `status` advised the region's recove
 **Cause.** The directory did not believe the heir while a node was silent, because 0.2.0 may have used the ID twice. The border change then raised the
 topology's version above the heir's step, which was the remaining evidence.
 
-**Fix.** A finished check of the nodes shows that the topology has every addition of format 2. After one, an heir's report of an unlisted ID is enough.
+**Fix.** The nodes' [records of the seal](bug-N278-removal-delivers-outdated-payload.md) are evidence that no later change hides. The directory deletes a replica whose steps
+precede such a record, and `region recover` seals one that the directory still lists.
 
-The duplicate remained if the surviving replica had missed the end of that check, or if the heir's own addition was discarded and its nodes were silent until after the border change.
-An heir now also reports its last inheritance if format 3 has logged it. Format 2 cannot have added that ID again, so the report is enough for an unlisted or unverified region.
+Two earlier fixes believed the heir's report of an unlisted ID after any finished check of the nodes, or if it was the heir's last inheritance. They missed earlier
+inheritances, and assumed that format 3 reuses no ID, which [it can](bug-N390-second-recovery-deletes-added-region.md). Both are gone.
 
-**Tests.** `recovery::tests::discarded_addition_and_removal_are_recorded_while_a_node_is_silent` calls the planner. `upgraded_worlds` sets the format in the directory's log.
-Its two `last_removal_is_recorded_*` tests found the region's units twice without the second fix.
+**Tests.** `upgraded_worlds` sets the format in the directory's log. Its `earlier_removal_is_recorded_*` tests of format 2 found the region's units twice without the records.
 
-**Cost.** One field in a region's status, and so in the peer protocol. No stored format changes.
+**Cost.** That of N390.
 
-**Open.** Those two triggers still duplicate a region that 0.2.0 removed, or whose heir has inherited another one since. `earlier_removal_is_recorded_after_a_missed_node_check`
-and `earlier_removal_is_recorded_if_its_heir_was_silent` are expected to fail. An heir stores the IDs of both formats in one set, so the second case needs a new stored field.
-In the first, the reports equal those of a region that 0.2.0 added again, which must not be deleted. Believing every heir after a first recovery was rejected for the same reason:
-0.2.0 could also reuse an ID after a restore, and the directory does not store that it was restored.
+**Open.** A removal that 0.2.0 executed has no record. If a lossy recovery discards it in a world that has had another one, an outdated replica is listed, and its recovery duplicates the region.
+`outdated_replica_of_a_region_that_format_2_removed_is_deleted` is expected to fail. Format 2 stores neither when a region was added nor when an heir inherited an ID,
+so the reports equal those of a region that 0.2.0 added again, which must not be deleted.

@@ -1,28 +1,33 @@
 # N278: a removal delivered contents from before its region's recovery
 
-**Found by** an independent model tester of [N80](bug-N80-removal-repeats-payload.md)'s second fix (`n278_removal_delivers_outdated_payload.py`). That fix widened the window from 30 s to an hour.
+**Found by** an independent model tester of [N80](bug-N80-removal-repeats-payload.md)'s second fix (`n278_removal_delivers_outdated_payload.py`).
 
 **Symptom.** A sealed region waited for an heir without a quorum. It was recovered from a replica without the seal, and acknowledged commands.
 When the heir returned, it inherited the earlier contents, and the region was deleted with those commands.
 
-**Cause.** The directory's leader retransmitted the payload until its timeout, even after it was deposed.
+**Cause.** A survivor that missed the seal served, although copies of its payload were in transit or already in the heir's log.
 
-**Fix.** That request has a lease of 30 s, which its round renews. The round ends the lease once the recovered region reports that it is unsealed.
-The removal then waits for its repetition.
+**Fix.** Before the payload is read, every member stores a record of the seal, and the removal waits for a majority of them. Without one, two suffice after 2 s.
+`region recover` already probes every node. It copies any such record to the region's new nodes, and their leader seals the region in its first record.
+The heir then keeps the contents that reached it first. The registry is rebuilt, because the directory does not know which those are.
+The records are no part of the view, so they also outlast a lossy recovery of the directory.
 
-**Test.** `heir_inherits_no_contents_from_before_the_recovery_of_their_region` failed without the fix.
+**Tests.** In `outdated_payloads`, with a stopped heir, a paused one, stalled disks, a deposed directory leader, no directory, and a directory that has discarded the removal.
+`region_without_a_removal_serves_without_the_directory` covers the opposite case.
 
-**Cost.** A leader that stalls for 30 s reads the payload again. No format or protocol changes.
+**Cost.** One request and sync per member and removal, and 2 s while half of the members are silent. Each node stores its latest 1,024 records, about 12 KB.
+A recovered region whose removal the directory has discarded stays sealed until that removal is repeated, or its heir reports the inheritance.
+The second seal awaits no delivery, so one that only the survivor had logged, uncommitted, can be lost; audits show that.
+No recovery needs the directory. One request, one step and two fields in the peer protocol.
 
-**Open.** An heir still executes a copy that was sent before the recovery. If the directory gets its confirmation, the region is deleted with its later commands.
-If the lease has ended, the region serves beside its heir, its units exist twice, and the removal's repetition is refused. Three expected failures in
-`outdated_payloads` show the latter: with a paused heir, with stalled disks in the heir, and with a directory leader that was deposed 5 s earlier.
+**Open.** If every node with the record is stopped or emptied during the recovery, the region still serves, and exists twice or is deleted with its later commands.
+`region_is_sealed_again_if_every_node_with_its_record_is_stopped` is expected to fail. The reachable nodes then equal those of a region without a removal whose other
+nodes are lost for good, and that one must serve. No rule can tell them apart.
 
 | Attempt | Result |
 |---|---|
-| The directory stops and seals the region again once that reports its recovery | Built and discarded. The region acknowledged a command before that report, and all three tests lost it. The removal completed, so nothing showed the loss |
+| A lease of 30 s on the payload's retransmission | Kept, because it narrows the open case. It cannot recall a copy that was sent |
+| The directory stops and seals the region again once that reports its recovery | Built and discarded. The region acknowledged a command before that report |
 | The heir accepts only a payload that is still current | Cannot work. With stalled disks, it has executed `Inherit` before the recovery begins |
 | `region recover` is refused during `Inherit` | Not built. If the heir has inherited and the directory's leader changes, the removal needs the payload again, so neither could ever finish |
-
-A fix must keep the recovered region from serving until the directory has answered whether it was sealed, and log the seal with the region's first record.
-Every lossy recovery of a region would then need the directory, which none does today. That was not built.
+| The recovered region asks the directory before it serves | Not built. Every lossy recovery would need the directory, which may have discarded the removal too |

@@ -16,14 +16,17 @@ has listed its replicas, or is removed. Its own lost nodes are exempt: the recov
 otherwise take no backup until both were replaced. Reading the regions from the nodes' discarded views was rejected, because a region whose
 replicas are all lost would block backups without a remedy.
 
-**Tests.** `discarded_addition_without_a_quorum_blocks_backups_until_its_recovery`, `discarded_addition_without_a_running_replica_blocks_backups`,
+That left the nodes whose registration was discarded too. A node now stores the members that a recovered directory's view omits, and reports them.
+The directory registers them again, and so waits for them.
+
+**Tests.** `discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups`, `discarded_addition_without_a_quorum_blocks_backups_until_its_recovery`, `discarded_addition_without_a_running_replica_blocks_backups`,
 `silent_node_blocks_backups_and_additions_until_it_returns_or_is_removed` and `lost_nodes_of_the_directory_block_no_backup`.
 
 **Cost.** After a lossy recovery of the directory, backups, exports, and additions and removals of regions get 503 while any other member is silent;
 `status` names it. That also applies once after the upgrade of a world that has had such a recovery. In such worlds, a report has one more set of
 region IDs; unmeasured. Three directory commands and one snapshot field in format 3.
+A forgotten node that is lost needs `node remove` like any other member.
 
-**Open.** If the recovery also discarded the registration of every node of the region, and those are silent, the directory does not know whom to ask.
-Backups omit the region until one returns, and an addition that takes its ID meanwhile deletes it. Other nodes' discarded views may still name those nodes; using them was not attempted.
-`discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups` is expected to fail. A plain audit has only the known regions, also
-while the directory waits for a node.
+**Open.** If only the directory's lost nodes have seen the region's nodes join, and those are silent, backups omit the region until one returns, and an addition
+that takes its ID meanwhile deletes it. `discarded_addition_that_no_other_node_has_seen_blocks_backups` is expected to fail. Every reachable disk then equals that of a cluster
+which those nodes never joined, so no rule in the nodes can wait for them. A plain audit has only the known regions, also while the directory waits for a node.

@@ -13,19 +13,14 @@ omitted the ID too.
 |---|---|
 | Has no replica | Every member has listed its replicas, so nothing is deleted |
 | Is sealed | The reporter is its heir, and has reached that removal's last phase |
-| Is unsealed | It has had a lossy recovery itself, and the heir has executed a step that the directory lacks |
-| Has no leader | The heir has executed such a step, and no earlier recovery can have freed the ID |
+| Is unsealed, or has no leader | Its steps precede a [recorded seal](bug-N390-second-recovery-deletes-added-region.md) for that heir |
+| Has no leader | Alternatively, the heir has executed a step that the directory lacks, and no earlier recovery can have freed the ID |
 
 A cut lists every region that reports unsealed. A first fix asked only whether a change followed the latest recovery, so a further recovery deleted the region
-(`further_recovery_deletes_readded_region.py`).
+(`further_recovery_deletes_readded_region.py`). A second took a discarded step of the heir as evidence against a region that had had a lossy recovery itself, and deleted that.
 
-**Tests.** In `recovery::tests`, `region_that_format_2_may_have_added_again_is_not_removed`, `region_that_format_2_added_again_survives_a_further_recovery` and
-`discarded_removal_is_recorded_in_a_world_of_format_2`. They call the planner, because the cluster harness cannot write format 2.
+**Tests.** In `recovery::tests`, `region_that_format_2_may_have_added_again_is_not_removed`, `region_that_format_2_added_again_survives_a_further_recovery`,
+`recovered_region_that_format_2_added_again_survives_a_discarded_step_of_the_first_heir` and `discarded_removal_is_recorded_in_a_world_of_format_2`. They call the planner, because the cluster harness cannot write format 2.
 Also `cut_includes_an_unsealed_region_with_an_inherited_id`.
 
-**Cost.** Two fields in a region's status. After a second lossy recovery of an upgraded world, an outdated replica of a removed region needs
-`region recover`, and can serve for about a second before it is deleted.
-
-**Open.** Format 2 does not store when an heir inherited an ID. If the region with the reused ID has had a lossy recovery too, and the first heir took part in
-a discarded change, the reports equal those of a real removal, whose region must be deleted.
-`recovered_region_that_format_2_added_again_survives_a_discarded_step_of_the_first_heir` is expected to fail.
+**Cost.** Two fields in a region's status. A region that 0.2.0 removed has no recorded seal, so its outdated replica is [kept](bug-N277-outdated-replica-duplicates-removed-region.md).

@@ -18,6 +18,7 @@ use crate::metrics::CoreMetrics;
 use crate::relay::{PathKind, RELAY_CHANNEL, Relay};
 use crate::request::{InboundRequests, OutboundRequests};
 use crate::route::RouteTable;
+use crate::seal_records::SealRecords;
 
 /// The channel of a packet that carries link frames.
 pub const FRAME_CHANNEL: u8 = Channel::Frame as u8;
@@ -66,6 +67,7 @@ pub(crate) struct Context {
     pub(crate) replication: Replication,
     pub(crate) relay: Relay,
     pub(crate) routes: RouteTable,
+    pub(crate) seal_records: SealRecords,
     pub(crate) outbound_requests: OutboundRequests,
     pub(crate) inbound_requests: InboundRequests,
     pub(crate) events: VecDeque<HostEvent>,

@@ -21,6 +21,7 @@ mod registry;
 mod relay;
 mod request;
 mod route;
+mod seal_records;
 
 pub use config::{CoreConfig, Now, Tuning};
 pub use context::FRAME_CHANNEL;

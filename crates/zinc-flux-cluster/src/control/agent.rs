@@ -22,7 +22,7 @@ use super::view_cache::{ViewCache, get_seed_nodes};
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
 use crate::message::peer::{
-    Directive, GroupReport, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
+    Directive, GroupReport, LeaderlessReplica, NodeReport, PeerRequest, PeerResponse, ReplicaProbe,
 };
 use crate::message::view_pages::{PageKey, ViewUpdate};
 use crate::message::{
@@ -295,6 +295,7 @@ impl Agent {
             has_empty_disk: self.empty_disk.is_set,
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
+            discarded_members: self.cache.discarded_members.descriptors.clone(),
             start_error: self.config_status.start_error.clone(),
             certificate_expiry: self
                 .config_status
@@ -308,6 +309,10 @@ impl Agent {
         groups.sort_unstable();
         groups.dedup();
         let has_recovered = LogId::count_lossy_recoveries(report.view_version.term) > 0;
+        if has_recovered {
+            let removed_regions = &self.cache.view.removals.regions;
+            report.seal_records = context.seal_records.list_unremoved(removed_regions);
+        }
         for group in groups {
             let replica = summarize_replica(context, group);
             report.replica_count += u32::from(replica.is_some() && is_region_group(group));
@@ -317,9 +322,11 @@ impl Agent {
                 if route.is_some_and(|route| route.leader.is_none())
                     && let Some(status) = regions.get_status(region)
                 {
-                    report
-                        .leaderless_regions
-                        .push((region, status.build_shape()));
+                    let replica = LeaderlessReplica {
+                        shape: status.build_shape(),
+                        step_version: status.step_version,
+                    };
+                    report.leaderless_regions.insert(region, replica);
                 }
             }
             let demotion = replica.as_ref().and_then(|replica| replica.demotion);
@@ -387,6 +394,7 @@ impl Agent {
             has_left_group: replica.is_none() && route.is_some_and(|route| route.voters.len() > 1),
             has_empty_disk: self.empty_disk.is_set,
             membership_term: context.replication.get_membership_term(group),
+            removal: context.seal_records.find_removal(RegionId(group.0)),
             replica,
         }
     }

@@ -7,6 +7,7 @@ mod access;
 mod agent;
 mod creation;
 mod directory;
+mod discarded_members;
 mod disk_check;
 mod empty_disk;
 mod executor;
@@ -272,6 +273,10 @@ impl Control {
                 PeerResponse::Report(self.agent.build_report(context, regions, shards)).into(),
             )),
             Peer(PeerRequest::SyncDisk) => self.sync_waiters.begin_sync(context, reply_to),
+            Peer(PeerRequest::RecordSeal(region, removal)) => {
+                context.record_seal(region, removal);
+                self.sync_waiters.begin_sync(context, reply_to)
+            }
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
                 PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
             )),

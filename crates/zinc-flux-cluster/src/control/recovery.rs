@@ -13,6 +13,7 @@ mod survey;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
 use self::survey::{ReachableReplica, Survey};
@@ -304,6 +305,8 @@ fn plan_recovery(
             recipients: voter_nodes,
         });
     } else {
+        let nodes = choose_new_nodes(view, group, survivor.node, &voter_nodes, broadcast);
+        steps.extend(plan_seal_record(group, &nodes, broadcast));
         steps.extend(plan_recording(group, &survey, survivor.node));
         steps.extend(lagging_voter.map(|voter| plan_stranding(group, voter, &lost_nodes)));
         steps.push_back(RecoveryStep {
@@ -311,7 +314,7 @@ fn plan_recovery(
                 group,
                 boot_id: survivor.boot_id,
                 last_log_id,
-                nodes: choose_new_nodes(view, group, survivor.node, &voter_nodes, broadcast),
+                nodes,
                 lost_minority: is_lossless.then_some(lost_nodes),
             },
             recipients: vec![survivor.node],
@@ -321,6 +324,21 @@ fn plan_recovery(
         report,
         last_log_id,
         steps,
+    })
+}
+
+/// Returns the step that copies the latest seal record of `group`, if any node has one, to its new
+/// `nodes`. Their leader then seals the region instead of serving beside its heir.
+fn plan_seal_record(
+    group: GroupId,
+    nodes: &[NodeId],
+    broadcast: &BroadcastResult,
+) -> Option<RecoveryStep> {
+    let removals = (broadcast.iter_probes()).filter_map(|(_, probe)| probe.removal);
+    let removal = removals.max_by_key(|removal| removal.version)?;
+    Some(RecoveryStep {
+        request: PeerRequest::RecordSeal(RegionId(group.0), removal),
+        recipients: nodes.to_vec(),
     })
 }
 
@@ -395,7 +413,7 @@ fn list_risks(
     lost_nodes: &[NodeId],
 ) -> Vec<String> {
     let nodes = format_nodes(lost_nodes);
-    let region = view.regions.get(&zinc_flux_ledger::RegionId(group.0));
+    let region = view.regions.get(&RegionId(group.0));
     let contents = if region.is_some() {
         "acknowledged commands and transfers"
     } else if ShardId::from_group(group).is_some() {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId, encode_value};
 
+use super::discarded_members::DiscardedMembers;
 use crate::context::Context;
 use crate::message::view_pages::{MANIFEST_VALUE_KEY, PAGE_VALUE_KEYS, ViewPage, ViewUpdate};
 use crate::message::{ClusterView, MemberState};
@@ -21,6 +22,7 @@ pub(super) struct ViewCache {
     pub assigned_groups: Vec<GroupId>,
     /// In ascending order.
     pub removed_nodes: Vec<NodeId>,
+    pub discarded_members: DiscardedMembers,
 }
 
 impl ViewCache {
@@ -39,6 +41,7 @@ impl ViewCache {
             view: Arc::new(view),
             assigned_groups: Vec::new(),
             removed_nodes: Vec::new(),
+            discarded_members: DiscardedMembers::new(node_values),
         };
         context.routes.set_seed_nodes(&get_seed_nodes(context));
         cache.publish_view(context);
@@ -65,6 +68,7 @@ impl ViewCache {
             *view = ClusterView::default();
             return false;
         }
+        self.discarded_members.handle_update(context, view, update);
         for key in previous_keys
             .into_iter()
             .filter(|key| !view.page_versions.contains_key(key))

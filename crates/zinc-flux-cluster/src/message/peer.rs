@@ -1,11 +1,11 @@
 //! Control messages between nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zinc_flux_ledger::RegionId;
 use zinc_flux_ledger::world::{RegionSet, RegionShape};
+use zinc_flux_ledger::{RegionId, Removal};
 use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId};
 
 use super::region_status::RegionStatus;
@@ -67,6 +67,8 @@ pub(crate) enum PeerRequest {
         last_log_id: LogId,
         lost_nodes: Vec<NodeId>,
     },
+    /// Records that this removal has sealed the region. Returns `DiskSynced`.
+    RecordSeal(RegionId, Removal),
 }
 
 /// The result of a request between nodes.
@@ -102,7 +104,11 @@ pub struct NodeReport {
     /// topology change, such as its activation.
     pub(crate) changed_regions: RegionSet,
     /// Those of `changed_regions` that have no leader. No other report would show their shape.
-    pub(crate) leaderless_regions: Vec<(RegionId, RegionShape)>,
+    pub(crate) leaderless_regions: BTreeMap<RegionId, LeaderlessReplica>,
+    /// If the view follows a lossy recovery, the node's seal records of the regions that it has not as removed.
+    pub(crate) seal_records: BTreeMap<RegionId, Removal>,
+    /// The members whose registration a lossy recovery of the directory has discarded.
+    pub(crate) discarded_members: BTreeMap<NodeId, NodeDescriptor>,
     /// Whether a sync hangs, so that no replica on this node can vote or acknowledge an entry.
     pub(crate) has_hung_disk: bool,
     /// Whether the node has started without a view, and awaits [`Directive::ClearEmptyDisk`].
@@ -114,6 +120,14 @@ pub struct NodeReport {
     pub(crate) led_groups: Vec<GroupReport>,
     /// The tail of the time from a fast tick's due time to its commit, if the node runs such ticks.
     pub(crate) tick_latency: Option<Duration>,
+}
+
+/// What a replica without a leader knows of its region. It may be outdated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaderlessReplica {
+    pub shape: RegionShape,
+    /// The topology version of the latest step in its state, which is 0 before its activation.
+    pub step_version: u64,
 }
 
 /// A failed voter that is a learner until it catches up or is replaced.
@@ -174,6 +188,8 @@ pub struct ReplicaProbe {
     pub(crate) membership_term: Option<u64>,
     /// See [`NodeReport::has_empty_disk`].
     pub(crate) has_empty_disk: bool,
+    /// The latest removal that has sealed a region with the group's ID, if the node has recorded one.
+    pub(crate) removal: Option<Removal>,
     pub(crate) replica: Option<ReplicaSummary>,
 }
 

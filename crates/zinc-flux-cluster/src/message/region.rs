@@ -339,16 +339,26 @@ pub enum RegionResponse {
     #[doc(hidden)]
     Quantities(Vec<(QuantityDefinition, u64)>),
     /// What a sealed region gives to its heir, the regions that it has inherited, their feeds and their receipts.
+    /// Also whether it has had a lossy recovery that the account registry may not know of.
     #[doc(hidden)]
-    MergePayload(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
+    MergePayload(
+        Box<MergePayload>,
+        RegionSet,
+        FrozenFeeds,
+        HistoryReceipts,
+        bool,
+    ),
     /// The sizes of the region's contents, and the removal that has sealed it.
     #[doc(hidden)]
     Occupancy(Occupancy, Option<Removal>),
     /// The region's revision, which differs from that of a `Conditional` request.
     Revision(LogId),
-    /// The heir has not inherited the region, and ignores `Inherit` at this position.
+    /// The heir has not inherited the region, and ignores `Inherit` up to this step index.
     #[doc(hidden)]
-    InheritanceExcluded,
+    InheritanceExcluded(u32),
+    /// The region has added no link, because it still has an earlier one to this region.
+    #[doc(hidden)]
+    StaleLink(RegionId),
 }
 
 /// The committed values of consecutive cells.

@@ -47,8 +47,6 @@ pub struct RegionStatus {
     pub changed_borders: BTreeMap<RegionId, BorderShape>,
     /// The removed regions that this one has inherited. A report omits those that its view has as removed.
     pub inherited_regions: RegionSet,
-    /// The last region that this one has inherited, unless format 2 has logged that.
-    pub last_format_3_inheritance: Option<RegionId>,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
     /// Some accounts for which the region has held a transfer, a price or a refund for seconds.

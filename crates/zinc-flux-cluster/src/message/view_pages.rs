@@ -90,15 +90,20 @@ impl ClusterView {
         self.page_versions.insert(key, version);
     }
 
+    /// Returns whether this view is known to continue the one at `version`. After a forced recovery of
+    /// the directory, that may reflect discarded entries.
+    pub(crate) fn has_ancestor(&self, version: LogId) -> bool {
+        (self.term_ends.iter().chain([&self.version]))
+            .any(|end| end.term == version.term && end.index >= version.index)
+    }
+
     /// Returns the pages that bring a view at `base_version` up to this one.
     pub(crate) fn encode_update(&self, base_version: LogId) -> ViewUpdate {
         // A directory without a world may have one replica and be lost, so nodes do not cache it.
         if base_version >= self.version || self.world.is_none() {
             return ViewUpdate::default();
         }
-        // After a forced recovery of the directory, a view may reflect discarded entries.
-        let is_ancestor = (self.term_ends.iter().chain([&self.version]))
-            .any(|end| end.term == base_version.term && end.index >= base_version.index);
+        let is_ancestor = self.has_ancestor(base_version);
         let pages = (self.page_versions.iter())
             .filter(|&(_, &version)| !is_ancestor || version > base_version)
             .map(|(&key, &version)| ViewPage {

@@ -29,6 +29,7 @@ use crate::region::{Reconciler, RegionHost, SnapshotJob};
 use crate::registry::{AccountLocator, ShardHost};
 use crate::relay::Relay;
 use crate::request::OutboundRequests;
+use crate::seal_records::SealRecords;
 
 /// A whole node, without I/O.
 ///
@@ -79,6 +80,7 @@ impl NodeCore {
             command_traffic: Default::default(),
             random,
             routes: Default::default(),
+            seal_records: SealRecords::new(&node_values),
             inbound_requests: Default::default(),
             events: Default::default(),
             metrics: Default::default(),

@@ -20,6 +20,7 @@ use super::commit_queue::{
 use super::cut_pacing::{MarkerGate, SnapshotPacer};
 use super::handover::Handover;
 use super::reads::{ReadQueue, evaluate_read, needs_confirmation};
+use super::reseal::reseal_region;
 use super::snapshot_jobs::{SnapshotJobs, SnapshotUse};
 use super::tick::{TickError, TickSchedule};
 use super::tick_outcomes::TickStart;
@@ -91,6 +92,11 @@ impl Leadership {
             random_bits: context.random.u64(..),
         });
         leader.set_time_range(context.now.monotonic, time_range_ms);
+        if LogId::count_lossy_recoveries(term) > state.get_reported_recovery_count()
+            && let Some(removal) = context.seal_records.find_removal(state.get_id())
+        {
+            reseal_region(&mut leader, removal);
+        }
         Self {
             region: state.get_id(),
             term,

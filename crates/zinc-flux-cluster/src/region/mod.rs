@@ -26,6 +26,7 @@ mod reads;
 mod reconcile;
 mod replica;
 mod replica_set;
+mod reseal;
 mod snapshot_jobs;
 mod status;
 mod takeover;

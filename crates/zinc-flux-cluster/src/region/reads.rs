@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use zinc_flux_ledger::{Account, AccountTrace, LinkExchange, QuantityId, RegionId, RegionState};
-use zinc_flux_replication::GroupId;
+use zinc_flux_replication::{GroupId, LogId};
 
 use super::cell_reads::select_quantities;
 use super::commit_queue::DeferredResponse;
@@ -93,6 +93,7 @@ pub(super) fn evaluate_read(
                 state.list_inherited_regions(),
                 state.freeze_feeds(),
                 state.get_history_receipts().clone(),
+                LogId::count_lossy_recoveries(term) > state.get_reported_recovery_count(),
             ));
         }
         AnyRegionRequest::Peer(RegionPeerRequest::ReadFrozenFeed(region, request)) => {

@@ -27,7 +27,6 @@ impl RegionStatus {
             phase: state.get_phase(),
             changed_borders: state.list_changed_borders(),
             inherited_regions: state.list_inherited_regions(),
-            last_format_3_inheritance: state.get_last_format_3_inheritance(),
             step_version: state.get_step_version(),
             step_index: state.get_step_index(),
             heir: state.get_removal().map(|removal| removal.heir),

@@ -365,7 +365,10 @@ fn execute_step(
             Ok(RegionResponse::LinkSequences(leader.list_link_sequences()))
         }
         Ok(accounts) => Ok(RegionResponse::SkippedAccounts(accounts)),
-        Err(StepError::InheritanceExcluded(_)) => Ok(RegionResponse::InheritanceExcluded),
+        Err(StepError::InheritanceExcluded(_, step_index)) => {
+            Ok(RegionResponse::InheritanceExcluded(step_index))
+        }
+        Err(StepError::StaleLink(peer)) => Ok(RegionResponse::StaleLink(peer)),
         Err(StepError::AbandonedAttempt) => Err(RequestError::NotLeader),
         Err(error) => Err(RequestError::from_invalid(error)),
     }

@@ -57,7 +57,8 @@ pub enum StepAction {
     },
     /// Ends the region's ticks and commands.
     Stop,
-    /// Makes the contents of the stopped region final, for `heir`. It must have no links.
+    /// Makes the contents of the stopped region final, for `heir`. It retires the links that a lossy
+    /// recovery has left, and takes back their parcels.
     Seal { heir: RegionId },
     /// Takes over a sealed region, the regions that it has inherited, their feeds and their receipts.
     Inherit(Box<MergePayload>, RegionSet, FrozenFeeds, HistoryReceipts),
@@ -66,6 +67,12 @@ pub enum StepAction {
     /// Takes back the unacknowledged parcels to this region, which lacks the link. It has the position
     /// of the step that closed the link, and does nothing at any other.
     ReturnParcels(RegionId),
+    /// Like `Seal`, after a lossy recovery has discarded that. It does not wait for the region's
+    /// deliveries, because the discarded history has finished them.
+    Reseal { heir: RegionId },
+    /// Like `RetireLinks`, for links whose removal a lossy recovery has discarded. It may have the
+    /// position of the step that closed them.
+    RetireStaleLinks(Vec<RegionId>),
 }
 
 /// Why a step cannot be executed now.
@@ -84,10 +91,12 @@ pub enum StepError {
         "the heir is at topology version {version}, and has not inherited region {region}; repeat the removal"
     )]
     NotInherited { region: RegionId, version: u64 },
-    #[error("the heir has excluded this attempt to inherit region {0}")]
-    InheritanceExcluded(RegionId),
+    #[error("the heir has excluded the attempts to inherit region {0} up to step {1}")]
+    InheritanceExcluded(RegionId, u32),
     #[error("it has inherited region {0}")]
     AlreadyInherited(RegionId),
+    #[error("it still has an earlier border with region {0}")]
+    StaleLink(RegionId),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]
@@ -119,8 +128,13 @@ impl RegionLeader {
         if let StepAction::ReturnParcels(peer) = step.action {
             return self.return_parcels(position, peer).map(|()| Vec::new());
         }
-        if position <= self.logged.topology.position {
+        let shares_position = matches!(step.action, StepAction::RetireStaleLinks(_))
+            && position == self.logged.topology.position;
+        if position <= self.logged.topology.position && !shares_position {
             return self.answer_repeated_step(&step);
+        }
+        if let StepAction::Seal { .. } | StepAction::Reseal { .. } = step.action {
+            self.retire_remaining_links(&step)?;
         }
         let mut skipped_accounts = Vec::from_iter(self.list_imported_accounts(&step));
         skipped_accounts.retain(|&id| self.get_claim_status(id) != ClaimStatus::Claimed);
@@ -136,6 +150,9 @@ impl RegionLeader {
         let event = match step.action {
             StepAction::AddLinks { mut links, .. } => {
                 for link in &mut links {
+                    if self.logged.find_link(link.peer).is_some() {
+                        return Err(StepError::StaleLink(link.peer));
+                    }
                     link.bounds = step.registry.iter().map(|&(_, bound)| bound).collect();
                     link.bounds
                         .resize(self.logged.quantities.len(), DEFAULT_ESCROW_BOUND);
@@ -144,7 +161,7 @@ impl RegionLeader {
                 self.links.extend(new_links.iter().map(LeaderLink::new));
                 TopologyEvent::AddLinks(links)
             }
-            StepAction::RetireLinks(peers) => {
+            StepAction::RetireLinks(peers) | StepAction::RetireStaleLinks(peers) => {
                 let mut neighbors = self.logged.list_neighbors();
                 self.links
                     .retain(|_| neighbors.next().is_some_and(|peer| !peers.contains(&peer)));
@@ -175,6 +192,7 @@ impl RegionLeader {
                 Some(stream) => return Err(StepError::DeliveryPending(stream.to_region)),
                 None => TopologyEvent::Seal(heir),
             },
+            StepAction::Reseal { heir } => TopologyEvent::Seal(heir),
             StepAction::ExcludeInheritance(_) => TopologyEvent::SkipSteps,
             StepAction::ReturnParcels(_) => unreachable!("it was executed above"),
             StepAction::Inherit(mut payload, mut regions, feeds, receipts) => {
@@ -215,6 +233,30 @@ impl RegionLeader {
         Ok(skipped_accounts)
     }
 
+    /// Retires the links that remain before `seal`. A merge payload has neither their totals nor their parcels.
+    fn retire_remaining_links(&mut self, seal: &TopologyStep) -> Result<(), StepError> {
+        let (position, peers) = (
+            self.logged.topology.position,
+            Vec::from_iter(self.logged.list_neighbors()),
+        );
+        if peers.is_empty() {
+            return Ok(());
+        }
+        for &peer in &peers {
+            let result = self.return_parcels(position, peer);
+            // `Reseal` must not fail, and the discarded drain has delivered a parcel that does not fit.
+            if let StepAction::Seal { .. } = seal.action {
+                result?;
+            }
+        }
+        let step = TopologyStep {
+            position,
+            action: StepAction::RetireStaleLinks(peers),
+            ..seal.clone()
+        };
+        self.execute_step(step).map(drop)
+    }
+
     fn return_parcels(&mut self, position: StepPosition, peer: RegionId) -> Result<(), StepError> {
         while position == self.logged.topology.position
             && let Some(parcel) = self.logged.find_oldest_parcel(peer)
@@ -241,10 +283,14 @@ impl RegionLeader {
                 if topology.last_inherited_region != Some(payload.get_region()) =>
             {
                 let (region, version) = (payload.get_region(), topology.position.version);
-                Err(match step.position == topology.position {
-                    true => StepError::InheritanceExcluded(region),
-                    false => StepError::NotInherited { region, version },
-                })
+                let step_index = topology.position.step_index;
+                // No attempt can follow the last index.
+                Err(
+                    match step.position.version == version && step_index < u32::MAX {
+                        true => StepError::InheritanceExcluded(region, step_index),
+                        false => StepError::NotInherited { region, version },
+                    },
+                )
             }
             _ if step.position == topology.position => Ok(topology.skipped_accounts.clone()),
             _ => Ok(Vec::new()),

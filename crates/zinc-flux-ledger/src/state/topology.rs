@@ -171,14 +171,6 @@ impl RegionState {
         regions
     }
 
-    /// Returns the last region that this one has inherited, unless format 2 has logged that. Only an
-    /// inheritance of format 3 adds to `inherited_regions`, and it then becomes the last one.
-    pub fn get_last_format_3_inheritance(&self) -> Option<RegionId> {
-        let topology = &self.topology;
-        (topology.last_inherited_region)
-            .filter(|&region| topology.inherited_regions.contains(region))
-    }
-
     /// Returns the last region that this one has inherited, and those whose keys it retains.
     pub(crate) fn list_recent_inheritances(&self) -> RegionSet {
         let regions = self.topology.frozen_keys.iter().map(|keys| keys.region);

@@ -57,6 +57,8 @@ pub(super) struct DirectoryLeader {
     push_queue: BTreeSet<NodeId>,
     push_times: BTreeMap<NodeId, Duration>,
     next_push_time: Duration,
+    /// The nodes whose discarded registration this leader has proposed again.
+    restored_members: BTreeSet<NodeId>,
     is_starting_world: bool,
     is_changing_registry: bool,
     is_deleting_regions: bool,
@@ -91,6 +93,7 @@ impl DirectoryLeader {
             push_queue: BTreeSet::new(),
             push_times: BTreeMap::new(),
             next_push_time: now,
+            restored_members: BTreeSet::new(),
             is_starting_world: false,
             is_changing_registry: false,
             is_deleting_regions: false,
@@ -328,6 +331,13 @@ impl DirectoryLeader {
         {
             state.check_registration(node)?;
             propose_command(context, &DirectoryCommand::RegisterNode(node, descriptor));
+        }
+        // The check of the nodes must wait for these too.
+        for (&member, descriptor) in &report.discarded_members {
+            if !view.members.contains_key(&member) && !self.restored_members.contains(&member) {
+                let command = DirectoryCommand::RegisterNode(member, descriptor.clone());
+                (self.restored_members).extend(propose_command(context, &command).map(|_| member));
+            }
         }
         if view.world.is_some() && !view.members.contains_key(&node) {
             // A lossy recovery has discarded its registration, and placement knows only members.

@@ -133,28 +133,55 @@ fn removal_after_a_lossy_recovery_completes_after_its_replacement_is_refused() {
     assert_single_inheritance(&mut cluster, SMALL_HEIR);
 }
 
-/// An open bug. The discarded log may hold a replacement, so the heir's exclusion is permanent.
-#[test]
-#[should_panic(expected = "the removal waits for its repetition")]
-fn removal_before_a_lossy_recovery_completes_after_its_replacement_is_refused() {
+/// Returns a world whose regions are not on the directory's nodes, and its blocked removal.
+fn start_blocked_removal_with_separate_directory() -> (TestCluster, u64) {
     let mut cluster = start_world_with_separate_directory();
     add_small_heir(&mut cluster, 0);
     for region in [DUNGEON, SMALL_HEIR] {
         cluster.complete_move(0, region, REGION_1_NODES);
     }
     let version = begin_blocked_removal(&mut cluster);
+    (cluster, version)
+}
+
+#[test]
+fn removal_before_a_lossy_recovery_completes_after_its_replacement_is_refused() {
+    let (mut cluster, version) = start_blocked_removal_with_separate_directory();
     cluster.discard_changes(DIRECTORY_NODES, |_| {});
     refuse_replacement_of(&mut cluster, version);
     free_capacity(&mut cluster);
+    cluster.wait_for_version(version);
+    assert_single_inheritance(&mut cluster, SMALL_HEIR);
+}
+
+#[test]
+fn removal_gets_no_further_attempt_after_its_replacement_is_discarded() {
+    let (mut cluster, version) = start_blocked_removal_with_separate_directory();
+    let heir_nodes = [(); 3].map(|()| cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.complete_move(0, REGION_1, heir_nodes);
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        // This cut retains the replicas of the removed region.
+        cluster.run_audit(3, true);
+        cluster.apply_change(build_removal(DUNGEON, REGION_1));
+        heir_nodes
+            .into_iter()
+            .for_each(|node| cluster.kill_process(node));
+    });
+    free_capacity(&mut cluster);
+    cluster.run_for(Duration::from_secs(10));
     let response = cluster.execute_control(0, ControlRequest::AwaitTopologyChange(version));
     let progress = expect_variant!(response.unwrap(), ControlResponse::TopologyChange);
-    if let Some(pending_work) = progress.pending_work {
-        assert!(
-            pending_work.contains("repeat the removal"),
-            "{pending_work}"
-        );
-        panic!("the removal waits for its repetition");
-    }
+    let pending_work = progress.pending_work.unwrap();
+    assert!(
+        pending_work.contains("has discarded another heir"),
+        "{pending_work}"
+    );
+    heir_nodes
+        .into_iter()
+        .for_each(|node| cluster.start_node(node));
+    cluster.wait_for_version(version);
+    assert_single_inheritance(&mut cluster, REGION_1);
 }
 
 #[test]

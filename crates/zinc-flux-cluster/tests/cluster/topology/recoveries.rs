@@ -46,6 +46,20 @@ impl TestCluster {
         });
     }
 
+    /// Stops `nodes` during `make_changes`, and starts them after the directory's last two nodes have stopped.
+    fn hide_changes_from<T>(
+        &mut self,
+        nodes: [u32; 3],
+        make_changes: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        nodes.into_iter().for_each(|node| self.kill_process(node));
+        self.run_for(Duration::from_secs(3));
+        let result = make_changes(self);
+        (DIRECTORY_NODES[1..].iter()).for_each(|&node| self.kill_process(node));
+        nodes.into_iter().for_each(|node| self.start_node(node));
+        result
+    }
+
     fn expire_inherited_keys(&mut self, heir: RegionId) {
         // Only commands advance the clock of the keys.
         for _ in 0..13 {
@@ -55,7 +69,11 @@ impl TestCluster {
     }
 
     /// Like `discard_changes`, but returns before the groups have all their replicas.
-    fn recover_without_changes(&mut self, nodes: [u32; 3], make_changes: impl FnOnce(&mut Self)) {
+    pub(super) fn recover_without_changes(
+        &mut self,
+        nodes: [u32; 3],
+        make_changes: impl FnOnce(&mut Self),
+    ) {
         let [survivor, lost_nodes @ ..] = nodes;
         self.run_for(Duration::from_secs(1));
         self.kill_process(survivor);

@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zinc_flux_ledger::RegionId;
+use zinc_flux_ledger::{RegionId, Removal};
 use zinc_flux_replication::LogId;
 
 use super::phases::{PendingChange, Phase};
 use super::round::{Round, RoundInput};
+use super::seal_broadcast::SealBroadcast;
 use super::state::{TopologyCommand, TopologyState};
 use crate::context::Context;
-use crate::message::{ChangeProgress, ControlResponse, RequestId, RequestResult};
+use crate::message::{ChangeProgress, ControlResponse, RequestId, RequestResult, TopologyChange};
 use crate::request::{ReplyTo, compute_backoff};
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
@@ -36,9 +37,13 @@ struct Run {
     view_version: LogId,
     round_count: u32,
     round_start_time: Duration,
-    /// `None` during a round, and after it has produced a command.
+    /// `None` during a round or a broadcast, and after a round has produced a command.
     next_round_time: Option<Duration>,
     round: Option<Round>,
+    /// It precedes the first round of `Inherit`.
+    seal_broadcast: SealBroadcast,
+    /// Takes the place of an addition while its rounds remove the links that have its borders' ends.
+    stale_link_removal: Option<PendingChange>,
     replicated_regions: BTreeSet<RegionId>,
     election_deadline: Option<Duration>,
     /// The greatest `transfer_duration` of its rounds.
@@ -85,7 +90,7 @@ impl TopologyCoordinator {
                 replicated_regions: std::mem::take(&mut run.replicated_regions),
                 ..Run::new(now)
             };
-        } else if let TopologyCommand::RenewInheritance(position) = command
+        } else if let TopologyCommand::SkipInheritanceAttempts(position, _) = command
             && let Some(run) = self.runs.get_mut(&position.version)
         {
             // The obstacle remains, so the removal can still be replaced.
@@ -174,9 +179,9 @@ impl TopologyCoordinator {
 
     fn find_version(&self, id: RequestId) -> Option<u64> {
         let awaits_response = |run: &Run| {
-            run.round
-                .as_ref()
-                .is_some_and(|round| round.pending_requests.contains_key(&id))
+            run.seal_broadcast.is_awaiting(id)
+                || (run.round.as_ref())
+                    .is_some_and(|round| round.pending_requests.contains_key(&id))
         };
         self.runs
             .iter()
@@ -198,11 +203,19 @@ impl TopologyCoordinator {
     ) {
         if let Some(version) = self.find_version(id)
             && let Some(pending) = state.pending_changes.get(&version)
-            && let Some(Run {
-                round: Some(round), ..
-            }) = self.runs.get_mut(&version)
+            && let Some(run) = self.runs.get_mut(&version)
         {
-            round.handle_response(context, input, pending, id, result);
+            if let Some(round) = &mut run.round {
+                let pending = run.stale_link_removal.as_ref().unwrap_or(pending);
+                round.handle_response(context, input, pending, id, result);
+            } else if run.seal_broadcast.handle_response(id, result.is_ok()) {
+                let now = context.now.monotonic;
+                if run.seal_broadcast.is_successful() {
+                    run.next_round_time = Some(now);
+                } else {
+                    run.schedule_round(now, "too few nodes have recorded the seal".to_owned());
+                }
+            }
         }
     }
 
@@ -247,7 +260,7 @@ impl Run {
         &mut self,
         context: &mut Context,
         input: RoundInput,
-        change @ (_, pending): (u64, &PendingChange),
+        (version, pending): (u64, &PendingChange),
         may_be_rewound: bool,
     ) -> Option<TopologyCommand> {
         let now = context.now.monotonic;
@@ -267,6 +280,14 @@ impl Run {
                 self.schedule_round(now, format!("node {node} has not received the new regions"));
                 return None;
             }
+            if let (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, heir }) =
+                (pending.get_phase(), &*pending.change)
+                && !self.seal_broadcast.is_successful()
+            {
+                let removal = Removal { version, heir };
+                self.seal_broadcast = SealBroadcast::new(context, input.view, region, removal);
+                return None;
+            }
             let round = self.round.insert(Round::default());
             round.replicated_regions = std::mem::take(&mut self.replicated_regions);
             round.election_deadline = self.election_deadline;
@@ -284,6 +305,8 @@ impl Run {
             let timeout = timeout + 2 * self.transfer_duration;
             let renews_attempts =
                 now >= self.start_time + timeout + 4 * context.get_commit_allowance();
+            round.removes_stale_links = self.stale_link_removal.is_some();
+            let change = (version, self.stale_link_removal.as_ref().unwrap_or(pending));
             round.send_requests(context, input, change, renews_attempts, may_be_rewound);
         }
         if let Some(round) = &self.round {
@@ -303,10 +326,30 @@ impl Run {
         self.replicated_regions = std::mem::take(&mut round.replicated_regions);
         self.election_deadline = round.election_deadline;
         self.transfer_duration = self.transfer_duration.max(round.transfer_duration);
+        if let Some(removal) = self.stale_link_removal.take() {
+            self.finish_removal_round(now, round, removal);
+            return None;
+        }
+        if round.has_stale_link {
+            let change = TopologyChange::RemoveBorder(pending.borders[0]);
+            let borders = pending.borders.clone();
+            self.stale_link_removal = Some(PendingChange::new(0, change.into(), borders));
+        }
         round
             .finish(pending)
             .map_err(|obstacle| self.schedule_round(now, obstacle))
             .ok()
+    }
+
+    /// Continues the `removal` of stale links with its next phase. After its last phase or a failure,
+    /// the addition is tried again. No progress is logged, because every step can be repeated.
+    fn finish_removal_round(&mut self, now: Duration, round: Round, mut removal: PendingChange) {
+        if let Err(obstacle) = round.finish(&removal) {
+            return self.schedule_round(now, obstacle);
+        }
+        removal.phase_index += 1;
+        self.stale_link_removal = removal.get_phase().is_some().then_some(removal);
+        self.next_round_time = Some(now);
     }
 
     fn schedule_round(&mut self, now: Duration, obstacle: String) {

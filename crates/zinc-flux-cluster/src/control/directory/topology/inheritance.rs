@@ -1,8 +1,8 @@
 //! Decides what an heir's report of a region's ID proves.
 //!
 //! Invariant: a region is deleted, or left out of a cut, only on evidence that an heir holds its
-//! contents. In a world of format 2 the ID alone is none: after a lossy recovery or a restore, an
-//! addition could take the ID of a region that an heir had inherited.
+//! contents. The ID alone is none after a lossy recovery, or a restore of format 2, because an addition
+//! can then take the ID of a region that an heir had inherited.
 
 use zinc_flux_ledger::audit::CutAuditor;
 use zinc_flux_ledger::{RegionId, RegionPhase, Removal};
@@ -13,8 +13,21 @@ use super::state::TopologyState;
 use crate::control::observations::Observations;
 use crate::message::{ClusterView, RegionStatus, TopologyChange, get_group_id};
 
-fn may_reuse_ids(view: &ClusterView) -> bool {
-    (view.world.as_ref()).is_some_and(|world| world.format_version <= 2)
+/// Returns the latest removal of `region` of which a live member has a seal record.
+fn find_recorded_removal(
+    view: &ClusterView,
+    observations: &Observations,
+    region: RegionId,
+) -> Option<Removal> {
+    (view.iter_members())
+        .filter_map(|(node, _)| {
+            observations
+                .get_live_report(node)?
+                .seal_records
+                .get(&region)
+        })
+        .max_by_key(|removal| removal.version)
+        .copied()
 }
 
 /// Returns whether a region with `status` can have inherited in the removal with `version`. As a
@@ -33,6 +46,20 @@ impl TopologyState {
         })
     }
 
+    /// Returns whether the directory knows `region` from its log or from its leader.
+    fn is_verified_id(&self, region: RegionId) -> bool {
+        !self.is_unused_id(region) && !self.unverified_regions.contains(&region)
+    }
+
+    /// Returns whether two regions may have had the ID `region`.
+    fn may_reuse_id(&self, view: &ClusterView, region: RegionId) -> bool {
+        let is_format_2 = (view.world.as_ref()).is_some_and(|world| world.format_version <= 2);
+        // After one recovery, only an addition that the directory lists can have taken an ID.
+        is_format_2
+            || LogId::count_lossy_recoveries(view.version.term) > 1
+            || (self.recovery_count > 0 && self.is_verified_id(region))
+    }
+
     /// Returns whether the directory may record `region` as removed, because `heir` reports its ID.
     /// Until `is_recovered`, the directory accepts no change, so any pending one may be complete.
     pub(super) fn is_inherited(
@@ -43,81 +70,82 @@ impl TopologyState {
         region: RegionId,
         heir: (RegionId, &RegionStatus),
     ) -> bool {
-        if may_reuse_ids(view) {
-            return self.is_inherited_in_format_2(view, observations, region, heir);
+        if self.may_reuse_id(view, region) {
+            return self.has_removal_evidence(view, observations, region, heir);
         }
-        // The recovered directory may not have known a node of the heir when it accepted a change.
-        let status = observations.get_region_status(get_group_id(region));
-        let has_later_change =
-            self.recovery_count == LogId::count_lossy_recoveries(view.version.term);
-        // A further recovery has not discarded the inheritance, unless it has discarded a step of the heir.
-        let is_earlier_inheritance =
-            self.recovery_count > 0 && heir.1.step_version <= self.topology.version;
-        let may_be_added_again = (has_later_change || is_earlier_inheritance)
-            && self.topology.regions.contains_key(&region)
-            && !self.unverified_regions.contains(&region)
-            && status.is_none_or(|status| status.phase != RegionPhase::Sealed);
-        let is_pending = is_recovered && self.find_pending_removal(region).is_some();
-        !(may_be_added_again || is_pending)
-            || self.iter_rewound_regions(view).any(|id| id == region)
+        !is_recovered || self.find_pending_removal(region).is_none()
     }
 
-    fn is_inherited_in_format_2(
+    /// Returns whether `heir` holds the contents of the latest region with the ID `region`. A region
+    /// that took the ID again has only step versions above that of the earlier one's removal.
+    fn has_removal_evidence(
         &self,
         view: &ClusterView,
         observations: &Observations,
         region: RegionId,
         (heir, heir_status): (RegionId, &RegionStatus),
     ) -> bool {
-        let is_being_added = self.iter_pending_changes().any(|(version, change)| {
-            matches!(change, TopologyChange::Add { regions, .. }
-                if regions.iter().any(|new_region| new_region.id == region))
+        let pending_removal = self.find_pending_removal(region);
+        // A change that has lost no progress completes by itself.
+        let is_being_changed = self.iter_pending_changes().any(|(version, change)| {
+            let adds_region = matches!(change, TopologyChange::Add { regions, .. }
+                if regions.iter().any(|new_region| new_region.id == region));
+            (adds_region || pending_removal.is_some_and(|removal| removal.version == version))
                 && !self.may_be_rewound(view, version)
         });
-        if is_being_added {
+        if is_being_changed {
             return false;
         }
-        // Only format 3 can have added such a region, and that reuses no ID.
-        let is_later_addition = self.node_check.has_finished_once() && self.is_unused_id(region);
-        // Format 2 cannot have added an ID again after format 3 has removed it.
-        let is_later_removal = heir_status.last_format_3_inheritance == Some(region)
-            && (self.is_unused_id(region) || self.unverified_regions.contains(&region));
-        if is_later_addition
-            || is_later_removal
-            || self.node_check.is_absent(view, observations, region)
-        {
+        // A finished check has recorded every region that has a replica.
+        if self.is_unused_id(region) && !self.node_check.is_pending(view) {
             return true;
         }
-        let removal = self.find_pending_removal(region);
-        // A removal that has lost no progress completes by itself.
-        if removal.is_some_and(|removal| !self.may_be_rewound(view, removal.version)) {
-            return false;
+        let is_heir_of = |first_heir| {
+            view.removals.find_heir(first_heir).unwrap_or(first_heir) == heir
+                || heir_status.inherited_regions.contains(first_heir)
+        };
+        let recorded_removal =
+            find_recorded_removal(view, observations, region).filter(|removal| {
+                is_heir_of(removal.heir) && has_reached_inheritance(heir_status, removal.version)
+            });
+        let precedes_removal =
+            |version| recorded_removal.is_some_and(|removal| version <= removal.version);
+        let replica_version = (self.node_check).find_replica_version(view, observations, region);
+        if let Some(status) = observations.get_region_status(get_group_id(region)) {
+            let version = status.step_version;
+            let pending_removal = pending_removal.filter(|removal| removal.version == version);
+            let first_heir = status.heir.or(pending_removal.map(|removal| removal.heir));
+            return match status.phase {
+                RegionPhase::Sealed => {
+                    first_heir.is_none_or(is_heir_of)
+                        && has_reached_inheritance(heir_status, version)
+                }
+                // Only a rewound addition stages a region that an heir has inherited.
+                RegionPhase::Staged { .. } => {
+                    self.iter_rewound_regions(view).any(|id| id == region)
+                        && replica_version == Some(0)
+                }
+                _ => precedes_removal(version),
+            };
         }
+        if replica_version.is_some_and(|version| version == 0 || precedes_removal(version)) {
+            return true;
+        }
+        // The directory lists the region that a removal has sealed, if it lacks or still runs that removal.
+        let listed_version =
+            pending_removal.map_or(self.topology.version + 1, |removal| removal.version);
+        if self.is_verified_id(region) && precedes_removal(listed_version) {
+            return true;
+        }
+        // Format 2 has recorded no seal, but has not used an ID twice without an earlier recovery. An
+        // outdated replica would serve again if it were left to `region recover`.
         let has_discarded_step = heir_status.step_version > self.topology.version
-            || removal.is_some_and(|removal| {
+            || pending_removal.is_some_and(|removal| {
                 removal.heir == heir && has_reached_inheritance(heir_status, removal.version)
             });
-        let report = observations.get_group_report(get_group_id(region));
-        let Some((term, status)) =
-            report.and_then(|report| Some((report.term, report.status.as_ref()?)))
-        else {
-            // Without an earlier recovery, the ID has not been used twice. An outdated replica
-            // would serve again if it were left to `region recover`.
-            return has_discarded_step
-                && self.recovery_count == 0
-                && LogId::count_lossy_recoveries(view.version.term) == 1;
-        };
-        let is_removed_into_heir = if status.phase == RegionPhase::Sealed {
-            let removal = removal.filter(|removal| removal.version == status.step_version);
-            (status.heir.or(removal.map(|removal| removal.heir))).is_none_or(|first_heir| {
-                view.removals.find_heir(first_heir).unwrap_or(first_heir) == heir
-                    || heir_status.inherited_regions.contains(first_heir)
-            })
-        } else {
-            // Only a lossy recovery of the region itself can have discarded its seal.
-            has_discarded_step && LogId::count_lossy_recoveries(term) > 0
-        };
-        is_removed_into_heir && has_reached_inheritance(heir_status, status.step_version)
+        has_discarded_step
+            && self.recovery_count == 0
+            && LogId::count_lossy_recoveries(view.version.term) == 1
     }
 
     /// Tells `auditor` which heirs can hold the regions of the cut that begins now. A later step is
@@ -146,7 +174,7 @@ impl TopologyState {
                     false
                 }
             };
-            if may_be_reused && may_reuse_ids(view) {
+            if may_be_reused && self.may_reuse_id(view, region) {
                 auditor.mark_ambiguous(region);
             }
         }

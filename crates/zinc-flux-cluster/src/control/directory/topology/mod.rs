@@ -10,6 +10,7 @@ mod phases;
 mod recovery;
 mod removal_check;
 mod round;
+mod seal_broadcast;
 mod staging;
 mod state;
 

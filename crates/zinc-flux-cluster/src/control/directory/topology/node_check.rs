@@ -41,11 +41,6 @@ impl NodeCheck {
         }
     }
 
-    /// Returns whether any check has finished. The topology then has every addition of format 2.
-    pub(super) fn has_finished_once(&self) -> bool {
-        self.finished_recovery_count > 0
-    }
-
     pub fn is_pending(&self, view: &ClusterView) -> bool {
         self.finished_recovery_count != LogId::count_lossy_recoveries(view.version.term)
     }
@@ -66,21 +61,31 @@ impl NodeCheck {
         reports.filter(|(node, report)| report.is_some() || !self.lost_nodes.contains(node))
     }
 
-    /// Returns whether every node reports that it holds no activated replica of the added `region`.
-    pub(super) fn is_absent(
+    /// Returns the highest step version of the activated replicas of `region`, or 0 if it has none.
+    /// Returns `None` while a node is silent, or a replica has not reported its version.
+    pub(super) fn find_replica_version(
         &self,
         view: &ClusterView,
         observations: &Observations,
         region: RegionId,
-    ) -> bool {
-        (self.iter_reports(view, observations)).all(|(_, report)| {
-            report.is_some_and(|report| !report.changed_regions.contains(region))
-        })
+    ) -> Option<u64> {
+        let mut max_version = 0;
+        for (_, report) in self.iter_reports(view, observations) {
+            if (report?.discarded_members.keys()).any(|node| !view.members.contains_key(node)) {
+                return None;
+            }
+            if report?.changed_regions.contains(region) {
+                let replica = report?.leaderless_regions.get(&region);
+                let replica = replica.filter(|replica| replica.step_version > 0)?;
+                max_version = max_version.max(replica.step_version);
+            }
+        }
+        Some(max_version)
     }
 }
 
 impl TopologyState {
-    /// Returns the nodes that are silent, or hold a region which the directory has not recorded yet.
+    /// Returns the nodes that are silent, or know of a region or a member which the directory has not recorded yet.
     fn list_unverified_nodes(
         &self,
         view: &ClusterView,
@@ -89,6 +94,7 @@ impl TopologyState {
         let reports = self.node_check.iter_reports(view, observations);
         let is_verified = |report: &NodeReport| {
             (report.changed_regions.iter()).all(|region| !self.is_unused_id(region))
+                && (report.discarded_members.keys()).all(|node| view.members.contains_key(node))
         };
         (reports.filter(|(_, report)| !report.is_some_and(is_verified)))
             .map(|(node, _)| node)

@@ -110,7 +110,7 @@ impl TopologyState {
         // be outdated, so its borders are left to its leader's report.
         for node in &members {
             let report = observations.get_live_report(*node);
-            for (region, shape) in report
+            for (region, replica) in report
                 .into_iter()
                 .flat_map(|report| &report.leaderless_regions)
             {
@@ -120,7 +120,13 @@ impl TopologyState {
                             .extend_set(ReplicaNodes::new(), [node].into_iter().chain(&members));
                         changes.leaderless_regions.insert(*region);
                         let borders = BTreeMap::new();
-                        (RegionShape { borders, ..*shape }, nodes)
+                        (
+                            RegionShape {
+                                borders,
+                                ..replica.shape
+                            },
+                            nodes,
+                        )
                     });
                 }
             }
@@ -310,11 +316,12 @@ impl TopologyState {
 #[cfg(test)]
 mod tests {
     use zinc_flux_ledger::audit::CutAuditor;
-    use zinc_flux_ledger::{RegionDefinition, RegionState, TickRate};
+    use zinc_flux_ledger::{RegionDefinition, RegionState, Removal, TickRate};
     use zinc_flux_replication::NodeId;
 
+    use super::super::phases::INHERIT_STEP_INDEX;
     use super::*;
-    use crate::message::peer::{GroupReport, NodeReport};
+    use crate::message::peer::{GroupReport, LeaderlessReplica, NodeReport};
     use crate::message::{Member, MemberState, NodeDescriptor, RegionStatus, WorldSummary};
 
     const HEIR: RegionId = RegionId(0);
@@ -343,6 +350,7 @@ mod tests {
             unhealthy_nodes: ReplicaNodes::new(),
             status: Some(RegionStatus {
                 phase,
+                step_index: if id == HEIR { INHERIT_STEP_INDEX } else { 0 },
                 inherited_regions: (id == HEIR).then_some(REGION).into_iter().collect(),
                 ..RegionStatus::from_follower(&state)
             }),
@@ -478,6 +486,40 @@ mod tests {
         changes.enqueue_change(log_id, pending);
     }
 
+    /// Adds a member that reports `report`, or is silent.
+    fn add_member(
+        directory: &mut (TopologyState, ClusterView, Observations),
+        report: Option<NodeReport>,
+    ) {
+        let (_, view, observations) = directory;
+        let (node, view_version) = (NodeId(view.members.len() as u32), view.version);
+        view.members.insert(node, view.members[&NodeId(0)].clone());
+        if let Some(report) = report {
+            observations.record_report(
+                node,
+                NodeReport {
+                    view_version,
+                    ..report
+                },
+            );
+        }
+    }
+
+    /// Returns the report of a node that has recorded the seal of `REGION` by the removal with `version`.
+    fn build_seal_report(version: u64) -> Option<NodeReport> {
+        Some(NodeReport {
+            seal_records: [(
+                REGION,
+                Removal {
+                    version,
+                    heir: HEIR,
+                },
+            )]
+            .into(),
+            ..NodeReport::default()
+        })
+    }
+
     fn plans_removal(directory: &(TopologyState, ClusterView, Observations)) -> bool {
         let (changes, view, observations) = directory;
         changes.plan_recovery(view, observations, false).is_some()
@@ -508,9 +550,7 @@ mod tests {
         )));
     }
 
-    /// An open bug. These reports are also those of a discarded removal whose seal the region has lost.
     #[test]
-    #[should_panic(expected = "the directory removes a serving region")]
     fn recovered_region_that_format_2_added_again_survives_a_discarded_step_of_the_first_heir() {
         let region = (
             RegionPhase::Active,
@@ -550,7 +590,10 @@ mod tests {
                 Progress(SECOND_ADDITION, 2, RECOVERED_TERM),
             ),
         ] {
-            let directory = build_format_2_directory(2, Progress(REMOVAL, 4, 1), Some(region));
+            let is_sealed = region.0 == RegionPhase::Sealed;
+            let mut directory = build_format_2_directory(2, Progress(REMOVAL, 4, 1), Some(region));
+            assert_eq!(plans_removal(&directory), is_sealed);
+            add_member(&mut directory, build_seal_report(REMOVAL));
             assert!(plans_removal(&directory));
         }
         // No node has a replica, and a later change has hidden that the heir's step was discarded.
@@ -564,29 +607,59 @@ mod tests {
         assert!(plans_removal(&directory));
     }
 
+    /// Returns a directory that has recorded `REGION` from a replica without a leader, at `step_version`.
+    fn build_directory_with_replica(
+        step_version: u64,
+    ) -> (TopologyState, ClusterView, Observations) {
+        let mut directory = build_format_2_directory(2, Progress(REMOVAL, 4, 1), None);
+        directory.0.unverified_regions.insert(REGION);
+        let shape = RegionShape::default();
+        let report = NodeReport {
+            view_version: directory.1.version,
+            led_groups: Vec::from_iter(directory.2.get_group_report(get_group_id(HEIR)).cloned()),
+            changed_regions: [HEIR, REGION].into_iter().collect(),
+            leaderless_regions: [(
+                REGION,
+                LeaderlessReplica {
+                    shape,
+                    step_version,
+                },
+            )]
+            .into(),
+            ..NodeReport::default()
+        };
+        directory.2.record_report(NodeId(0), report);
+        directory
+    }
+
     #[test]
-    fn discarded_addition_and_removal_are_recorded_while_a_node_is_silent() {
-        for has_earlier_check in [false, true] {
-            let (mut changes, mut view, observations) =
-                build_format_2_directory(2, Progress(REMOVAL, 4, 1), None);
-            Arc::make_mut(&mut changes.topology).regions.remove(&REGION);
-            view.regions.remove(&REGION);
-            let member = view.members[&NodeId(0)].clone();
-            view.members.insert(NodeId(1), member);
-            if has_earlier_check {
-                let log_id = LogId {
-                    term: RECOVERED_TERM,
-                    index: 1,
-                };
-                changes.node_check.begin(&view, log_id, NodeId(0));
-                changes.node_check.finish(1);
+    fn replica_is_deleted_only_if_it_precedes_a_recorded_seal_and_no_node_is_silent() {
+        for (seal_version, has_silent_node, is_deleted) in [
+            (REMOVAL, false, true),
+            (REMOVAL, true, false),
+            (SECOND_ADDITION - 1, false, false),
+        ] {
+            let mut directory = build_directory_with_replica(SECOND_ADDITION);
+            add_member(&mut directory, build_seal_report(seal_version));
+            if has_silent_node {
+                add_member(&mut directory, None);
             }
-            // Without that check, the silent node may hold a region that format 2 added again.
             assert_eq!(
-                plans_removal(&(changes, view, observations)),
-                has_earlier_check
+                plans_removal(&directory),
+                is_deleted,
+                "{seal_version} {has_silent_node}"
             );
         }
+    }
+
+    /// An open bug. Format 2 has recorded no seal, so these are also the reports of a region that it added again.
+    #[test]
+    #[should_panic(expected = "the directory keeps a removed region")]
+    fn outdated_replica_of_a_region_that_format_2_removed_is_deleted() {
+        assert!(
+            plans_removal(&build_directory_with_replica(SECOND_ADDITION)),
+            "the directory keeps a removed region"
+        );
     }
 
     #[test]

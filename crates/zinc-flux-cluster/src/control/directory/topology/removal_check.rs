@@ -20,6 +20,9 @@ use crate::message::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the attempts of `Inherit` that one lossy recovery may have discarded. Each needs a request
+/// for a replacement.
+const STEP_COUNT_PER_RECOVERY: u32 = 1 << 20;
 /// Further removals are refused until some checks have ended.
 const MAX_CHECK_COUNT: usize = 1024;
 
@@ -195,13 +198,16 @@ impl<T> Check<T> {
             }
             // No other change has this version, and the heir's earlier ones are complete.
             let step_index = match self.result {
-                Ok(Some(position))
-                    if position.version == version
-                        && !state.may_be_rewound(input.view, version) =>
-                {
-                    position.step_index
+                Ok(Some(position)) if position.version == version => {
+                    let mut discarded_step_index = 0;
+                    if state.may_be_rewound(input.view, version) {
+                        let recovery_count = LogId::count_lossy_recoveries(input.view.version.term);
+                        discarded_step_index =
+                            (recovery_count as u32).saturating_mul(STEP_COUNT_PER_RECOVERY);
+                    }
+                    position.step_index.max(discarded_step_index)
                 }
-                // A lossy recovery may have discarded any number of attempts.
+                // A lossy recovery has discarded that removal, so it gets no further attempt.
                 _ => u32::MAX,
             };
             let step = TopologyStep {

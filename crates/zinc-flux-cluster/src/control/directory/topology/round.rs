@@ -19,9 +19,9 @@ use crate::context::Context;
 use crate::control::observations::Observations;
 use crate::message::peer::{PeerRequest, PeerResponse, ReplicaProbe};
 use crate::message::{
-    AnyRequest, ClusterView, ControlResponse, Destination, MAX_BATCH_ACCOUNT_COUNT, NewRegion,
-    RegionPeerRequest, RegionResponse, ReplicaNodes, RequestId, RequestResult, Response, ShardId,
-    ShardRequest, StagedRegion, TopologyChange, get_group_id,
+    AnyRequest, ClusterView, ControlResponse, Destination, LocatorRequest, MAX_BATCH_ACCOUNT_COUNT,
+    NewRegion, RegionPeerRequest, RegionResponse, ReplicaNodes, RequestId, RequestResult, Response,
+    ShardId, ShardRequest, StagedRegion, TopologyChange, get_group_id,
 };
 use crate::request::estimate_slow_transfer_duration;
 
@@ -63,15 +63,24 @@ pub(super) struct Round {
     sequences: BTreeMap<[RegionId; 2], LinkSequences>,
     /// What the account registry is told once the heir has the accounts.
     pointers: Vec<(AccountId, AccountPointer)>,
+    /// Whether the registry is rebuilt instead, because the heir may hold the accounts from before
+    /// the region's lossy recovery.
+    resets_registry: bool,
     skipped_accounts: Vec<AccountId>,
     /// The request that takes the payload to the heir.
     inheritance_request: Option<RequestId>,
-    /// Whether `Inherit` needs a later position.
-    renews_inheritance: bool,
+    /// The last step index at which the heir ignores `Inherit`, if that needs a later one.
+    excluded_step_index: Option<u32>,
+    /// Whether a discarded replacement of the removal may have given the region to another heir.
+    may_be_replaced: bool,
     /// Whether the change precedes a lossy recovery.
     may_be_rewound: bool,
     /// Whether `Drain` has looked for borders with one end.
     has_checked_ends: bool,
+    /// Whether a region has refused a new link, because a lossy recovery has left it an earlier one.
+    pub has_stale_link: bool,
+    /// Whether the round removes such links, at the position that precedes the addition's first step.
+    pub removes_stale_links: bool,
     search: Option<ReplicaSearch>,
     /// Set while consecutive searches find a group without a leader.
     pub election_deadline: Option<Duration>,
@@ -108,7 +117,11 @@ impl Round {
     ) {
         self.position = StepPosition {
             version,
-            step_index: pending.phase_index,
+            step_index: if self.removes_stale_links {
+                0
+            } else {
+                pending.phase_index
+            },
         };
         self.may_be_rewound = may_be_rewound;
         // Only a lossy recovery rewinds a change to before the removal of one of its regions. That
@@ -186,6 +199,12 @@ impl Round {
         let timeout = match action {
             StepAction::Inherit(..) | StepAction::ImportAccounts { .. } => TRANSFER_TIMEOUT,
             _ => STEP_TIMEOUT,
+        };
+        let action = match action {
+            StepAction::RetireLinks(peers) if self.removes_stale_links => {
+                StepAction::RetireStaleLinks(peers)
+            }
+            action => action,
         };
         let step = TopologyStep {
             position: self.position,
@@ -569,18 +588,44 @@ impl Round {
     ) -> Result<(), String> {
         match (response, &*pending.change) {
             (
-                RegionResponse::MergePayload(payload, regions, feeds, receipts),
+                RegionResponse::MergePayload(payload, regions, feeds, receipts, is_recovered),
                 &TopologyChange::RemoveRegion { heir, .. },
             ) => {
-                self.pointers = payload.list_pointers(heir).collect();
+                self.resets_registry = is_recovered;
+                if !is_recovered {
+                    self.pointers = payload.list_pointers(heir).collect();
+                }
                 let action = StepAction::Inherit(payload, regions, feeds, receipts);
                 self.inheritance_request = Some(self.send_step(context, input, heir, action));
                 self.renew_lease(context, input, pending);
             }
-            (RegionResponse::InheritanceExcluded, _) => {
-                // A lossy recovery may have discarded a replacement whose heir has the region.
-                self.renews_inheritance = !self.may_be_rewound;
+            (
+                RegionResponse::InheritanceExcluded(step_index),
+                &TopologyChange::RemoveRegion { region, .. },
+            ) => {
+                self.excluded_step_index = Some(step_index);
+                self.may_be_replaced = self.may_be_rewound;
+                if self.may_be_replaced {
+                    let request = RegionPeerRequest::ReadOccupancy;
+                    self.send_to_region(context, region, request, STEP_TIMEOUT);
+                }
                 return Err("it has released the region for another heir".to_owned());
+            }
+            // A replacement seals the region again before its heir inherits.
+            (RegionResponse::Occupancy(_, removal), _) => {
+                self.may_be_replaced =
+                    removal.is_some_and(|removal| removal.version != self.position.version);
+                if self.may_be_replaced {
+                    self.obstacle = Some(format!(
+                        "the directory's lossy recovery has discarded another heir of region {region}; repeat the removal"
+                    ));
+                }
+            }
+            (RegionResponse::StaleLink(peer), _) => {
+                self.has_stale_link = true;
+                return Err(format!(
+                    "its earlier border with region {peer} is being removed"
+                ));
             }
             (RegionResponse::SkippedAccounts(accounts), _) => self.skipped_accounts = accounts,
             (RegionResponse::LinkSequences(sequences), _) => {
@@ -605,6 +650,11 @@ impl Round {
         input: RoundInput,
         heir: RegionId,
     ) -> Result<(), String> {
+        if std::mem::take(&mut self.resets_registry) {
+            let request = AnyRequest::Locator(LocatorRequest::Broadcast(ShardRequest::Reset(None)));
+            let id = context.send_request(Destination::Local, request, REPORT_TIMEOUT);
+            self.pending_requests.insert(id, heir);
+        }
         let mut shard_pointers = BTreeMap::<ShardId, Vec<_>>::new();
         for (account, pointer) in self.pointers.drain(..) {
             let shard = (input.view)
@@ -642,8 +692,11 @@ impl Round {
                 attempts: self.attempts,
             });
         }
-        if self.renews_inheritance {
-            return Ok(TopologyCommand::RenewInheritance(self.position));
+        if let Some(step_index) = self.excluded_step_index.filter(|_| !self.may_be_replaced) {
+            return Ok(TopologyCommand::SkipInheritanceAttempts(
+                self.position,
+                step_index,
+            ));
         }
         if let Some(obstacle) = self.obstacle {
             return Err(obstacle);

@@ -59,8 +59,7 @@ pub(in super::super) enum TopologyCommand {
         key: u128,
         change: Arc<TopologyChange>,
     },
-    /// Gives a later position to the inheritance that its heir has excluded at this one, unless a
-    /// replacement was accepted first.
+    /// Like `SkipInheritanceAttempts` with the position's own index. Only early logs of format 3 contain it.
     RenewInheritance(StepPosition),
     /// Begins the check of the nodes, once per lossy recovery. It names the proposing leader.
     BeginNodeCheck(NodeId),
@@ -68,6 +67,9 @@ pub(in super::super) enum TopologyCommand {
     FinishNodeCheck(u64),
     /// Forgets an unverified region whose leader shows that its activation was never committed.
     DropStagedRegion(RegionId),
+    /// Moves the inheritance at this position behind the step index up to which its heir has excluded
+    /// it, unless a replacement was accepted first.
+    SkipInheritanceAttempts(StepPosition, u32),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -242,11 +244,10 @@ impl TopologyState {
                 change,
             } => self.replace_removal(view, log_id, position, key, change)?,
             TopologyCommand::RenewInheritance(position) => {
-                if let Some(pending) = self.pending_changes.get_mut(&position.version)
-                    && pending.phase_index == position.step_index
-                {
-                    pending.phase_index += 1;
-                }
+                self.skip_inheritance_attempts(position, position.step_index)
+            }
+            TopologyCommand::SkipInheritanceAttempts(position, last_step_index) => {
+                self.skip_inheritance_attempts(position, last_step_index)
             }
             TopologyCommand::Recover(changes) => self.recover_changes(view, log_id, changes),
             TopologyCommand::BeginNodeCheck(survivor) => {
@@ -278,6 +279,14 @@ impl TopologyState {
             }
         }
         Ok(())
+    }
+
+    fn skip_inheritance_attempts(&mut self, position: StepPosition, last_step_index: u32) {
+        if let Some(pending) = self.pending_changes.get_mut(&position.version)
+            && pending.phase_index == position.step_index
+        {
+            pending.phase_index = last_step_index.saturating_add(1);
+        }
     }
 
     fn accept_change(

@@ -76,27 +76,58 @@ fn lost_nodes_of_the_directory_block_no_backup() {
     assert_eq!(cluster.take_backup().len(), 2);
 }
 
-/// An open bug. The recovered directory knows neither the region nor its nodes.
+/// Adds `DUNGEON` on three new nodes, which then stop, and returns those.
+fn add_region_on_new_nodes(cluster: &mut TestCluster) -> [u32; 3] {
+    let region_nodes = [(); 3].map(|()| cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.complete_move(region_nodes[0], DUNGEON, region_nodes);
+    cluster.run_for(Duration::from_secs(2));
+    for node in region_nodes {
+        cluster.kill_process(node);
+    }
+    region_nodes
+}
+
 #[test]
-#[should_panic(expected = "the backup omits the added region")]
 fn discarded_addition_on_silent_nodes_with_discarded_registrations_blocks_backups() {
     let mut cluster = start_world_with_separate_directory();
+    let mut region_nodes = [0; 3];
     cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
-        let region_nodes = [(); 3].map(|()| cluster.add_node());
-        cluster.run_for(Duration::from_secs(2));
-        cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
-        cluster.complete_move(3, DUNGEON, region_nodes);
-        cluster.run_for(Duration::from_secs(2));
-        for node in region_nodes {
-            cluster.kill_process(node);
-        }
+        region_nodes = add_region_on_new_nodes(cluster);
+    });
+    cluster.run_for(Duration::from_secs(10));
+    let backup = ControlRequest::Audit {
+        retains_state: true,
+    };
+    for request in [backup, cluster.build_change_request(add_dungeon(DUNGEON))] {
+        let error = cluster.expect_refusal(3, request).to_string();
+        assert!(
+            error.contains("nodes [6, 7, 8] may hold a region"),
+            "{error}"
+        );
+    }
+    for node in region_nodes {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(cluster.take_backup().len(), 3);
+}
+
+/// An open bug. No remaining node has seen the region or its nodes.
+#[test]
+#[should_panic(expected = "the backup omits the added region")]
+fn discarded_addition_that_no_other_node_has_seen_blocks_backups() {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.hide_changes_from(REGION_1_NODES, add_region_on_new_nodes);
     });
     cluster.run_for(Duration::from_secs(10));
     let region_count = cluster.take_backup().len();
     assert_eq!(region_count, 3, "the backup omits the added region");
 }
 
-fn recover_region(cluster: &mut TestCluster, region: RegionId) {
+pub(super) fn recover_region(cluster: &mut TestCluster, region: RegionId) {
     let request = ControlRequest::RecoverGroup {
         group: GroupId(region.0),
         is_dry_run: false,
@@ -385,15 +416,22 @@ fn check_second_addition(cluster: &mut TestCluster) {
 
 #[test]
 fn id_of_a_discarded_region_without_a_replica_can_be_added_again() {
-    let mut cluster = start_world_with_separate_directory();
+    let (mut cluster, mut lost_node) = (start_world_with_separate_directory(), 0);
     cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
-        let lost_node = cluster.add_node();
+        lost_node = cluster.add_node();
         cluster.run_for(Duration::from_secs(2));
         cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
         cluster.complete_move(3, DUNGEON, [1, 2, lost_node]);
         cluster.run_for(Duration::from_secs(2));
         cluster.wipe_node(lost_node);
     });
+    // The directory lists that node again, and waits for it.
+    cluster.run_for(Duration::from_secs(10));
+    let request = ControlRequest::SetMemberState {
+        node: NodeId(lost_node),
+        state: MemberState::Removed,
+    };
+    cluster.execute_control(3, request).unwrap();
     check_second_addition(&mut cluster);
 }
 

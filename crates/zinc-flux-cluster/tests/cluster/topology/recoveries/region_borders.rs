@@ -177,3 +177,63 @@ fn carry_ends_without_an_operator_after_a_region_has_lost_the_replacement_of_a_b
         "the account stays in transit"
     );
 }
+
+/// Makes region 1 lose the removal of its border, which was closed earlier if `is_closed`. With
+/// `shares_nodes`, region 0 loses that removal too.
+fn start_world_with_stale_link(is_closed: bool, shares_nodes: bool) -> TestCluster {
+    let mut cluster = start_world(6, 2);
+    let nodes = [DIRECTORY_NODES, REGION_1_NODES][usize::from(shares_nodes)];
+    cluster.complete_move(0, REGION_0, nodes);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.complete_move(0, DUNGEON, DIRECTORY_NODES);
+    cluster.execute_operation(REGION_1, mine_ore(5));
+    if is_closed {
+        cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+    }
+    cluster.recover_without_changes(REGION_1_NODES, |cluster| {
+        cluster.apply_change(TopologyChange::RemoveBorder(BORDER));
+    });
+    if shares_nodes {
+        cluster.run_for(Duration::from_secs(3));
+        super::known_limits::recover_region(&mut cluster, REGION_0);
+    }
+    cluster
+}
+
+fn reconcile_and_audit(cluster: &mut TestCluster) {
+    for _ in 0..2 {
+        (cluster.execute_control(0, ControlRequest::ReconcileDeliveries)).unwrap();
+    }
+    let result = cluster.run_audit(0, false).result;
+    assert_eq!(result.verdict, AuditVerdict::Balanced, "{result:?}");
+}
+
+#[test]
+fn border_can_be_added_after_a_region_has_lost_its_removal() {
+    for (is_closed, shares_nodes) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut cluster = start_world_with_stale_link(is_closed, shares_nodes);
+        let id = cluster.begin_change(build_addition(Vec::new(), &[BORDER]));
+        let version = cluster.wait_for_progress(id).version;
+        cluster.wait_for_version(version);
+        cluster.execute_operation(REGION_1, carry_player(REGION_0));
+        cluster.wait_for_full_replication(0, 40);
+        assert_eq!(cluster.locate_player(), (REGION_0, 5));
+        reconcile_and_audit(&mut cluster);
+    }
+}
+
+#[test]
+fn region_can_be_removed_after_it_has_lost_the_removal_of_a_border() {
+    for is_closed in [true, false] {
+        let mut cluster = start_world_with_stale_link(is_closed, false);
+        // An open end accepts this carry, and never delivers it.
+        cluster.execute_operation(REGION_1, carry_player(REGION_0));
+        let id = cluster.begin_change(build_removal(REGION_1, DUNGEON));
+        let version = cluster.wait_for_progress(id).version;
+        cluster.wait_for_version(version);
+        cluster.wait_for_full_replication(0, 40);
+        assert_eq!(cluster.locate_player(), (DUNGEON, 5));
+        reconcile_and_audit(&mut cluster);
+    }
+}

@@ -133,16 +133,12 @@ fn earlier_removal_is_recorded_in_format_3() {
     check_discarded_removal(start_world_with_format(3), &HEIR_NODES, &[SIBLING]);
 }
 
-/// An open bug. An heir does not store which format has logged an inheritance before its last.
 #[test]
-#[should_panic(expected = "the removed region serves beside its heir")]
 fn earlier_removal_is_recorded_after_a_missed_node_check() {
     check_discarded_removal(start_world_with_missed_node_check(2), &[], &[SIBLING]);
 }
 
-/// An open bug, with the same cause.
 #[test]
-#[should_panic(expected = "the removed region serves beside its heir")]
 fn earlier_removal_is_recorded_if_its_heir_was_silent() {
     check_discarded_removal(start_world_with_format(2), &HEIR_NODES, &[SIBLING]);
 }
