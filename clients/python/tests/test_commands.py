@@ -327,6 +327,38 @@ def test_unanswered_batches_do_not_block_the_later_commands_of_their_region(
         assert {future.result(TIMEOUT_S).tick for future in futures} == {1}
 
 
+def test_a_delayed_batch_omits_the_commands_whose_retry_timeout_has_passed(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("zinc_flux._worker.ATTEMPT_TIMEOUT_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr("zinc_flux._connection._INITIAL_FLUSH_DELAY_S", 10 * TIMEOUT_S)
+    # A slow start of the mock node must not close the connection.
+    monkeypatch.setattr("zinc_flux._connection.MAX_SILENCE_S", 10 * TIMEOUT_S)
+    release, arrivals, keys = threading.Event(), threading.Semaphore(0), list[str]()
+
+    def get_status(key: str) -> int:
+        keys.append(key)
+        arrivals.release()
+        release.wait()
+        return 200
+
+    with (
+        start_mock_node(get_status, has_stream=False) as url,
+        zf.Client(url, "token", retry_timeout_s=0.2) as client,
+    ):
+        futures = []
+        try:
+            for _ in range(2):
+                futures.append(client.submit_command(0, OPERATIONS))
+                assert arrivals.acquire(timeout=TIMEOUT_S)
+            with pytest.raises(zf.OutcomeUnknownError):
+                client.submit_command(0, OPERATIONS).result(TIMEOUT_S)
+        finally:
+            release.set()
+        assert [future.result(TIMEOUT_S).tick for future in futures] == [1, 1]
+    assert len(keys) == 2
+
+
 def test_a_callback_that_exits_stops_no_other_command() -> None:
     has_callback = threading.Event()
 

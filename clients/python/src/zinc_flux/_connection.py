@@ -35,6 +35,8 @@ _MAX_OVERFLOW_CONNECTION_COUNT = 4
 # With this many unanswered flushes, a region's next one waits. The delay doubles with each further.
 _UNDELAYED_FLUSH_COUNT = 2
 _INITIAL_FLUSH_DELAY_S = 0.5
+# How often a delayed flush fails the commands whose retry timeout has passed.
+_EXPIRY_INTERVAL_S = 0.1
 _BATCH_INTERVAL_S = 0.005
 _CANCELLATION_INTERVAL_S = 0.5
 _UPGRADE_HEADERS = {"Connection": "upgrade", "Upgrade": "zinc-flux-commands"}
@@ -66,6 +68,8 @@ class _EncodedCommand(Protocol):
     region: int
     line: bytes
     get_count: int
+    send_time: float
+    retry_deadline: float
 
 
 Item = TypeVar("Item", bound=_EncodedCommand)
@@ -265,7 +269,11 @@ class Connection(Generic[Item]):
         async def flush_queue(region: int) -> None:
             flushes = start_times[region]
             while (delay_s := _compute_flush_delay_s(flushes.values())) > 0:
-                await asyncio.wait(flushes, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+                timeout_s = min(delay_s, _EXPIRY_INTERVAL_S)
+                await asyncio.wait(flushes, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                if indexes := _take_expired(queues[region]):
+                    error = TimeoutError("the region's earlier batches are unanswered")
+                    self._finish_attempts(table, indexes, error)
             flush = tasks.create_task(post_queue(queues.pop(region)))
             flushes[flush] = time.monotonic()
             flush.add_done_callback(flushes.pop)
@@ -313,6 +321,20 @@ def _compute_flush_delay_s(start_times: Collection[float]) -> float:
     if excess_count < 0:
         return 0
     return max(start_times) + _INITIAL_FLUSH_DELAY_S * (1 << excess_count) - time.monotonic()
+
+
+def _take_expired(queue: deque[tuple[int, Item]]) -> set[int]:
+    """Removes the commands whose retry timeout has passed, and returns their indexes.
+
+    A timeout of 0 permits one attempt, however late.
+    """
+    now = time.monotonic()
+    indexes = {index for index, each in queue if each.send_time < each.retry_deadline <= now}
+    if indexes:
+        entries = [entry for entry in queue if entry[0] not in indexes]
+        queue.clear()
+        queue.extend(entries)
+    return indexes
 
 
 def _take_batch(queue: deque[tuple[int, Item]]) -> dict[int, bytes]:
