@@ -13,4 +13,8 @@ its entries with the feed. Building every snapshot at once was rejected, because
 **Test.** `change_readers::readers_lose_no_command_that_the_feed_evicts_before_their_scan`.
 
 **Cost.** Up to 16 copies, for 8 s each, per region whose readers wait. They hold about 16 MiB of commands, and the archive of sources and sinks
-of their time. A reader still loses commands if the region logs more than that during its wait.
+of their time.
+[N208](bug-N208-burst-evicts-streamed-commands.md) has replaced them with the latest 32 MiB of evicted commands.
+
+**Open.** A reader gets a visible gap if the region logs more than that between two of its reads. Any bound on the leader's memory leaves such a case, unless
+readers may delay commands. `reader_loses_no_command_of_a_burst_that_exceeds_the_evicted_commands` is expected to fail.

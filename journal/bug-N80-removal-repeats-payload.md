@@ -24,6 +24,7 @@ A transfer in chunks would also remove the limits below, but needs a resumable s
 
 **Tests.** In `topology::heirs`, `merge_payload_crosses_each_slow_path_once` counts further copies without the fix.
 `removal_completes_if_its_payload_takes_36_seconds` failed without the second fix, and `_to_the_heir` covers the other path.
+`merge_payload_crosses_a_path_of_100_kilobytes_per_second_once` is expected to fail.
 
 **Cost.** A lost payload or large step is repeated after 1 s per MB, at most 30 s, and then at doubling intervals. After an outage without a change of leader,
 a large removal can thus wait about as long again. No format or protocol changes.

@@ -134,6 +134,16 @@ fn wait_for_changes(cluster: &mut TestCluster, id: RequestId) -> Box<ChangeSet> 
     changes
 }
 
+fn read_changes(cluster: &mut TestCluster, cursor: Option<ChangeCursor>) -> Box<ChangeSet> {
+    let leader = cluster.wait_for_leader(REGION_0);
+    let request = RegionRequest::ReadChanges {
+        cursor,
+        quantities: None,
+    };
+    let id = cluster.submit_request(leader, Request::Region(REGION_0, request));
+    wait_for_changes(cluster, id)
+}
+
 #[test]
 fn readers_that_wait_for_snapshots_lose_no_command() {
     check_waiting_readers(&mut TestCluster::new(3, |_| {}), Duration::from_millis(40));
@@ -164,15 +174,6 @@ fn reader_loses_no_command_of_a_burst_that_exceeds_the_feed() {
     let mut cluster = TestCluster::new(3, |_| {});
     let plan = build_sized_plan(3, 1, 0.1, 64);
     cluster.create_world(&plan, &build_snapshots(&plan));
-    let leader = cluster.wait_for_leader(REGION_0);
-    let read_changes = |cluster: &mut TestCluster, cursor| {
-        let request = RegionRequest::ReadChanges {
-            cursor,
-            quantities: None,
-        };
-        let id = cluster.submit_request(leader, Request::Region(REGION_0, request));
-        wait_for_changes(cluster, id)
-    };
     let mut cursor = read_changes(&mut cluster, None).cursor;
     let put = Operation::Put {
         account: None,
@@ -200,4 +201,27 @@ fn reader_loses_no_command_of_a_burst_that_exceeds_the_feed() {
     let page = read_changes(&mut cluster, Some(first_cursor)).commands;
     assert!(page.entries[0].sequence > 1);
     assert_eq!(page.entries[0].sequence, page.first_retained_sequence);
+}
+
+/// An open bug. The leader retains 32 MiB of evicted commands.
+#[test]
+#[should_panic(expected = "the reader has a gap")]
+fn reader_loses_no_command_of_a_burst_that_exceeds_the_evicted_commands() {
+    let mut cluster = TestCluster::new(3, |_| {});
+    let plan = build_sized_plan(3, 1, 0.1, 64);
+    cluster.create_world(&plan, &build_snapshots(&plan));
+    let cursor = read_changes(&mut cluster, None).cursor;
+    let put = Operation::Put {
+        account: None,
+        key: "save".to_owned(),
+        value: vec![0; 64 << 10].into(),
+        expected_version: None,
+    };
+    for _ in 0..6 {
+        let commands = (0..100).map(|key_bits| cluster.build_command(key_bits, put.clone()));
+        let request = RegionRequest::ExecuteCommands(commands.collect());
+        cluster.execute_region_request(REGION_0, request).unwrap();
+    }
+    let page = read_changes(&mut cluster, Some(cursor)).commands;
+    assert_eq!(page.entries[0].sequence, 1, "the reader has a gap");
 }

@@ -292,6 +292,21 @@ fn merge_payload_crosses_each_slow_path_once() {
     assert_eq!(sent_byte_count / PAYLOAD_BYTES, 2, "{sent_byte_count}");
 }
 
+/// An open bug. A copy is repeated once it would have crossed a path of 1 MB/s.
+#[test]
+#[should_panic(expected = "the path carries further copies")]
+fn merge_payload_crosses_a_path_of_100_kilobytes_per_second_once() {
+    let paths = Vec::from_iter((0..8).map(|receiver| (8, receiver)));
+    let (mut cluster, _) = begin_slow_removal(&paths, Duration::from_micros(10));
+    cluster.run_for(Duration::from_secs(60));
+    let slow_paths = cluster.nodes[8].slow_paths.values();
+    let sent_byte_count: usize = slow_paths.map(|path| path.sent_byte_count).sum();
+    assert!(
+        sent_byte_count < 2 * PAYLOAD_BYTES,
+        "the path carries further copies: sent_byte_count is {sent_byte_count}"
+    );
+}
+
 #[test]
 fn removal_completes_if_its_payload_takes_36_seconds() {
     let paths = (6..9).flat_map(|sender| (0..6).map(move |receiver| (sender, receiver)));
