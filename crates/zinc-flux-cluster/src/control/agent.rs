@@ -168,7 +168,7 @@ impl Agent {
             machine: config.machine.clone(),
             rack: config.rack.clone(),
         });
-        let request = PeerRequest::SubmitReport(descriptor, report);
+        let request = PeerRequest::SubmitReport(descriptor, report.into());
         self.report_time = context.now.monotonic;
         self.pending_report =
             Some(context.send_control_request(DIRECTORY_LEADER, request, REQUEST_TIMEOUT));

@@ -183,7 +183,7 @@ pub(super) fn collect_observations(broadcast: BroadcastResult) -> Observations {
     let mut observations = Observations::default();
     for (node, response) in broadcast.responses {
         if let PeerResponse::Report(report) = response {
-            observations.record_report(node, report);
+            observations.record_report(node, *report);
         }
     }
     observations

@@ -270,7 +270,8 @@ impl Control {
                 Ok(Some(ControlResponse::Done))
             }
             Peer(PeerRequest::GetReport) => Ok(Some(
-                PeerResponse::Report(self.agent.build_report(context, regions, shards)).into(),
+                PeerResponse::Report(self.agent.build_report(context, regions, shards).into())
+                    .into(),
             )),
             Peer(PeerRequest::SyncDisk) => self.sync_waiters.begin_sync(context, reply_to),
             Peer(PeerRequest::RecordSeal(region, removal)) => {

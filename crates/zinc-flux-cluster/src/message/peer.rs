@@ -19,7 +19,7 @@ use super::view_pages::ViewUpdate;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     /// To the directory: joins the cluster and reports. Returns `Directives`.
-    SubmitReport(Box<NodeDescriptor>, NodeReport),
+    SubmitReport(Box<NodeDescriptor>, Box<NodeReport>),
     /// To the directory: places a new world. Returns `ControlResponse::Creation`.
     PlaceWorld(WorldInput),
     /// To the directory. Returns `Regions`; the read is linearizable.
@@ -75,7 +75,7 @@ pub(crate) enum PeerRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
     Directives(ViewUpdate, Vec<Directive>),
-    Report(NodeReport),
+    Report(Box<NodeReport>),
     Probe(ReplicaProbe),
     Regions(RegionSet),
     /// The version of the directory's view, and the update to it.

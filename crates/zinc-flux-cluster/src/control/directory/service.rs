@@ -98,7 +98,7 @@ impl DirectoryLeader {
             Peer(PeerRequest::SubmitReport(descriptor, report)) => {
                 // A delayed reconciliation must not log the loss of a recovery after its dry run.
                 self.revision.index += u64::from(self.has_new_recovery(&report));
-                return self.handle_report(context, state, reply_to.node, *descriptor, report);
+                return self.handle_report(context, state, reply_to.node, *descriptor, *report);
             }
             Peer(PeerRequest::PlaceWorld(ref input)) if !state.check_plan(&input.plan)? => {
                 self.plan_world(context, view, input)?
