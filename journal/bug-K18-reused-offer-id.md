@@ -32,6 +32,10 @@ IDs that compress, or about an export, which could hold the retained IDs. For ar
 | Permit them in the acceptance | It protects only a caller that is rewritten. That caller can as well give each offer a new ID, which is as safe and works today |
 | Compare the date of the acceptance's key | It dates the click, not the read of the terms |
 
+**A failed attempt.** A prototype required the nonce only where it is needed. It flagged an offer whose ID the account may have dropped, and refused an
+acceptance of it without a nonce. It stopped the late acceptance, and refused none of 5,000 sales with increasing IDs. With random IDs, which the manual
+permits, it refused 2,271 of 5,000, from the 1,165th on. Such a shop would fail long after the upgrade, so we discarded it before it had an operation that names the nonce.
+
 **Test.** `the_id_of_a_settled_offer_is_refused_in_any_region_after_a_failover` and `an_unused_id_is_never_refused_and_the_last_ids_always_are`.
 `an_id_is_refused_after_any_time_and_any_number_of_offers` now passes, and `a_sparse_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail.
 Two tests expected a reuse to succeed after 10 minutes, and now expect its refusal. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
