@@ -5,10 +5,17 @@
 **Symptom.** A recovery restarts a group from node 0. Nodes 1 and 2 return with intact disks, and delete their replicas. Node 0 loses its disk before
 either has stored the snapshot. No node then holds the group, although only one disk is lost and node 1 had every commit. Only a backup restores it.
 
-**Cause.** A replaced replica is deleted as soon as its node learns of the recovery, which precedes the snapshot by a few syncs and the transfer.
+**Cause.** A replaced replica was deleted as soon as its node learned of the recovery, which precedes the snapshot by a few syncs and the transfer.
 
-**Open, without an attempt in code.** Postponing the announcement lets the replaced voters form a quorum, and does not help the node that receives the snapshot:
-its log holds one replica per group, so it deletes the previous one first. A fix must store a replaced replica that cannot vote beside the new one until that has
-its snapshot, and let a recovery use it. That changes the stored format.
+**Fix.** A replica that a recovery's single-voter configuration excludes still ends at once and leaves its tombstone, but its log stays. No peer can read that
+log, so it cannot fork a history. The new snapshot replaces it in one batch. A node that gets none asks the group's nodes with each report, and deletes the log once
+a later configuration has several voters. If no better replica is reachable, `region recover` restarts the longest retained log above every known term.
+That needs `--accept-data-loss` and the silent nodes declared stopped, because the first recovery may have grown and committed elsewhere.
 
-**Test.** `recovery::histories::a_recovered_group_survives_the_loss_of_the_survivors_disk_before_its_second_copy` is expected to fail.
+Rejected: postponing the announcement, which lets the replaced voters form a quorum.
+
+**Test.** `recovery::histories::a_recovered_group_survives_the_loss_of_the_survivors_disk_before_its_second_copy` failed before the fix.
+`recovery::retained_logs` loses the disk in each step of the growth, and checks the refusals and the deletion. The replication crate's `retained_logs` covers compaction.
+
+**Cost.** One snapshot per replaced replica, held in memory and rewritten by compaction until it is deleted. No record changes: a retained log is a log beside a
+tombstone without a vote, which earlier builds delete. The peer protocol gains a request and a field.

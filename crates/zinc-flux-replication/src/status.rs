@@ -75,6 +75,17 @@ pub struct GroupStatus {
     pub applied_index: u64,
 }
 
+/// The log that a node has kept since a recovery replaced its replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedLogStatus {
+    /// The last entry in the log.
+    pub last_log_id: LogId,
+    /// The entry of the configuration that replaced the replica.
+    pub replacement_id: LogId,
+    /// The node of that configuration's only voter.
+    pub replacement_node: NodeId,
+}
+
 /// Totals since the start of the node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicationCounters {

@@ -161,6 +161,10 @@ impl Agent {
     ) {
         let report = self.build_report(context, regions, shards);
         self.add_missing_quantities(context, &report);
+        let view = &self.cache.view;
+        (context.replication).query_retained_groups(|group| {
+            view.find_group_nodes(group).into_iter().flatten().copied()
+        });
         let config = &context.config;
         let descriptor = Box::new(NodeDescriptor {
             peer_address: config.peer_address.clone(),
@@ -395,6 +399,7 @@ impl Agent {
             has_empty_disk: self.empty_disk.is_set,
             membership_term: context.replication.get_membership_term(group),
             removal: context.seal_records.find_removal(RegionId(group.0)),
+            retained_log: context.replication.get_retained_log(group),
             replica,
         }
     }

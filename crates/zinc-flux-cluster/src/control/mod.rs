@@ -305,6 +305,20 @@ impl Control {
                 nodes,
                 lost_minority,
             }) => self.restart_group(context, group, boot_id, last_log_id, &nodes, lost_minority),
+            Peer(PeerRequest::RestartFromRetainedLog {
+                group,
+                boot_id,
+                last_log_id,
+                min_term,
+                nodes,
+            }) => self.restart_from_retained_log(
+                context,
+                group,
+                boot_id,
+                last_log_id,
+                min_term,
+                &nodes,
+            ),
             request => return self.directory.handle_request(context, reply_to, request),
         };
         send_outcome(context, reply_to, outcome);

@@ -8,6 +8,7 @@
 //! Before a restart, the other reachable voters store that it happens, because they and a returning
 //! node may be a quorum.
 
+mod retained_log;
 mod survey;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -16,6 +17,7 @@ use std::time::Duration;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupError, GroupId, LogId, NodeId};
 
+use self::retained_log::{find_retained_log, plan_retained_restart};
 use self::survey::{ReachableReplica, Survey};
 use super::Control;
 use super::creation::build_unreachable_error;
@@ -236,16 +238,22 @@ fn plan_recovery(
 ) -> Result<RecoveryPlan, ControlError> {
     let group = options.group;
     let name = describe_group(group);
-    let Some(survey) = Survey::new(view, broadcast) else {
-        return Err(ControlError::Conflict(format!(
-            "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
-        )));
-    };
-    if (survey.survivor.replica.quorums).can_elect_on(&survey.active_nodes) {
+    let survey = Survey::new(view, broadcast);
+    if let Some(survey) = &survey
+        && (survey.survivor.replica.quorums).can_elect_on(&survey.active_nodes)
+    {
         return Err(ControlError::Conflict(format!(
             "{name} has a quorum and needs no recovery"
         )));
     }
+    if let Some(log) = find_retained_log(broadcast) {
+        return plan_retained_restart(view, options, broadcast, &log);
+    }
+    let Some(survey) = survey else {
+        return Err(ControlError::Conflict(format!(
+            "no reachable node holds a replica of {name}; start one of its nodes or restore a backup"
+        )));
+    };
     let (has_quorum, required_voter) = (survey.has_quorum(), survey.find_required_voter());
     // The further entries of a longer log may be committed, if the voter's disk is old.
     let lagging_voter = required_voter
@@ -286,9 +294,7 @@ fn plan_recovery(
     };
     let report = RecoveryReport {
         survivor: survivor.node,
-        replicas: (broadcast.iter_probes())
-            .filter_map(|(node, probe)| Some((node, probe.replica.as_ref()?.last_log_id)))
-            .collect(),
+        replicas: list_log_ids(broadcast),
         unreachable_nodes: lost_nodes.clone(),
         risks,
         is_applied: false,
@@ -351,6 +357,16 @@ fn plan_recording(group: GroupId, survey: &Survey, survivor: NodeId) -> Option<R
         request: PeerRequest::RecordRecovery { group, boot_ids },
         recipients,
     })
+}
+
+/// Returns the last entry of each reachable replica or retained log.
+fn list_log_ids(broadcast: &BroadcastResult) -> Vec<(NodeId, LogId)> {
+    let log_ids = broadcast.iter_probes().filter_map(|(node, probe)| {
+        let replica_log_id = probe.replica.as_ref().map(|replica| replica.last_log_id);
+        let retained_log_id = probe.retained_log.map(|log| log.last_log_id);
+        Some((node, replica_log_id.or(retained_log_id)?))
+    });
+    log_ids.collect()
 }
 
 fn plan_stranding(group: GroupId, voter: ReachableReplica, lost_nodes: &[NodeId]) -> RecoveryStep {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::world::{RegionSet, RegionShape};
 use zinc_flux_ledger::{RegionId, Removal};
-use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId};
+use zinc_flux_replication::{GroupId, LogId, NodeId, Quorums, ReplicaId, RetainedLogStatus};
 
 use super::region_status::RegionStatus;
 use super::registry::{ShardId, ShardStatus};
@@ -55,6 +55,14 @@ pub(crate) enum PeerRequest {
         nodes: ReplicaNodes,
         /// If set, the request is refused unless these voters are too few to have committed anything.
         lost_minority: Option<Vec<NodeId>>,
+    },
+    /// Like a lossy `RestartGroup`, from the local retained log and above `min_term`. Returns `Probe`.
+    RestartFromRetainedLog {
+        group: GroupId,
+        boot_id: u64,
+        last_log_id: LogId,
+        min_term: u64,
+        nodes: ReplicaNodes,
     },
     /// Returns `DiskSynced` once a sync that began after the request has finished.
     SyncDisk,
@@ -186,6 +194,7 @@ pub struct ReplicaProbe {
     pub(crate) has_left_group: bool,
     /// The highest term of a configuration that the node holds, even without a `replica`.
     pub(crate) membership_term: Option<u64>,
+    pub(crate) retained_log: Option<RetainedLogStatus>,
     /// See [`NodeReport::has_empty_disk`].
     pub(crate) has_empty_disk: bool,
     /// The latest removal that has sealed a region with the group's ID, if the node has recorded one.

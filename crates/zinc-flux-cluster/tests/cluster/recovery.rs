@@ -4,6 +4,7 @@ mod histories;
 pub mod operator;
 mod random_schedules;
 mod release;
+mod retained_logs;
 
 use std::time::Duration;
 

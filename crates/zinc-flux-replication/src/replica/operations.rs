@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::handover::Handover;
 use super::leader::Leadership;
 use super::rejoin::Rejoin;
+use super::snapshot::retain_log;
 use super::{InitialState, Replica};
 use crate::context::Context;
 use crate::disk::GroupMetadata;
@@ -341,7 +342,8 @@ impl Replica {
         (self.election_timer, self.handover) = Default::default();
     }
 
-    /// Deletes the replica's data, because the committed `membership` excludes it.
+    /// Ends the replica, because the committed `membership` excludes it. Its log is deleted, or
+    /// [retained](crate::retained_log) if `membership` is that of a recovery which has not grown.
     pub fn remove(mut self, context: &mut Context, membership: &Membership) {
         self.step_down(context);
         self.writer.write_changes(context, &mut self.consensus);
@@ -360,7 +362,11 @@ impl Replica {
             tombstone: Some(tombstone),
         };
         context.disk.write_metadata(group, &metadata);
-        context.disk.wal.clear_log(group.0);
+        if membership.has_unplanned_growth() && !membership.contains(self.get_id()) {
+            retain_log(context, &self.consensus);
+        } else {
+            context.disk.wal.clear_log(group.0);
+        }
         context.has_route_changes = true;
         (context.events).push_back(GroupEvent::ReplicaRemoved { group });
     }

@@ -9,6 +9,7 @@ use super::consensus::Consensus;
 use super::leader::Followers;
 use crate::context::Context;
 use crate::message::{build_snapshot, encode_value, is_membership_entry};
+use crate::retained_log::RetainedLog;
 use crate::{GroupEvent, LogId, SnapshotRequest};
 
 /// A follower stores its snapshot in one record of the write-ahead log.
@@ -63,17 +64,7 @@ impl Snapshotter {
         if self.has_request() {
             return;
         }
-        let log = &consensus.raft.raft_log;
-        let index = log.applied;
-        let term = (log.term(index)).expect("the applied entry's term is retained");
-        self.requested_index = Some(index);
-        let request = SnapshotRequest {
-            group: consensus.group,
-            replica: consensus.get_id(),
-            id: LogId { term, index },
-            membership: Box::new(consensus.membership.clone()),
-        };
-        (context.events).push_back(GroupEvent::SnapshotRequested { request });
+        self.requested_index = Some(request_applied_state(context, consensus).index);
     }
 
     /// Sends `data` to the `followers` that need it, and starts a checkpoint if one is due.
@@ -112,16 +103,55 @@ impl Snapshotter {
             send_snapshot(context, consensus, followers, request, &snapshot);
         }
         if std::mem::take(&mut self.needs_checkpoint) {
-            let tail = (consensus.raft.store().iter_after(index)).map(|entry| LogEntry {
-                term: entry.term,
-                index: entry.index,
-                kind: is_membership_entry(entry).into(),
-                data: entry.data.clone(),
-            });
-            let tail: Vec<_> = tail.collect();
+            let tail = list_stored_entries(consensus, index);
             (context.disk.wal).begin_checkpoint(consensus.group.0, snapshot, &tail);
         }
     }
+}
+
+/// Asks the state machine for its snapshot, and returns the last entry that it includes.
+fn request_applied_state(context: &mut Context, consensus: &Consensus) -> LogId {
+    let log = &consensus.raft.raft_log;
+    let index = log.applied;
+    let term = (log.term(index)).expect("the applied entry's term is retained");
+    let id = LogId { term, index };
+    let request = SnapshotRequest {
+        group: consensus.group,
+        replica: consensus.get_id(),
+        id,
+        membership: Box::new(consensus.membership.clone()),
+    };
+    (context.events).push_back(GroupEvent::SnapshotRequested { request });
+    id
+}
+
+/// Returns the written entries above `index`, as the write-ahead log stores them.
+fn list_stored_entries(consensus: &Consensus, index: u64) -> Vec<LogEntry> {
+    let entries = (consensus.raft.store().iter_after(index)).map(|entry| LogEntry {
+        term: entry.term,
+        index: entry.index,
+        kind: is_membership_entry(entry).into(),
+        data: entry.data.clone(),
+    });
+    entries.collect()
+}
+
+/// Copies the written log of a replica that is being removed, because the write-ahead log is read
+/// only at start.
+pub(super) fn retain_log(context: &mut Context, consensus: &Consensus) {
+    let LogId { term, index } = request_applied_state(context, consensus);
+    let log = RetainedLog {
+        snapshot: GroupSnapshot {
+            term,
+            index,
+            header: encode_value(&consensus.membership),
+            data: Bytes::new(),
+        },
+        awaits_snapshot: true,
+        entries: list_stored_entries(consensus, index),
+        commit_index: consensus.raft.raft_log.committed,
+    };
+    context.retained_logs.insert(consensus.group, log);
 }
 
 fn send_snapshot(

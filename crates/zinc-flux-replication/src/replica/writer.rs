@@ -194,5 +194,6 @@ pub(super) fn install_snapshot(
         data: data.clone(),
     };
     context.disk.write_snapshot(group, snapshot);
+    context.retained_logs.remove(&group);
     (context.events).push_back(GroupEvent::StateLoaded { group, index, data });
 }

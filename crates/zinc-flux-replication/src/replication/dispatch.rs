@@ -260,6 +260,7 @@ impl Replication {
     }
 
     fn learn_membership(&mut self, sender: NodeId, group: GroupId, membership: &Membership) {
+        self.release_retained_log(group, membership);
         let Some(replica) = self.groups.mark_dirty(group) else {
             return;
         };

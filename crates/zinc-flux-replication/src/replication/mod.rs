@@ -6,6 +6,7 @@
 mod dispatch;
 mod operations;
 mod periodic;
+mod retention;
 mod schedule;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::disk::{Disk, GroupMetadata};
 use crate::frame_phase::FramePhase;
 use crate::peers::Peers;
 use crate::replica::{InitialState, Replica};
+use crate::retained_log::RetainedLog;
 use crate::{
     GroupEvent, GroupId, MessageError, NodeId, Outbox, ReplicationConfig, ReplicationCounters,
 };
@@ -128,6 +130,7 @@ impl Replication {
             has_route_changes: true,
             lazy_scheduler: Default::default(),
             tombstones: Default::default(),
+            retained_logs: Default::default(),
             timers: Default::default(),
             snapshot_queue: Default::default(),
             events: Default::default(),
@@ -165,6 +168,8 @@ impl Replication {
             .map(|data| postcard::from_bytes(&data))
             .transpose()?;
         let GroupMetadata { vote, tombstone } = metadata.unwrap_or_default();
+        let is_replaced = (tombstone.as_ref())
+            .is_some_and(|tombstone| tombstone.committed_membership.has_unplanned_growth());
         self.context
             .tombstones
             .extend(tombstone.map(|tombstone| (group, tombstone)));
@@ -180,6 +185,10 @@ impl Replication {
                 )?;
                 self.groups
                     .insert(group, Replica::new(&self.context, state));
+            }
+            (None, Some(snapshot)) if is_replaced => {
+                let log = RetainedLog::from_stored(snapshot, stored.entries, stored.commit_index)?;
+                self.context.retained_logs.insert(group, log);
             }
             // A log that was truncated at a corruption may lack either part; the replica is then missing.
             (None, Some(_)) => self.context.disk.wal.clear_log(group.0),

@@ -31,6 +31,8 @@ pub enum GroupError {
     NoQuorum { group: GroupId },
     #[error("the lost voters of group {group} are a quorum, so only they may hold some commits")]
     LostQuorum { group: GroupId },
+    #[error("the snapshot of the retained log of group {group} is still being encoded; retry")]
+    SnapshotPending { group: GroupId },
 }
 
 fn check_size(data: &[u8]) -> Result<(), GroupError> {
@@ -40,7 +42,7 @@ fn check_size(data: &[u8]) -> Result<(), GroupError> {
     })
 }
 
-fn check_nodes(nodes: &[NodeId]) -> Result<(), GroupError> {
+pub(super) fn check_nodes(nodes: &[NodeId]) -> Result<(), GroupError> {
     let has_duplicate = (1..nodes.len()).any(|index| nodes[..index].contains(&nodes[index]));
     if nodes.is_empty() || has_duplicate {
         Err(GroupError::InvalidNodes {
@@ -109,6 +111,7 @@ impl Replication {
                 replica.remove(context, &membership);
             }
             context.tombstones.remove(&group);
+            context.retained_logs.remove(&group);
             context.disk.wal.remove_group(group.0);
         }
     }
@@ -263,6 +266,8 @@ impl Replication {
     pub fn provide_snapshot(&mut self, request: SnapshotRequest, data: Bytes) {
         if let Ok((replica, context)) = self.modify_replica(request.group) {
             replica.provide_snapshot(context, &request, data);
+        } else if let Some(log) = self.context.retained_logs.get_mut(&request.group) {
+            log.provide_snapshot(request.id, data);
         }
     }
 

@@ -176,8 +176,11 @@ impl Replication {
         let mut has_request = false;
         while let Some(key) = self.context.disk.wal.poll_checkpoint_request() {
             has_request = true;
-            if let Some(replica) = self.groups.replicas.get_mut(&GroupId(key)) {
-                replica.start_checkpoint(&mut self.context);
+            let (group, context) = (GroupId(key), &mut self.context);
+            if let Some(log) = context.retained_logs.get(&group) {
+                log.start_checkpoint(&mut context.disk.wal, group);
+            } else if let Some(replica) = self.groups.replicas.get_mut(&group) {
+                replica.start_checkpoint(context);
             }
         }
         has_request

@@ -273,7 +273,6 @@ fn a_recovery_that_is_lost_before_its_sync_deletes_no_replica() {
 
 /// Node 1 returns with every commit, and only the disk of node 0 is lost.
 #[test]
-#[should_panic(expected = "no reachable node holds a replica")]
 fn a_recovered_group_survives_the_loss_of_the_survivors_disk_before_its_second_copy() {
     let mut cluster = start_recovered_world(3);
     for node in [1, 2] {
