@@ -201,6 +201,8 @@ pub(crate) enum ReplicaMessage<Data = Bytes> {
         data: Data,
     },
     ChunkRequest(ChunkPosition),
+    /// Keeps a replica without state from being dropped while its leader's messages wait for a sync.
+    KeepAlive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

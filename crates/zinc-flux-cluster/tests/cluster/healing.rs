@@ -39,6 +39,19 @@ fn replaces_each_of_three_lost_seeds_within_30_seconds() {
 }
 
 #[test]
+fn replaces_a_lost_node_if_every_disk_is_slow() {
+    for sync_ms in [700, 900, 1500, 2500] {
+        println!("sync_ms {sync_ms}");
+        let mut cluster = start_world(4, 1);
+        cluster.wipe_node(2);
+        cluster.run_for(Duration::from_secs(2));
+        let latency = Duration::from_millis(sync_ms);
+        (cluster.nodes.iter_mut()).for_each(|node| node.sync_latency = latency);
+        cluster.wait_for_full_replication(0, 120);
+    }
+}
+
+#[test]
 fn a_restarted_node_regains_its_regions_without_a_placement_change() {
     let mut cluster = start_world(4, 8);
     let placements = cluster.get_core(0).get_cluster_view().regions.clone();

@@ -85,6 +85,7 @@ impl Replica {
                     );
                 }
             }
+            ReplicaMessage::KeepAlive => {}
             ReplicaMessage::NotLeader => {
                 (self.election_timer).clear_leader_if(&mut self.consensus, sender.replica)
             }
@@ -251,12 +252,23 @@ impl Replica {
         self.rejoin.record_reports(node, round, reports, is_probing);
     }
 
-    pub fn handle_replica_created(&mut self, learner: Member, membership_id: LogId) {
+    pub fn handle_replica_created(
+        &mut self,
+        context: &Context,
+        learner: Member,
+        membership_id: LogId,
+    ) {
         if self.can_change_membership()
-            && let Some(leadership) = &self.leadership
+            && let Some(leadership) = &mut self.leadership
         {
             let (consensus, followers) = (&mut self.consensus, &leadership.followers);
-            (leadership.reconfiguration).add_learner(consensus, followers, learner, membership_id);
+            (leadership.reconfiguration).add_learner(
+                context,
+                consensus,
+                followers,
+                learner,
+                membership_id,
+            );
         }
     }
 

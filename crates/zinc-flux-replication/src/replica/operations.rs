@@ -231,6 +231,7 @@ impl Replica {
             leadership
                 .followers
                 .retransmit(context, &mut self.consensus);
+            (leadership.reconfiguration).send_keep_alives(context, &self.consensus);
             if leadership.poll_quorum_loss(context, &self.consensus) {
                 self.step_down(context);
                 for &voter in self.consensus.membership.iter_voters() {

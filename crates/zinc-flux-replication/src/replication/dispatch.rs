@@ -203,7 +203,11 @@ impl Replication {
                 },
                 Some(replica),
             ) => {
-                replica.handle_replica_created(Member { replica: id, node }, membership_id);
+                replica.handle_replica_created(
+                    &self.context,
+                    Member { replica: id, node },
+                    membership_id,
+                );
             }
             (GroupMessage::UnknownReplica { replica: id }, Some(replica)) => {
                 replica.handle_unknown_replica(&mut self.context, Member { replica: id, node })

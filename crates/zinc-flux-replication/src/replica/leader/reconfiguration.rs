@@ -10,9 +10,12 @@ use super::followers::Followers;
 use crate::config::RETRANSMIT_INTERVAL;
 use crate::context::Context;
 use crate::membership::{FULL_VOTER_COUNT, Member, Membership, collect_nodes};
-use crate::message::{GroupMessage, Readiness};
+use crate::message::{GroupMessage, Readiness, ReplicaMessage};
 use crate::replica::consensus::Consensus;
 use crate::{LogId, NodeId};
+
+/// It is well below the 2 s after which a node may drop an idle replica without state.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(in crate::replica) struct Reconfiguration {
@@ -20,6 +23,8 @@ pub(in crate::replica) struct Reconfiguration {
     target_nodes: Vec<NodeId>,
     /// The membership that the last `CreateReplica` named, and when to repeat that message.
     last_request: Option<(LogId, Duration)>,
+    /// The added learners that have acknowledged nothing, each with the time of its next `KeepAlive`.
+    empty_learners: Vec<(Member, Duration)>,
 }
 
 impl Reconfiguration {
@@ -137,7 +142,8 @@ impl Reconfiguration {
 
     /// Adds `learner` if it was minted for the current membership, so that no ID is added twice.
     pub fn add_learner(
-        &self,
+        &mut self,
+        context: &Context,
         consensus: &mut Consensus,
         followers: &Followers,
         learner: Member,
@@ -153,7 +159,22 @@ impl Reconfiguration {
             let mut next = membership.clone();
             next.learners.push(learner);
             consensus.propose_membership(next);
+            (self.empty_learners).push((learner, context.now + KEEP_ALIVE_INTERVAL));
         }
+    }
+
+    /// Contacts the learners without state, whose first Raft message waits for up to four syncs.
+    pub fn send_keep_alives(&mut self, context: &mut Context, consensus: &Consensus) {
+        let raft = &consensus.raft;
+        self.empty_learners.retain_mut(|(learner, due_time)| {
+            let is_empty = (raft.prs().get(learner.replica.0))
+                .map_or(raft.has_pending_conf(), |progress| progress.matched == 0);
+            if is_empty && context.now >= *due_time {
+                *due_time = context.now + KEEP_ALIVE_INTERVAL;
+                consensus.send_message(context, 0, *learner, ReplicaMessage::KeepAlive);
+            }
+            is_empty
+        });
     }
 }
 
