@@ -11,9 +11,10 @@
 restart the count whenever a restarted node has missed a leader's announcement. A panic no longer consults that score.
 
 That left failovers within those ticks. The leader that ends a series now repeats its announcement until then, at most every 100 ms, so a node learns it
-as it returns.
+as it returns. Its successor after a handover did not, so a follower with an open series now also sends it to each leader that it finds, which
+answers with the newer history.
 
 **Test.** `a_node_that_missed_the_end_of_the_crashes_pauses_no_region`, with failovers 1, 5 and 10 s after the return.
+`a_node_that_missed_the_end_of_the_crashes_pauses_no_region_after_a_handover` failed before the last part.
 
-**Cost.** Up to 20 small messages per second and region, for 10 s after a series of crashes. A slow region repeats only when it has other work, and a
-leader's successor does not continue the repetition.
+**Cost.** Up to 20 small messages per second and region, for 10 s after a series of crashes. During a series, a few more per change of the leader or the voters.

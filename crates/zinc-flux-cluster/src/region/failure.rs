@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zinc_flux_ledger::{RegionId, RegionState};
-use zinc_flux_replication::encode_value;
+use zinc_flux_replication::{LogId, NodeId, encode_value};
 
 use crate::context::{Channel, Context};
 use crate::message::get_group_id;
@@ -72,6 +72,9 @@ pub(super) struct FailureHistory {
     /// When this node next repeats that its host has survived a series of crashes.
     #[serde(skip)]
     survival_repeat_time: Option<Duration>,
+    /// The leader and the configuration to which this follower has last sent its history.
+    #[serde(skip)]
+    queried_route: Option<(NodeId, LogId)>,
 }
 
 impl FailureHistory {
@@ -208,6 +211,28 @@ impl FailureHistory {
         {
             self.reset_probation_score();
             self.store_history(context, region);
+        }
+    }
+
+    /// Sends a follower's open series of crashes to each leader that it finds, and again after a change
+    /// of the voters, because it may have missed the end of that series.
+    pub fn query_leader(&mut self, context: &mut Context, region: RegionId) {
+        if self.probation_score == 0 {
+            return;
+        }
+        let route = (context.replication.get_route(get_group_id(region))).unwrap_or_default();
+        let queried_route = route.leader.map(|leader| (leader, route.membership_id));
+        if std::mem::replace(&mut self.queried_route, queried_route) != queried_route
+            && let Some(leader) = route.leader.filter(|&node| node != context.config.node_id)
+        {
+            context.send_message(leader, Channel::PhysicsFailure, &(region, *self));
+        }
+    }
+
+    /// Repeats a leader's history if a follower's `history` has an outdated series of crashes.
+    pub fn answer_query(&self, context: &mut Context, region: RegionId, history: &Self) {
+        if history.probation_score > 0 && history.version < self.version {
+            self.send_history(context, region);
         }
     }
 

@@ -362,6 +362,9 @@ impl RegionHost {
     ) -> Result<(), postcard::Error> {
         let (region, history) = postcard::from_bytes(payload)?;
         if let Some(replica) = self.replicas.get_mut(region) {
+            if replica.leadership.is_some() {
+                replica.failures.answer_query(context, region, &history);
+            }
             replica.failures.merge_history(context, region, history);
         }
         Ok(())

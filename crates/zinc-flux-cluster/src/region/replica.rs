@@ -281,6 +281,8 @@ impl Replica {
         self.update_electability(context, condition);
         if let Some(leadership) = &mut self.leadership {
             leadership.advance(context, &self.state, &mut shared.snapshot_pacer);
+        } else {
+            self.failures.query_leader(context, self.state.get_id());
         }
         while let Some(leadership) = &mut self.leadership {
             let (term, exchange) = (leadership.term, &mut leadership.exchange);

@@ -42,8 +42,13 @@ fn partitions_of_consecutive_leaders_pause_no_region() {
 #[test]
 fn a_node_that_missed_the_end_of_the_crashes_pauses_no_region() {
     for delay_s in [1, 5, 10] {
-        fail_over_to_returned_node(Duration::from_secs(delay_s));
+        fail_over_to_returned_node(false, Duration::from_secs(delay_s));
     }
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_the_crashes_pauses_no_region_after_a_handover() {
+    fail_over_to_returned_node(true, Duration::from_secs(1));
 }
 
 /// An open bug: the successor cannot learn whether the last of three leaders has crashed.
@@ -67,7 +72,7 @@ fn a_partition_after_two_crashes_pauses_no_region() {
 }
 
 /// Kills the leader `delay` after the return of a node that has missed the end of a series of crashes.
-fn fail_over_to_returned_node(delay: Duration) {
+fn fail_over_to_returned_node(has_handover: bool, delay: Duration) {
     let mut cluster = TestCluster::with_world(3, 1, 60.0);
     cluster.run_for(Duration::from_secs(3));
     let mut absent_node = 0;
@@ -77,10 +82,17 @@ fn fail_over_to_returned_node(delay: Duration) {
         cluster.start_node(absent_node);
     }
     cluster.kill_process(absent_node);
-    let leader = cluster.wait_for_leader(REGION_0);
+    let mut leader = cluster.wait_for_leader(REGION_0);
+    let partner = 3 - leader - absent_node;
     // A change of the leader would update the history of `absent_node`.
-    set_host_ready(&mut cluster, 3 - leader - absent_node, false);
+    set_host_ready(&mut cluster, partner, false);
     cluster.run_for(Duration::from_secs(3));
+    if has_handover {
+        set_host_ready(&mut cluster, partner, true);
+        set_host_ready(&mut cluster, leader, false);
+        cluster.run_for(Duration::from_secs(3));
+        leader = partner;
+    }
     cluster.start_node(absent_node);
     cluster.run_for(Duration::from_millis(10));
     set_host_ready(&mut cluster, absent_node, false);
