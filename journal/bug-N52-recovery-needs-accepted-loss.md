@@ -12,9 +12,12 @@ would have let the two voters continue unaware.
 It then restarts the longest log, whose growth replaces the stranded voter. If it is interrupted between the two, the next recovery continues from the
 stranded voter, which holds every commit unless its disk is old.
 
-A voter whose own configuration lets the other two commit without it still needs `--accept-data-loss`. That takes a log from before the demotion.
+**What remains.** A voter that restarts without the entries of a demotion, which the demoted replica has received to their end, still needs `--accept-data-loss`. That
+recovery keeps the longest log, and so every commit. The survey is the same if the voter's disk is old and the two voters had finished the demotion and committed more.
+Stranding the voter is unsafe here: its log lacks what the leader committed with the demoted replica, and an interrupted recovery would continue from it.
 
 **Test.** In `recovery::histories`, `a_restarted_voter_with_a_shorter_log_than_the_demoted_replica_needs_no_accepted_loss` failed before the fix.
 `a_recovery_from_the_demoted_replica_erases_no_later_commit_of_the_voters` interrupts it in each step.
+`a_restarted_voter_that_lacks_the_demotion_needs_no_accepted_loss` is expected to fail.
 
 **Cost.** Such a recovery takes two more round trips and syncs. The peer protocol gains a request. No stored format changes.

@@ -487,6 +487,31 @@ fn a_restarted_voter_with_a_shorter_log_than_the_demoted_replica_needs_no_accept
     assert_one_history(&mut cluster, 11);
 }
 
+/// No disk is old, but the survey equals one in which the voter has forgotten later commits.
+#[test]
+#[should_panic(expected = "needs --accept-data-loss")]
+fn a_restarted_voter_that_lacks_the_demotion_needs_no_accepted_loss() {
+    let mut cluster = start_funded_world(3);
+    let leader = cluster.wait_for_leader(REGION_0);
+    let (voter, demoted_node) = ((leader + 1) % 3, (leader + 2) % 3);
+    let get_quorums = |cluster: &mut TestCluster, node| {
+        let replication = cluster.get_core(node).get_replication();
+        replication.get_group_status(REGION_GROUP).unwrap().quorums
+    };
+    cluster.nodes[demoted_node as usize].partition_index = 1;
+    cluster.run_for(Duration::from_millis(1400));
+    cluster.nodes[voter as usize].is_disk_stalled = true;
+    cluster.wait_for(|cluster| get_quorums(cluster, leader).is_joint().then_some(()));
+    cluster.nodes[demoted_node as usize].partition_index = 0;
+    cluster.wait_for(|cluster| {
+        (!get_quorums(cluster, demoted_node).has_voter(NodeId(demoted_node))).then_some(())
+    });
+    cluster.kill_process(voter);
+    cluster.nodes[voter as usize].is_disk_stalled = false;
+    swap_nodes(&mut cluster, &[leader], &[voter]);
+    recover_all(&mut cluster, voter, false).unwrap();
+}
+
 #[test]
 fn a_recovery_from_the_demoted_replica_erases_no_later_commit_of_the_voters() {
     for (restarts_voter, delay_ms) in (0..20).flat_map(|ms| [(true, ms), (false, ms)]) {
