@@ -13,10 +13,17 @@ The partners and the receiving node stay ready, because a dead node must not mak
 
 Rejected: asking every member, which would connect all nodes.
 
-**What remains.** A node without a record of those groups learns them from the directory. Until its first answer, or during the two syncs of the final exchange of voters, it can be ready too early.
+That left a node without a record of those groups, emptied or restarted twice, before the directory's first answer and during the final exchange of voters, which names
+no demoted node. A starting node is now unready until the directory confirms its list. The directory does so once it has every member's report or has led for 2.5 s, and adds
+the groups that still have the node as a voter or are changing from two voters.
+
+If the directory misses a report, a node that kept its disk relies on its stored view, because a restart during that outage must not take it out of a load balancer.
+It can then be ready too early if it has also restarted since it stored the move. No reachable node need know of the move in that case.
 
 **Test.** `health::a_returned_node_is_ready_only_once_its_replicas_are_replaced` covers a restart, a partition and an empty disk, and failed before the fix.
-`a_node_stays_ready_while_its_replicas_are_drained` guards ordinary moves.
+So did `a_node_that_restarts_twice_is_ready_only_once_its_replicas_are_replaced` and `an_emptied_node_is_not_ready_during_the_exchange_of_voters`.
+`a_node_stays_ready_while_its_replicas_are_drained` and `a_restarted_node_becomes_ready_without_the_directory` guard the availability.
 
 **Cost.** Such a node is ready later. The first check after a move also asks the group's new nodes, and fails if it has no leader. The directory scans the reported
-demotions for each report, which is unmeasured. The peer protocol gains a directive.
+demotions for each report, which is unmeasured. An emptied node is unready while the directory is down, and any starting node for up to 2.5 s after a failover of the directory beside
+a dead node. The peer protocol gains two directives and two fields.

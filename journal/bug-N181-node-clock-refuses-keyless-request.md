@@ -7,8 +7,10 @@
 
 **Cause.** The node made up a key, and dated it by its own clock.
 
-**Fix.** Such keys are dated by the median of the node's clock and its peers', for HTTP and for hosts.
+**Fix.** Such keys are dated by the median of the node's clock and its peers', for HTTP and for hosts. A node without replicas has no peers, so the
+directory answers its reports with the middle values of the clocks that it reads. The node extrapolates them, also while the directory is down.
 
 **Test.** `node_with_a_wrong_clock_executes_a_request_without_a_key` covers hosts; only the script covers HTTP.
+`node_with_a_wrong_clock_and_no_replica_executes_a_request_without_a_key` failed before the second part.
 
-**Cost.** None. A node without replicas has no readings of other clocks, and still uses its own.
+**Cost.** The peer protocol gains a directive. A node without replicas that has not reached the directory since its start knows only its own clock.

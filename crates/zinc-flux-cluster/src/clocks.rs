@@ -44,6 +44,8 @@ pub(crate) struct PeerClocks {
     lagging_readings: FxHashMap<NodeId, Reading>,
     /// This node's clock and a peer's when they last agreed within `MIN_OFFSET_MS`.
     confirmed_readings: Option<[Reading; 2]>,
+    /// The middle values of the directory's clocks, for a node that has no readings of its own.
+    directory_readings: Option<[Reading; 2]>,
 }
 
 impl PeerClocks {
@@ -74,6 +76,27 @@ impl PeerClocks {
         }
     }
 
+    /// Replaces the directory's [`find_recent_range_ms`](Self::find_recent_range_ms).
+    pub fn record_directory_range(&mut self, now: Now, range_ms: Option<&RangeInclusive<u64>>) {
+        let build_reading = |&unix_time_ms| Reading {
+            unix_time_ms,
+            arrival_time: now.monotonic,
+        };
+        self.directory_readings = (range_ms.filter(|range| !range.is_empty()))
+            .map(|range| [range.start(), range.end()].map(build_reading));
+    }
+
+    /// Returns the middle values of this node's clock and the recent readings, or those of the
+    /// directory if there is no such reading.
+    pub fn find_recent_range_ms(&self, now: Now) -> RangeInclusive<u64> {
+        match self.directory_readings {
+            Some([start, end]) if self.iter_recent_readings(now).next().is_none() => {
+                start.extrapolate_time_ms(now)..=end.extrapolate_time_ms(now)
+            }
+            _ => self.find_median_range_ms(now, self.iter_recent_readings(now)),
+        }
+    }
+
     /// Returns how far this node's clock is ahead of the median of the recent readings, or 0 if
     /// the difference is insignificant.
     pub fn compute_offset_ms(&self, now: Now) -> i64 {
@@ -89,7 +112,7 @@ impl PeerClocks {
     /// Returns this node's time, unless most of the recent readings contradict it, and then their median.
     pub fn compute_corrected_time_ms(&self, now: Now) -> u64 {
         let own_time_ms = now.get_unix_time_ms();
-        let range = self.find_median_range_ms(now, self.iter_recent_readings(now));
+        let range = self.find_recent_range_ms(now);
         let median_ms = own_time_ms.clamp(*range.start(), *range.end());
         if median_ms.abs_diff(own_time_ms) < MIN_OFFSET_MS {
             own_time_ms

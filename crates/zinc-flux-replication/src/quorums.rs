@@ -44,6 +44,11 @@ impl Quorums {
         self.voter_sets.iter().any(|sets| sets.len() > 1)
     }
 
+    /// Whether the committed configuration is a joint one that follows two voters.
+    pub fn has_two_outgoing_voters(&self) -> bool {
+        self.voter_sets[0].get(1).is_some_and(|set| set.len() == 2)
+    }
+
     /// Returns the node of the only voter from which the group is still growing, if any.
     pub fn find_first_voter(&self) -> Option<NodeId> {
         let oldest_set = self.voter_sets[1].last()?;

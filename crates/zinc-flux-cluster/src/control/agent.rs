@@ -211,6 +211,11 @@ impl Agent {
                 self.access
                     .handle_directory_response(context.now.monotonic, self.report_time);
                 self.empty_disk.is_set &= !directives.contains(&Directive::ClearEmptyDisk);
+                let clock_range_ms = directives.iter().find_map(|directive| match directive {
+                    Directive::RecordClockRange(range_ms) => Some(range_ms),
+                    _ => None,
+                });
+                (context.peer_clocks).record_directory_range(context.now, clock_range_ms);
                 self.apply_update(context, &update);
                 self.executor.replace_directives(context, directives);
             }
@@ -220,6 +225,7 @@ impl Agent {
             }
             Err(_) if is_report => {
                 self.access.handle_report_timeout(context, &self.cache.view);
+                self.required_groups.trusts_stored_view = !self.empty_disk.is_set;
                 // The directory may have moved, so any peer's view can be newer than this one.
                 let groups = self.cache.assigned_groups.iter().take(4);
                 let local_route = context
@@ -297,6 +303,7 @@ impl Agent {
             accepts_leadership: !self.is_stopping && !context.replication.is_disk_stalled(),
             has_hung_disk: context.replication.is_disk_hung(),
             has_empty_disk: self.empty_disk.is_set,
+            needs_departures: !self.required_groups.has_all_departures,
             is_ready: self.check_readiness(context).is_empty(),
             clock_offset_ms: context.peer_clocks.compute_offset_ms(context.now),
             discarded_members: self.cache.discarded_members.descriptors.clone(),
@@ -347,6 +354,9 @@ impl Agent {
             report.unreachable_nodes.extend(replica.unreachable_voters);
             if replica.is_leader {
                 report.max_epoch = report.max_epoch.max(regions.get_epoch(region));
+                if replica.quorums.has_two_outgoing_voters() {
+                    report.promoting_groups.push(group);
+                }
                 report.led_groups.push(GroupReport {
                     group,
                     term: replica.term,

@@ -54,7 +54,9 @@ impl DirectiveExecutor {
                 }
                 Directive::CreateShard(_)
                 | Directive::AwaitReplacement(_)
-                | Directive::ClearEmptyDisk => {}
+                | Directive::ClearEmptyDisk
+                | Directive::ConfirmDepartures
+                | Directive::RecordClockRange(_) => {}
                 Directive::TransferLeadership(group, node) if !is_region_group(group) => {
                     log_refusal(context.replication.resign_leadership(group, node));
                 }

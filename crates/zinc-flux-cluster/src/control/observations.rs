@@ -42,6 +42,10 @@ pub(super) struct Observations {
     groups: FxHashMap<GroupId, GroupObservation>,
 }
 
+fn is_placed_elsewhere(view: &ClusterView, group: GroupId, node: NodeId) -> bool {
+    (view.find_group_nodes(group)).is_some_and(|nodes| !nodes.contains(&node))
+}
+
 impl Observations {
     pub fn record_report(&mut self, node: NodeId, mut report: NodeReport) {
         let previous_time = (self.nodes.get(&node)).and_then(|previous| previous.empty_disk_time);
@@ -240,8 +244,21 @@ impl Observations {
         (reports.flat_map(|report| &report.demotions))
             .filter(|(_, demotion)| demotion.node == node)
             .map(|&(group, _)| group)
+            .filter(|&group| is_placed_elsewhere(view, group, node))
+            .collect()
+    }
+
+    /// Returns the groups that `view` places on other nodes, and whose leader lists `node` as a voter or
+    /// is ending the replacement of an unnamed one. It scans every group.
+    pub fn list_possible_departures(&self, view: &ClusterView, node: NodeId) -> BTreeSet<GroupId> {
+        let reports = (self.nodes.keys()).filter_map(|&other| self.get_live_report(other));
+        (self.groups.iter())
+            .filter(|(_, observation)| observation.report.voter_nodes.contains(&node))
+            .map(|(group, _)| group)
+            .chain(reports.flat_map(|report| &report.promoting_groups))
+            .copied()
             .filter(|&group| {
-                (view.find_group_nodes(group)).is_some_and(|nodes| !nodes.contains(&node))
+                self.get_leader(group).is_some() && is_placed_elsewhere(view, group, node)
             })
             .collect()
     }

@@ -32,6 +32,11 @@ pub(super) struct RequiredGroups {
     has_been_ready: bool,
     /// The groups that were placed elsewhere, and may have only two voters until this node is replaced.
     departed_groups: BTreeSet<GroupId>,
+    /// Whether the directory has named the departures from before this process.
+    pub has_all_departures: bool,
+    /// Whether the directory has missed a report of a node that kept its disk. A restart during its
+    /// outage would otherwise leave the node unready.
+    pub trusts_stored_view: bool,
 }
 
 impl RequiredGroups {
@@ -41,6 +46,7 @@ impl RequiredGroups {
             if let Directive::AwaitReplacement(group) = directive {
                 self.departed_groups.insert(*group);
             }
+            self.has_all_departures |= *directive == Directive::ConfirmDepartures;
         }
     }
 
@@ -152,6 +158,13 @@ impl Control {
             let (name, other_count) = (describe_group(group), departed_groups.len() - 1);
             format!("{name} and {other_count} other groups have not finished replacing this node")
         }));
+        let required = &self.agent.required_groups;
+        if blockers.is_empty() && !required.has_all_departures && !required.trusts_stored_view {
+            blockers.push(
+                "the directory has not yet named the groups that are replacing this node"
+                    .to_owned(),
+            );
+        }
         let (checks, now) = (&mut self.readiness_checks, context.now.monotonic);
         checks.is_broadcasting = false;
         for (reply_to, deadline) in waiters {

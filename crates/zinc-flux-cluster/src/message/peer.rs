@@ -1,6 +1,7 @@
 //! Control messages between nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -121,10 +122,14 @@ pub struct NodeReport {
     pub(crate) has_hung_disk: bool,
     /// Whether the node has started without a view, and awaits [`Directive::ClearEmptyDisk`].
     pub(crate) has_empty_disk: bool,
+    /// Whether the process awaits [`Directive::ConfirmDepartures`].
+    pub(crate) needs_departures: bool,
     /// The nodes with a voter of one of this node's groups to which it has no direct path.
     pub(crate) unreachable_nodes: BTreeSet<NodeId>,
     /// In ascending order, the groups whose replica on this node knows of a demotion.
     pub(crate) demotions: Vec<(GroupId, Demotion)>,
+    /// The led groups that are changing from two voters. They name no demoted node, but need both.
+    pub(crate) promoting_groups: Vec<GroupId>,
     pub(crate) led_groups: Vec<GroupReport>,
     /// The tail of the time from a fast tick's due time to its commit, if the node runs such ticks.
     pub(crate) tick_latency: Option<Duration>,
@@ -170,10 +175,14 @@ pub enum Directive {
     TransferLeadership(GroupId, NodeId),
     /// For the first of a new shard's nodes.
     CreateShard(ShardPlan),
-    /// For a demoted node that the group's placement no longer names.
+    /// For a node that the group's placement no longer names, and that it may not have replaced yet.
     AwaitReplacement(GroupId),
     /// For a node that reports `has_empty_disk`, once no group can need what it may have lost.
     ClearEmptyDisk,
+    /// For a node that reports `needs_departures`: the response has every `AwaitReplacement` for it.
+    ConfirmDepartures,
+    /// For a node without a region's replica, the middle values of the clocks that the directory reads.
+    RecordClockRange(RangeInclusive<u64>),
 }
 
 /// What the first replica of a registry shard is created from.

@@ -96,6 +96,82 @@ fn a_returned_node_is_ready_only_once_its_replicas_are_replaced() {
     }
 }
 
+/// For each leader outside node 2, returns the size of its smallest set of voters, and whether it
+/// names a demoted node.
+fn list_voter_counts(cluster: &mut TestCluster) -> Vec<(usize, bool)> {
+    let mut counts = Vec::new();
+    for node in [0, 1, 3] {
+        let replication = cluster.get_core(node).get_replication();
+        let statuses = (replication.iter_groups())
+            .filter(|&group| replication.is_leader(group))
+            .filter_map(|group| replication.get_group_status(group));
+        counts.extend(statuses.map(|status| {
+            let count = status.voter_sets.iter().map(Vec::len).min().unwrap();
+            (count, status.demoted_node.is_some())
+        }));
+    }
+    counts
+}
+
+#[track_caller]
+fn assert_three_voters_at_readiness(cluster: &mut TestCluster) {
+    cluster.wait_for(|cluster| is_ready(cluster, 2).then_some(()));
+    let counts = list_voter_counts(cluster);
+    assert!(counts.iter().all(|&(count, _)| count == 3), "{counts:?}");
+}
+
+#[test]
+fn a_node_that_restarts_twice_is_ready_only_once_its_replicas_are_replaced() {
+    let mut cluster = start_world(4, 8);
+    cluster.nodes[3].sync_latency = Duration::from_millis(900);
+    cluster.kill_process(2);
+    cluster.run_for(Duration::from_secs(11));
+    // The first process stores the view that places its groups elsewhere.
+    cluster.start_node(2);
+    cluster.run_for(Duration::from_millis(200));
+    cluster.kill_process(2);
+    for node in [0, 1, 3] {
+        let delays = &mut cluster.nodes[node].peer_delays;
+        delays.insert(2, Duration::from_millis(50));
+    }
+    cluster.start_node(2);
+    assert_three_voters_at_readiness(&mut cluster);
+}
+
+#[test]
+fn an_emptied_node_is_not_ready_during_the_exchange_of_voters() {
+    for delay_ms in (0..2000).step_by(250) {
+        println!("delay_ms {delay_ms}");
+        let mut cluster = start_world(4, 1);
+        cluster.wipe_node(2);
+        cluster.run_for(Duration::from_secs(2));
+        (cluster.nodes.iter_mut()).for_each(|node| node.sync_latency = Duration::from_millis(900));
+        cluster.wait_for(|cluster| {
+            let counts = list_voter_counts(cluster);
+            counts
+                .iter()
+                .all(|&(_, is_demoted)| !is_demoted)
+                .then_some(())
+        });
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.start_node(2);
+        assert_three_voters_at_readiness(&mut cluster);
+    }
+}
+
+#[test]
+fn a_restarted_node_becomes_ready_without_the_directory() {
+    let mut cluster = start_world(3, 1);
+    let node = cluster.add_node();
+    cluster.wait_until(10, |cluster| is_ready(cluster, node));
+    cluster.run_for(Duration::from_secs(1));
+    for stopped_node in [0, 1, node] {
+        cluster.kill_process(stopped_node);
+    }
+    cluster.start_node(node);
+    cluster.wait_until(5, |cluster| is_ready(cluster, node));
+}
+
 #[test]
 fn a_node_stays_ready_while_its_replicas_are_drained() {
     let mut cluster = start_world(4, 8);

@@ -349,6 +349,9 @@ impl DirectoryLeader {
         } else {
             self.plan_update(view, node, report.view_version)
         };
+        let clock_range_ms = (report.replica_count == 0 && node != context.config.node_id)
+            .then(|| context.peer_clocks.find_recent_range_ms(context.now));
+        let needs_departures = report.needs_departures;
         self.observations.record_report(node, report);
         self.advance_registry(context, state);
         self.advance_creation(context, state);
@@ -357,10 +360,19 @@ impl DirectoryLeader {
             self.scheduler
                 .plan_directive(view, &self.observations, group)
         });
-        let replacements = self.observations.list_pending_replacements(view, node);
+        let mut replacements = self.observations.list_pending_replacements(view, node);
+        // A new leader may lack the reports that name the node.
+        let confirms_departures = needs_departures
+            && (self.observations.now >= self.start_time + LIVENESS_TIMEOUT
+                || self.observations.count_live_members(view) == view.iter_members().count());
+        if confirms_departures {
+            replacements.extend(self.observations.list_possible_departures(view, node));
+        }
         let clears_empty_disk = self.observations.can_clear_empty_disk(view, node);
         let directives = directives
             .chain(clears_empty_disk.then_some(Directive::ClearEmptyDisk))
+            .chain(confirms_departures.then_some(Directive::ConfirmDepartures))
+            .chain(clock_range_ms.map(Directive::RecordClockRange))
             .chain(plan_shard_creation(view, node))
             .chain(replacements.into_iter().map(Directive::AwaitReplacement));
         Ok(Some(

@@ -85,6 +85,27 @@ fn node_with_a_wrong_clock_executes_a_request_without_a_key() {
 }
 
 #[test]
+fn node_with_a_wrong_clock_and_no_replica_executes_a_request_without_a_key() {
+    let mut cluster = TestCluster::with_world(3, 1, 1.0);
+    let node = cluster.add_node();
+    cluster.nodes[node as usize].clock_offset_s = 3600;
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(
+        cluster
+            .get_core(node)
+            .get_replication()
+            .iter_groups()
+            .count(),
+        0
+    );
+    let request = Request::Region(REGION_0, RegionRequest::ResumeTicks);
+    let mut now = cluster.get_now();
+    now.unix += Duration::from_secs(3600);
+    let id = cluster.get_core(node).submit_request(now, request);
+    cluster.wait_for_response(id).unwrap();
+}
+
+#[test]
 fn node_whose_only_peer_has_a_wrong_clock_executes_a_request_without_a_key() {
     let mut cluster = start_two_nodes();
     cluster.nodes[0].clock_offset_s = 3600;
