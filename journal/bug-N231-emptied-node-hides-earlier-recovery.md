@@ -18,6 +18,11 @@ is recovered without an accepted loss. No earlier write helps: nodes 1 and 2 are
 Refusing both would demand the flag whenever the remaining voter has restarted, and the flag keeps the same log.
 If node 0's disk is really lost, two disks of the group are, which is outside the fault model. Otherwise, starting node 0 instead of recovering loses nothing.
 
+Both refusals were tried. Counting every reachable node without a replica as silent, which is what remains after a power loss, failed 10 of the 43 recovery tests. Counting an emptied
+node that the view lacks failed 3, among them the addition of a node before a recovery and the seeded schedules, in which no disk is emptied. Each demands an accepted loss where none is possible.
+With a further running node on another machine, the first recovery has a third replica, which reveals it; a further silent one already requires the flag.
+A record in the operator's cluster file was not tried: it would not reach HTTP callers or the file's other copies.
+
 **Test.** In `recovery::histories`, `an_emptied_partner_does_not_hide_an_earlier_recovery` failed before the fix, and two tests guard the clearing of the mark.
 `a_partner_with_an_old_disk_does_not_hide_an_earlier_recovery` is expected to fail.
 

@@ -9,8 +9,10 @@ partition (`disk_from_before_recovery_forks_region.py`).
 **Cause.** Neither disk holds a trace of the recovery, so the two rejoin through each other.
 
 **Open in a partition.** They have the same disks and messages as two voters that restart while every other node is down, which must
-serve. Requiring a third node would stop those groups. No earlier write helps: the lost voter is down throughout the recovery, and the old disk
-undoes all that the survivor wrote. Emptying the lost voter's data directory before it returns prevents the fork.
+serve. No fix is possible, by these two executions. In both, node 2 is demoted, nodes 1 and 0 stop in turn, and both start again while no other node reaches them.
+In the first, node 0 meanwhile ran a recovery and commits, and then returned to its earlier disk. In the second, nothing else happened. Node 1 ran in neither, and the old disk
+undoes every write of node 0, so no protocol can make their inputs differ. The manual promises that two of three replicas serve in the second, without an operator, and then they also serve in the
+first. The only other choices are to stop every group whose two voters restart together, or to refuse the lossless recovery from one voter. Emptying the lost voter's data directory before it returns prevents the fork.
 
 **Fix without a partition.** A second tester read the outdated balance in 3 of 10 runs without one, before a new replica reached the two
 (`disk_from_before_recovery_serves_without_partition.py`). Voters that have all restarted, and of which one could have been recovered alone, now ask every node that they have
