@@ -279,7 +279,7 @@ impl Control {
                 self.sync_waiters.begin_sync(context, reply_to)
             }
             Peer(PeerRequest::ProbeReplica(group)) => Ok(Some(
-                PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
+                PeerResponse::Probe(Box::new(self.agent.probe_replica(context, group))).into(),
             )),
             Peer(PeerRequest::CreateDirectory { boot_id, term }) => {
                 self.create_directory(context, boot_id, term)

@@ -72,7 +72,7 @@ impl BroadcastResult {
         self.responses
             .iter()
             .filter_map(|(&node, response)| match response {
-                PeerResponse::Probe(probe) => Some((node, probe)),
+                PeerResponse::Probe(probe) => Some((node, &**probe)),
                 _ => None,
             })
     }

@@ -222,7 +222,7 @@ impl Control {
     ) -> Outcome {
         result.map_err(build_conflict)?;
         Ok(Some(
-            PeerResponse::Probe(self.agent.probe_replica(context, group)).into(),
+            PeerResponse::Probe(Box::new(self.agent.probe_replica(context, group))).into(),
         ))
     }
 }

@@ -85,7 +85,7 @@ pub(crate) enum PeerRequest {
 pub enum PeerResponse {
     Directives(ViewUpdate, Vec<Directive>),
     Report(Box<NodeReport>),
-    Probe(ReplicaProbe),
+    Probe(Box<ReplicaProbe>),
     Regions(RegionSet),
     /// The version of the directory's view, and the update to it.
     View(LogId, ViewUpdate),

@@ -518,7 +518,7 @@ impl Round {
         };
         let result = match result {
             Ok(Response::Control(ControlResponse::Peer(PeerResponse::Probe(probe)))) => {
-                self.handle_probe(context, input, pending, region, probe)
+                self.handle_probe(context, input, pending, region, *probe)
             }
             Ok(Response::Region(response)) => {
                 self.handle_region_response(context, input, pending, region, response)
