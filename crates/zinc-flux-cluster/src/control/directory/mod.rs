@@ -6,6 +6,7 @@
 //! commit to one disk, so it only registers nodes and repairs the placement.
 
 mod audit;
+mod incoming_nodes;
 mod leader;
 mod quantities;
 mod reads;

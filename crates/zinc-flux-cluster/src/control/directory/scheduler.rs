@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::{GroupId, NodeId};
 
+use super::incoming_nodes::IncomingNodes;
 use super::region_meter::RegionMeter;
 use super::shards::plan_shard_moves;
 use super::slow_nodes::SlowNodes;
@@ -61,6 +62,7 @@ pub(super) struct Scheduler {
     move_start_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
     slow_nodes: SlowNodes,
+    pub incoming_nodes: IncomingNodes,
 }
 
 impl Scheduler {
@@ -77,6 +79,7 @@ impl Scheduler {
             move_start_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
             slow_nodes: SlowNodes::new(),
+            incoming_nodes: IncomingNodes::default(),
         }
     }
 
@@ -117,6 +120,7 @@ impl Scheduler {
         self.move_start_times.retain(|_, time| now < *time);
         self.transfer_backoffs
             .retain(|_, backoff| now < backoff.next_time + MAX_TRANSFER_BACKOFF);
+        self.incoming_nodes.drop_deleted_groups(view);
         if !view.is_running() || view.directory_nodes.len() < REPLICA_COUNT {
             return Vec::new();
         }
@@ -246,6 +250,18 @@ impl Scheduler {
 
     /// Returns the next step for `group`, whose leader has just reported.
     pub fn plan_directive(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        group: GroupId,
+    ) -> Option<Directive> {
+        let directive = self.choose_directive(view, observations, group);
+        let report = observations.get_group_report(group)?;
+        (self.incoming_nodes).record_report(observations.now, view, report, directive.as_ref());
+        directive
+    }
+
+    fn choose_directive(
         &mut self,
         view: &ClusterView,
         observations: &Observations,

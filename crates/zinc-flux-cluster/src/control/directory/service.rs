@@ -500,17 +500,19 @@ impl DirectoryLeader {
         })
     }
 
-    /// Counts the groups that may have a replica on `node`. A group without a report may.
+    /// Counts the groups that may have, or be creating, a replica on `node`. A group without a report may.
     fn count_replicas(&self, state: &DirectoryState, node: NodeId) -> u32 {
         let view = &state.view;
+        let is_live = self.observations.get_live_report(node).is_some();
+        let may_be_running = is_live || self.observations.now < self.start_time + LIVENESS_TIMEOUT;
         let groups = view.iter_groups().filter(|&(group, target_nodes)| {
             target_nodes.contains(&node)
+                || (self.scheduler.incoming_nodes).may_add_node(group, node, may_be_running)
                 || self
                     .observations
                     .get_group_report(group)
                     .is_none_or(|report| report.voter_nodes.contains(&node))
         });
-        let is_live = self.observations.get_live_report(node).is_some();
         (groups.count() + state.changes.count_staged_replicas(view, node, is_live)) as u32
     }
 

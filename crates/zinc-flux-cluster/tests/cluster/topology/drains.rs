@@ -1,4 +1,4 @@
-//! Nodes that are removed while an addition replicates its regions.
+//! Nodes that are removed while an addition or a move replicates regions to them.
 
 use zinc_flux_cluster::control::MemberState;
 use zinc_flux_replication::NodeId;
@@ -7,15 +7,8 @@ use super::*;
 
 const ADDED_REGION_COUNT: u32 = 400;
 
-#[test]
-fn removed_nodes_hold_no_region_of_an_addition_in_progress() {
-    let mut cluster = TestCluster::with_world(6, 6, 1.0);
-    let regions = (0..ADDED_REGION_COUNT).map(|index| NewRegion {
-        tick_rate: TickRate::from_hz(0.1).unwrap(),
-        ..build_region(RegionId(DUNGEON.0 + index))
-    });
-    cluster.begin_change(build_addition(regions.collect(), &[]));
-    cluster.run_for(Duration::from_millis(100));
+/// Removes nodes 3 to 5, and kills each as soon as its removal has succeeded.
+fn remove_and_kill_nodes(cluster: &mut TestCluster) {
     let mut remaining_nodes = vec![3, 4, 5];
     cluster.wait_until(120, |cluster| {
         remaining_nodes.retain(|&node| {
@@ -37,6 +30,33 @@ fn removed_nodes_hold_no_region_of_an_addition_in_progress() {
         });
         remaining_nodes.is_empty()
     });
+}
+
+#[test]
+fn removed_nodes_hold_no_region_of_an_addition_in_progress() {
+    let mut cluster = TestCluster::with_world(6, 6, 1.0);
+    let regions = (0..ADDED_REGION_COUNT).map(|index| NewRegion {
+        tick_rate: TickRate::from_hz(0.1).unwrap(),
+        ..build_region(RegionId(DUNGEON.0 + index))
+    });
+    cluster.begin_change(build_addition(regions.collect(), &[]));
+    cluster.run_for(Duration::from_millis(100));
+    remove_and_kill_nodes(&mut cluster);
     cluster.wait_for_version(1);
     assert_eq!(cluster.take_backup().len(), 6 + ADDED_REGION_COUNT as usize);
+}
+
+/// The delays cover the period of the directory's rounds, one of which reverts the placement.
+#[test]
+fn removed_nodes_hold_no_region_that_has_begun_to_move_to_them() {
+    for delay_ms in (0..1000).step_by(20) {
+        let mut cluster = TestCluster::with_world(3, 1, 1.0);
+        let nodes = Vec::from_iter((0..3).map(|_| NodeId(cluster.add_node())));
+        cluster.run_for(Duration::from_millis(2000 + delay_ms));
+        let region = REGION_0;
+        (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+        remove_and_kill_nodes(&mut cluster);
+        cluster.wait_for_full_replication(0, 10);
+        cluster.assert_balanced(0);
+    }
 }
