@@ -7,7 +7,7 @@
 **Cause.** Both rebuild the physics, which inferred the zone's previous position from the rate. An operator's rate then looked as if the zone had just arrived.
 
 **Fix.** The ledger logs whether a request or a tick set the rate last, and `is_tick_rate_overridden` tells the physics. New physics leaves such a rate until it
-sees a zone arrive or leave. Inference alone cannot suffice, because an operator may choose the zone's rate or the base rate. It remains for imports and format 2.
+sees a zone arrive or leave. Inference alone cannot suffice, because an operator may choose the zone's rate or the base rate. It remains for format 2, and for imports without that flag ([N431](bug-N431-import-reverts-tick-rate.md)).
 
 **Test.** `rate_of_an_operator_outlasts_a_failover_until_the_zone_moves`.
 

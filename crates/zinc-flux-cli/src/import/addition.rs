@@ -74,6 +74,9 @@ pub(super) fn check_record(record: &Record) -> Result<()> {
     let field = match record {
         Record::Offer(_) => "offer",
         Record::Transfer(_) => "transfer",
+        Record::Region(region) if region.is_tick_rate_overridden == Some(true) => {
+            "region.is_tick_rate_overridden"
+        }
         Record::Border(border) if border.is_closed == Some(true) => "border.is_closed",
         Record::Border(border) if border.escrow_bounds.is_some() => "border.escrow_bounds",
         Record::State(state) if state.version.is_some() => "state.version",

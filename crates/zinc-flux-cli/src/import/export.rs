@@ -144,6 +144,7 @@ impl RecordWriter<'_> {
             id: region,
             cell_count: state.get_cell_count(),
             tick_hz: state.get_tick_rate(),
+            is_tick_rate_overridden: state.is_tick_rate_overridden().then_some(true),
             cells,
         }))?;
         self.write_state(Some(region), None, contents.state)?;

@@ -199,6 +199,7 @@ impl WorldBuilder {
             id,
             cell_count,
             tick_hz,
+            is_tick_rate_overridden,
             cells,
         } = record;
         let next_id = RegionId(self.world.regions.len() as u32);
@@ -230,6 +231,9 @@ impl WorldBuilder {
             cell_count,
             tick_rate: tick_hz,
         });
+        if is_tick_rate_overridden == Some(true) {
+            self.world.overridden_regions.insert(id);
+        }
         self.world.regions.push(RegionContents {
             columns,
             ..RegionContents::default()

@@ -104,6 +104,8 @@ pub struct RegionRecord {
     pub id: RegionId,
     pub cell_count: u32,
     pub tick_hz: TickRate,
+    /// Whether an operator has set `tick_hz`, and no tick has changed it since.
+    pub is_tick_rate_overridden: Option<bool>,
     #[serde(default, with = "maps_duplicate_key_is_error")]
     pub cells: BTreeMap<String, Vec<Integer>>,
 }

@@ -253,6 +253,18 @@ fn export_world(world: &ImportedWorld) -> Result<Vec<u8>> {
 }
 
 #[test]
+fn export_keeps_the_tick_rate_override_of_each_region() {
+    let text = EXAMPLE.replace("60,", r#"60, "is_tick_rate_overridden": true,"#);
+    let world = read_import(text.as_bytes()).unwrap();
+    let copy = read_import(&export_world(&world).unwrap()[..]).unwrap();
+    let states = [0, 1].map(|region| copy.build_region(RegionId(region)).unwrap());
+    assert_eq!(
+        states.map(|state| state.is_tick_rate_overridden()),
+        [true, false]
+    );
+}
+
+#[test]
 fn export_refuses_two_offers_of_one_account_with_one_id() {
     let export_offers = |second_id| {
         let offer = r#"{"offer": {"id": 1, "account": 42, "to_account": 2, "expiry_unix_ms": 0}}"#;

@@ -19,6 +19,8 @@ pub struct ImportedWorld {
     pub(super) removed_regions: Option<RegionSet>,
     /// The ID of the exported world, if the file is an export.
     pub exported_from: Option<String>,
+    /// The regions whose tick rate an operator has set.
+    pub(super) overridden_regions: RegionSet,
     pub(super) closed_borders: Vec<[RegionId; 2]>,
     /// The bounds that differ from the quantity's, by sender and receiver.
     pub(super) link_bounds: BTreeMap<[RegionId; 2], BTreeMap<QuantityId, u64>>,
@@ -124,6 +126,9 @@ impl ImportedWorld {
         }
         for message in self.messages.get(&region).into_iter().flatten() {
             state.import_message(message.clone());
+        }
+        if self.overridden_regions.contains(region) {
+            state.import_tick_rate_override();
         }
         state.restore_topology(&self.topology);
         if self.exported_from.is_some() {

@@ -180,6 +180,16 @@ impl RegionState {
         self.tick_rate
     }
 
+    /// Returns whether a request such as `region set-rate`, and not a tick, has set the rate last.
+    pub fn is_tick_rate_overridden(&self) -> bool {
+        self.is_tick_rate_overridden
+    }
+
+    /// Records in a new region that a request has set its tick rate.
+    pub fn import_tick_rate_override(&mut self) {
+        self.is_tick_rate_overridden = true;
+    }
+
     /// Returns a copy of the logged column of `quantity`, if it is registered.
     pub fn get_cells(&self, quantity: QuantityId) -> Option<Vec<u64>> {
         Some(self.get_column(quantity)?.to_vec())
