@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use zinc_flux::limits::{MAX_ASSET_ENTRY_COUNT, MAX_OFFER_COUNT};
 use zinc_flux::{
-    AccountId, AssetSelection, Assets, Message, MessageKind, NoticeKind, OfferId, StateEntry,
+    AccountId, AssetSelection, Assets, Message, MessageKind, NoticeKind, OfferId, RegionId,
+    StateEntry,
 };
 
 use super::record::{Amounts, EntryRecord, OfferRecord, TransferRecord};
@@ -12,8 +13,14 @@ use super::{WorldBuilder, decode_value};
 impl WorldBuilder {
     pub(super) fn add_offer(&mut self, record: OfferRecord) -> Result<()> {
         let (account, id) = (record.account.0, record.id.0);
-        let region = self.account_regions.get(&AccountId(account));
-        let region = *region.with_context(|| format!("account {account} is not defined"))?;
+        // In an exported world, a lossy recovery may have discarded the account, or a merge joined
+        // the offers of its copies.
+        let is_export = self.world.exported_from.is_some();
+        ensure!(
+            is_export || self.account_regions.contains_key(&AccountId(account)),
+            "account {account} is not defined"
+        );
+        let region = self.find_message_region(AccountId(account))?;
         ensure!(
             account != record.to_account.0,
             "account and to_account are both {account}"
@@ -23,10 +30,12 @@ impl WorldBuilder {
             "account {account} has two offers with id {id}"
         );
         ensure!(
-            self.offers
-                .range((account, 0)..=(account, u64::MAX))
-                .count()
-                <= MAX_OFFER_COUNT,
+            is_export
+                || self
+                    .offers
+                    .range((account, 0)..=(account, u64::MAX))
+                    .count()
+                    <= MAX_OFFER_COUNT,
             "account {account} exceeds the limit of {MAX_OFFER_COUNT} offers"
         );
         check_entry_count(record.take_entries.len())?;
@@ -109,19 +118,20 @@ impl WorldBuilder {
         Ok(assets)
     }
 
-    /// Any region can hold a message whose addressee is closed.
+    /// Returns the region of `account`. Any region can hold a message for an absent one.
+    fn find_message_region(&self, account: AccountId) -> Result<RegionId> {
+        let first_region = self.world.region_indexes.keys().next();
+        let region = self.account_regions.get(&account).or(first_region);
+        region.copied().context("no region is defined")
+    }
+
     fn add_message(&mut self, message: Message) -> Result<()> {
         if let Some((account, ..)) = message.find_made_offer()
             && let Some(&region) = self.account_regions.get(&account)
         {
             (self.world.made_offers.entry(region).or_default()).push(message.clone());
         }
-        let first_region = self.world.region_indexes.keys().next();
-        let region = *self
-            .account_regions
-            .get(&message.to_account)
-            .or(first_region)
-            .context("no region is defined")?;
+        let region = self.find_message_region(message.to_account)?;
         self.world.messages.entry(region).or_default().push(message);
         Ok(())
     }

@@ -265,6 +265,21 @@ fn export_keeps_the_tick_rate_override_of_each_region() {
 }
 
 #[test]
+fn export_may_have_the_offers_of_a_discarded_or_merged_account() {
+    let export = EXAMPLE.replace(r#""world": {"#, r#""world": {"exported_from": "1", "#);
+    for (account, offer_count) in [(43, 1), (42, zinc_flux::limits::MAX_OFFER_COUNT + 1)] {
+        let offers = String::from_iter((0..offer_count).map(|id| {
+            let offer = serde_json::json!({ "id": id, "account": account, "to_account": 2, "expiry_unix_ms": 0 });
+            format!("{{\"offer\": {offer}}}\n")
+        }));
+        read_import(format!("{EXAMPLE}{offers}").as_bytes()).unwrap_err();
+        let world = read_import(format!("{export}{offers}").as_bytes()).unwrap();
+        let copy = read_import(&export_world(&world).unwrap()[..]).unwrap();
+        assert_eq!(copy.messages.values().flatten().count(), offer_count);
+    }
+}
+
+#[test]
 fn export_refuses_two_offers_of_one_account_with_one_id() {
     let export_offers = |second_id| {
         let offer = r#"{"offer": {"id": 1, "account": 42, "to_account": 2, "expiry_unix_ms": 0}}"#;
