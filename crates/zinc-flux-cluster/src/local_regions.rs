@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::NodeId;
 
@@ -18,6 +19,8 @@ pub(crate) trait LocalRegions {
     fn get_status(&self, region: RegionId) -> Option<RegionStatus>;
     /// Returns whether this node's replica of `region` holds a step of a topology change, committed or not.
     fn holds_step(&self, context: &Context, region: RegionId) -> bool;
+    /// Returns the record that a lossy recovery from this node's replica of `region` appends.
+    fn build_recovery_record(&self, region: RegionId) -> Option<Bytes>;
     /// Returns the latest audit epoch that this node's replica of `region` has applied, or 0.
     fn get_epoch(&self, region: RegionId) -> u64;
     /// Returns the tail of the time from a fast tick's due time to its commit.

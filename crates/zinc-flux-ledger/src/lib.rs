@@ -45,11 +45,10 @@ pub use leader::{MissingAccount, RegionLeader, StepAction, StepError, TopologySt
 pub use state::{
     AccountPointer, AccountPresence, AccountTable, AccountTrace, AppliedRecord, Arrival,
     BorderState, Cut, CutError, CutMarker, DeliveryBatch, DeliveryReceipt, Direction,
-    EvictedCommands, FrozenFeeds, HaltCause, HistoryContext, HistoryPosition, HistoryReceipts,
-    KnownAccount, LazySnapshot, LinkCounters, MergePayload, Message, MessageKind, MessageScan,
-    MigrationError, Occupancy, ParcelId, ReceiverState, ReconcileError, Reconciliation,
-    RecordError, RegionOutline, RegionPhase, RegionState, Removal, SettledCut, StepPosition,
-    StreamId,
+    EvictedCommands, FrozenFeeds, HaltCause, HistoryContext, HistoryReceipts, KnownAccount,
+    LazySnapshot, LinkCounters, MergePayload, Message, MessageKind, MessageScan, MigrationError,
+    Occupancy, ParcelId, ReceiverState, ReconcileError, Reconciliation, RecordError, RegionOutline,
+    RegionPhase, RegionState, Removal, SettledCut, StepPosition, StreamId,
 };
 pub use state_entry::{ApplicationState, StateEntry};
 pub use tick::{OpenTick, SealedTick, SendSummary};

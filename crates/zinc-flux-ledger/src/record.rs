@@ -13,7 +13,8 @@ use crate::codec::{
 use crate::fields::CellVector;
 use crate::sign::Sign;
 use crate::state::{
-    Format1Parcel, KeyClock, NumberSkip, Parcel, StepPosition, StreamId, TopologyEvent,
+    Format1Parcel, HistoryPosition, KeyClock, NumberSkip, Parcel, StepPosition, StreamId,
+    TopologyEvent,
 };
 use crate::{
     AccountId, CommandKey, CutMarker, Direction, FeedEntry, HaltCause, LinkId, QuantityDefinition,
@@ -192,9 +193,13 @@ pub(crate) enum Event {
     /// From here on, the key table records which keys were executed last.
     TrackRecentKeys,
     /// Like `SkipNumbers`, but the skip begins at this position, and what follows it is renumbered.
-    SkipNumbersFrom(crate::HistoryPosition, NumberSkip),
+    SkipNumbersFrom(HistoryPosition, NumberSkip),
     /// Like `TrackRecentKeys`, but the table retains all earlier keys until later ones have displaced them.
     RetainUnorderedKeys,
+    /// A lossy recovery has committed the entries after this position.
+    SetTailStart(HistoryPosition),
+    /// Like `SkipNumbersFrom` that position, and also renumbers the accounts in transit.
+    RenumberTail(NumberSkip),
 }
 
 impl<'a> Entry<'a> {

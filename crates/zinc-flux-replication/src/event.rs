@@ -25,9 +25,6 @@ pub enum GroupEvent {
         id: LogId,
         data: Bytes,
     },
-    /// A lossy recovery commits the entries that follow. The lost replicas may have committed
-    /// others at their indexes.
-    RecoveryTailStarted { group: GroupId },
     /// This replica leads `group` in `term` and has delivered its whole log. Proposals succeed
     /// until leadership is lost.
     LeadershipAcquired { group: GroupId, term: u64 },

@@ -304,7 +304,14 @@ impl Control {
                 last_log_id,
                 nodes,
                 lost_minority,
-            }) => self.restart_group(context, group, boot_id, last_log_id, &nodes, lost_minority),
+            }) => self.restart_group(
+                context,
+                regions,
+                group,
+                (boot_id, last_log_id),
+                &nodes,
+                lost_minority,
+            ),
             Peer(PeerRequest::RestartFromRetainedLog {
                 group,
                 boot_id,

@@ -26,9 +26,11 @@ use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
 use super::replica::summarize_replica;
 use crate::context::Context;
+use crate::local_regions::LocalRegions;
 use crate::message::peer::{PeerRequest, PeerResponse};
 use crate::message::{
     ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes, ShardId,
+    is_region_group,
 };
 use crate::request::ReplyTo;
 
@@ -193,9 +195,9 @@ impl Control {
     pub(super) fn restart_group(
         &self,
         context: &mut Context,
+        regions: &dyn LocalRegions,
         group: GroupId,
-        boot_id: u64,
-        last_log_id: LogId,
+        (boot_id, last_log_id): (u64, LogId),
         nodes: &[NodeId],
         lost_minority: Option<Vec<NodeId>>,
     ) -> Outcome {
@@ -209,7 +211,11 @@ impl Control {
         tracing::warn!(%group, "an operator restarts the group from this replica alone");
         let result = match lost_minority {
             Some(lost_nodes) => context.replication.resume_group(group, &lost_nodes, nodes),
-            None => context.replication.force_group(group, nodes),
+            None => {
+                let region = is_region_group(group).then_some(RegionId(group.0));
+                let record = region.and_then(|region| regions.build_recovery_record(region));
+                context.replication.force_group(group, nodes, record)
+            }
         };
         self.build_recovery_outcome(context, group, result)
     }

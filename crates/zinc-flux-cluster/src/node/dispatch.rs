@@ -77,7 +77,6 @@ impl NodeCore {
                 }
                 GroupEvent::StateLoaded { group, .. }
                 | GroupEvent::Committed { group, .. }
-                | GroupEvent::RecoveryTailStarted { group }
                 | GroupEvent::ReadReady { group, .. } => group,
                 GroupEvent::SnapshotRequested { ref request } => request.group,
             };

@@ -270,9 +270,6 @@ impl RegionHost {
                 replica.elected_term = Some(term);
                 (self.departure_reporter).observe_leadership(&replica.state, term);
             }
-            (GroupEvent::RecoveryTailStarted { .. }, Some(replica)) => {
-                replica.tail_start = Some(replica.state.get_history_position());
-            }
             (GroupEvent::LeadershipLost { .. }, Some(replica)) => replica.end_leadership(context),
             (GroupEvent::ReadReady { token, .. }, Some(replica)) => {
                 if let Some(leadership) = &mut replica.leadership {
@@ -593,6 +590,11 @@ impl LocalRegions for RegionHost {
 
     fn holds_step(&self, context: &Context, region: RegionId) -> bool {
         (self.replicas.get(region)).is_some_and(|replica| replica.holds_step(context))
+    }
+
+    fn build_recovery_record(&self, region: RegionId) -> Option<Bytes> {
+        let state = self.replicas.get(region)?.get_current_state()?;
+        Some(state.build_recovery_record())
     }
 
     fn get_epoch(&self, region: RegionId) -> u64 {

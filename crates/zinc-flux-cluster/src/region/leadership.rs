@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zinc_flux_ledger::{
-    AppliedRecord, Arrival, DeferrableRecord, HistoryContext, HistoryPosition, LedgerConfig,
-    LinkExchange, QuantityId, RegionId, RegionLeader, RegionPhase, RegionState, SealedTick,
+    AppliedRecord, Arrival, DeferrableRecord, HistoryContext, LedgerConfig, LinkExchange,
+    QuantityId, RegionId, RegionLeader, RegionPhase, RegionState, SealedTick,
 };
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{LogId, Replication};
@@ -66,12 +66,7 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(
-        context: &mut Context,
-        state: &RegionState,
-        term: u64,
-        tail_start: Option<HistoryPosition>,
-    ) -> Self {
+    pub fn new(context: &mut Context, state: &RegionState, term: u64) -> Self {
         let tuning = context.config.tuning;
         let config = LedgerConfig {
             field_checkpoint_interval: Duration::from_millis(tuning.field_checkpoint_interval_ms),
@@ -86,7 +81,6 @@ impl Leadership {
         let mut leader = Box::new(RegionLeader::new(state, config));
         leader.continue_history(HistoryContext {
             recovery_count: LogId::count_lossy_recoveries(term),
-            tail_start,
             is_unreplicated: context.config.seed_peers.is_empty(),
             unix_time: Duration::from_millis(*time_range_ms.end()),
             random_bits: context.random.u64(..),

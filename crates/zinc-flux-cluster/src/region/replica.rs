@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zinc_flux_ledger::{HistoryPosition, RegionPhase, RegionState};
+use zinc_flux_ledger::{RegionPhase, RegionState};
 use zinc_flux_prefetch::prefetch_struct;
 use zinc_flux_replication::{LogId, NodeId};
 
@@ -58,8 +58,6 @@ pub(super) struct Replica {
     /// The term in which Raft lets this replica propose. `leadership` follows once it may act.
     pub elected_term: Option<u64>,
     pub leadership: Option<Box<Leadership>>,
-    /// The position before the entries that a lossy recovery committed, until leadership begins.
-    pub tail_start: Option<HistoryPosition>,
     pub tick_outcomes: TickOutcomes,
     pub failures: FailureHistory,
     is_host_ready: bool,
@@ -75,7 +73,6 @@ impl Replica {
             backlog: Backlog::default(),
             elected_term: None,
             leadership: None,
-            tail_start: None,
             tick_outcomes: TickOutcomes::default(),
             failures,
             is_host_ready,
@@ -248,7 +245,6 @@ impl Replica {
     /// Prepares for the loss of the log, after which the outcome of a tick cannot be learned.
     pub fn discard_history(&mut self, context: &mut Context) {
         self.end_leadership(context);
-        self.tail_start = None;
         (self.tick_outcomes).resolve_all(context, CommitOutcome::Unknown);
     }
 
@@ -322,8 +318,7 @@ impl Replica {
         }
         // The whole log is applied, so a tick that has not been seen is not in it.
         (self.tick_outcomes).resolve_all(context, CommitOutcome::Discarded);
-        let tail_start = self.tail_start.take();
-        let mut leadership = Box::new(Leadership::new(context, &self.state, term, tail_start));
+        let mut leadership = Box::new(Leadership::new(context, &self.state, term));
         leadership.schedule.pause_deadline =
             self.failures.inherit_failures(context, &self.state, term);
         if condition.is_shutting_down {

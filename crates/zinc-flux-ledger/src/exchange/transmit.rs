@@ -48,6 +48,10 @@ impl LinkExchange {
         output: &mut Vec<u8>,
     ) -> Option<OutgoingFrame> {
         self.follow_committed_state(state);
+        if state.awaits_renumbering() {
+            // The commit of the leader's first record ends this.
+            self.idle_until = Some(Duration::MAX);
+        }
         if self.idle_until.is_some_and(|time| now < time) {
             return None;
         }

@@ -26,9 +26,9 @@ impl RegionLeader {
     pub fn continue_history(&mut self, context: HistoryContext) {
         self.history_id = context.choose_history_id(self.logged.deliveries.history_id);
         if let Some(skip) = NumberSkip::for_new_leader(&self.logged, context) {
-            self.append_event(&match context.tail_start {
-                Some(start) => Event::SkipNumbersFrom(start, skip),
-                None => Event::SkipNumbers(skip),
+            self.append_event(&match self.logged.awaits_renumbering() {
+                true => Event::RenumberTail(skip),
+                false => Event::SkipNumbers(skip),
             });
         }
     }

@@ -222,6 +222,8 @@ impl RegionState {
                 | Event::RequestKey { .. }
                 | Event::SkipNumbers(_)
                 | Event::SkipNumbersFrom(..)
+                | Event::SetTailStart(_)
+                | Event::RenumberTail(_)
                 | Event::DropDepartures(_)
                 | Event::SetReportedRecoveryCount(_)
         );
@@ -248,6 +250,8 @@ impl RegionState {
             }
             Event::SkipNumbers(skip) => self.skip_numbers(skip),
             Event::SkipNumbersFrom(start, skip) => self.skip_numbers_from(start, skip),
+            Event::SetTailStart(position) => self.set_tail_start(position),
+            Event::RenumberTail(skip) => self.renumber_tail(skip),
             Event::DropDepartures(accounts) => {
                 for account in accounts {
                     self.accounts.departures.remove(&account);

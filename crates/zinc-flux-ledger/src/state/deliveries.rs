@@ -170,6 +170,15 @@ impl Deliveries {
         (self.outbox.values_mut()).flat_map(|queue| &mut queue.deliveries)
     }
 
+    /// The caller must not change an account's size or units.
+    pub fn list_pending_accounts_mut(&mut self) -> impl Iterator<Item = &mut Account> {
+        self.list_pending_mut()
+            .filter_map(|delivery| match &mut delivery.payload {
+                Payload::Account(_, account) => Some(account),
+                Payload::Message(_) => None,
+            })
+    }
+
     /// Iterates over the stream and the epoch of each receipt.
     fn list_receipt_epochs(&self) -> impl Iterator<Item = (StreamId, u64)> {
         (self.receipts.iter())

@@ -96,6 +96,9 @@ impl RegionState {
         stream: StreamId,
         after_sequence: u64,
     ) -> Option<DeliveryBatch> {
+        if self.awaits_renumbering() {
+            return None;
+        }
         let (previous_position, deliveries) =
             self.deliveries.select_batch(stream, after_sequence)?;
         Some(DeliveryBatch {

@@ -5,8 +5,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::FORMAT_VERSION;
+use crate::record::{Event, write_event};
 use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange, StateEntry};
 
 /// Older skipped ranges look like evicted entries to a reader of the feed.
@@ -20,7 +23,7 @@ const HISTORY_CLOCK_SHIFT: u32 = 11;
 
 /// The last feed position and state version that a region had issued at one log index.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct HistoryPosition {
+pub(crate) struct HistoryPosition {
     sequence: u64,
     state_version: u64,
 }
@@ -30,9 +33,6 @@ pub struct HistoryPosition {
 pub struct HistoryContext {
     /// The number of lossy recoveries of the region's replica group.
     pub recovery_count: u64,
-    /// The position before the entries that a lossy recovery has just committed. A discarded
-    /// history may have used the later numbers for other commands.
-    pub tail_start: Option<HistoryPosition>,
     /// Whether the region has one replica, so that an old disk is undetectable.
     pub is_unreplicated: bool,
     /// The time since the Unix epoch.
@@ -90,6 +90,10 @@ pub(crate) struct History {
     /// The number of lossy recoveries for which numbers were skipped.
     recovery_count: u64,
     pub skipped_ranges: Vec<SkippedRange>,
+    /// The position before the entries that a lossy recovery has committed, until the next skip. A
+    /// discarded history may have used the later numbers for other commands. Stored separately.
+    #[serde(skip)]
+    pub tail_start: Option<HistoryPosition>,
 }
 
 /// Gives each entry of `state` a version above `last_version`, the greatest that its key may have had
@@ -106,11 +110,51 @@ impl RegionState {
         self.history.is_restored || !self.history.skipped_ranges.is_empty()
     }
 
-    /// Returns the last feed position and state version that the region has issued.
-    pub fn get_history_position(&self) -> HistoryPosition {
-        HistoryPosition {
+    /// Returns the record that a lossy recovery from this committed state must append to the log. It
+    /// makes the next leader renumber the entries between this state and the record.
+    pub fn build_recovery_record(&self) -> Bytes {
+        let position = HistoryPosition {
             sequence: self.command_count,
             state_version: self.accounts.state_version,
+        };
+        let mut record = vec![FORMAT_VERSION];
+        write_event(&Event::SetTailStart(position), &mut record);
+        record.into()
+    }
+
+    /// Keeps the earlier position if a second recovery precedes the skip of the first.
+    pub(super) fn set_tail_start(&mut self, position: HistoryPosition) {
+        let start = self.history.tail_start.get_or_insert(position);
+        start.sequence = start.sequence.min(position.sequence);
+        start.state_version = start.state_version.min(position.state_version);
+    }
+
+    /// Returns whether accounts in transit may still have discarded versions, so that none may leave.
+    pub(crate) fn awaits_renumbering(&self) -> bool {
+        self.history.tail_start.is_some()
+    }
+
+    /// Skips the numbers after the logged tail start, and renumbers the tail's entries, also in the
+    /// accounts that it has carried.
+    pub(super) fn renumber_tail(&mut self, skip: NumberSkip) {
+        let Some(start) = self.history.tail_start.take() else {
+            return self.skip_numbers(skip);
+        };
+        self.skip_numbers_from(start, skip);
+        let version = self.accounts.state_version.saturating_add(1);
+        self.accounts.state_version = version;
+        let parcels = self.links.iter_mut().flat_map(|link| &mut link.parcels);
+        let parcel_accounts = parcels
+            .filter(|parcel| parcel.state_version > start.state_version)
+            .map(|parcel| {
+                parcel.state_version = version;
+                &mut parcel.account
+            });
+        for account in parcel_accounts.chain(self.deliveries.list_pending_accounts_mut()) {
+            let entries = account.state.values_mut();
+            for entry in entries.filter(|entry| entry.version > start.state_version) {
+                entry.version = version;
+            }
         }
     }
 
@@ -189,6 +233,7 @@ impl NumberSkip {
             return None;
         }
         let last_sequence = if state.history.is_restored
+            || state.awaits_renumbering()
             || state.history.recovery_count != context.recovery_count
         {
             context.choose_number(state.command_count)

@@ -15,7 +15,7 @@ use super::keys::KeyTable;
 use super::lazy_snapshot::LazySnapshot;
 use super::sizes::measure_parcel;
 
-use super::{Link, RegionState};
+use super::{HistoryPosition, Link, RegionState};
 use crate::codec::{DecodeError, FORMAT_VERSION, Reader, check_field, write_value};
 use crate::fields::LoggedFields;
 use crate::limits::{
@@ -28,6 +28,7 @@ use crate::{AccountId, CutMarker, LinkDefinition, RegionContents, RegionDefiniti
 #[derive(Serialize, Deserialize)]
 enum Section {
     DeliveryHistories(DeliveryHistories),
+    TailStart(HistoryPosition),
 }
 
 fn estimate_field_bytes(fields: &LoggedFields) -> usize {
@@ -211,6 +212,9 @@ impl RegionState {
         if let Some(histories) = self.deliveries.extract_histories() {
             write_value(&Section::DeliveryHistories(histories), &mut sections);
         }
+        if let Some(position) = self.history.tail_start {
+            write_value(&Section::TailStart(position), &mut sections);
+        }
         sections
     }
 
@@ -269,6 +273,7 @@ impl RegionState {
         state.keys.finish_decoding(&mut reader)?;
         while reader.get_version() > 2 && !reader.is_empty() {
             match reader.read_value()? {
+                Section::TailStart(position) => state.history.tail_start = Some(position),
                 Section::DeliveryHistories(histories) => {
                     state.deliveries.restore_histories(histories)?
                 }

@@ -9,7 +9,6 @@ use crate::harness::*;
 
 pub const CONTEXT: HistoryContext = HistoryContext {
     recovery_count: 0,
-    tail_start: None,
     is_unreplicated: false,
     unix_time: Duration::from_millis(UNIX_TIME_MS),
     random_bits: 0,
@@ -31,6 +30,27 @@ pub fn continue_from(state: &RegionState, is_restore: bool, context: HistoryCont
     region.get_leader().continue_history(context);
     region.commit_all();
     region
+}
+
+/// Continues from `state` after a lossy recovery with `record`, whose first leader fails before its first commit.
+fn recover_from(state: &RegionState, record: &[u8]) -> Region {
+    let mut state = state.clone();
+    (state.apply_record(state.get_applied_index() + 1, record)).unwrap();
+    let mut region = Region::new(state.clone(), LedgerConfig::default());
+    assert!(
+        (region
+            .exchange
+            .poll_frame(Duration::ZERO, &state, &mut Vec::new()))
+        .is_none()
+            && (state.list_delivery_streams())
+                .all(|stream| state.build_delivery_batch(stream, 0).is_none()),
+        "an account can leave before it is renumbered"
+    );
+    let context = HistoryContext {
+        recovery_count: 1,
+        ..CONTEXT
+    };
+    continue_from(&state, false, context)
 }
 
 /// Returns the feed position and the version of each write.
@@ -110,14 +130,10 @@ fn the_feed_names_the_skipped_range_and_known_keys_stay_known() {
 #[test]
 fn a_recovery_renumbers_the_tail_that_it_commits() {
     let mut region = Region::new(create_backup(), LedgerConfig::default());
-    let context = HistoryContext {
-        recovery_count: 1,
-        tail_start: Some(region.state.get_history_position()),
-        ..CONTEXT
-    };
+    let record = region.state.build_recovery_record();
     let tail = write_entries(&mut region, 1..3);
     let previous_page = region.state.read_feed(0, 100);
-    let mut region = continue_from(&region.state, false, context);
+    let mut region = recover_from(&region.state, &record);
 
     let stale_put = build_command(3, &[put_entry("sword", b"gold", Some(tail[1][1]))]);
     let reply = region
@@ -141,20 +157,34 @@ fn a_recovery_renumbers_the_tail_that_it_commits() {
 }
 
 #[test]
-#[should_panic(expected = "a version of the tail still matches")]
 fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_carries() {
     let mut world = World::create_pair();
-    let context = HistoryContext {
-        recovery_count: 1,
-        tail_start: Some(world.regions[0].state.get_history_position()),
-        ..CONTEXT
-    };
+    let record = world.regions[0].state.build_recovery_record();
     let [_, version] = write_entries(&mut world.regions[0], 0..1)[0];
     (world.regions[0].commit_command(&[carry_player(1)])).unwrap();
-    world.regions[0] = continue_from(&world.regions[0].state, false, context);
+    world.regions[0] = recover_from(&world.regions[0].state, &record);
     world.drain_escrow();
-    let result = world.regions[1].commit_command(&[put_entry("sword", b"gold", Some(version))]);
+    assert_versions_are_skipped(&mut world.regions[1], version);
+}
+
+#[test]
+fn a_recovery_renumbers_the_entries_of_an_account_that_its_tail_delivers() {
+    let [mut survivor, mut receiver] = [0, 1].map(create_unlinked_region);
+    let record = survivor.state.build_recovery_record();
+    let [_, version] = write_entries(&mut survivor, 0..1)[0];
+    carry_with_entry(&mut survivor, "shield");
+    let batch = build_first_batch(&recover_from(&survivor.state, &record));
+    receiver.get_leader().receive_deliveries(&batch);
+    assert_versions_are_skipped(&mut receiver, version);
+}
+
+/// Checks that neither the arrived sword nor its next write has a version of the discarded history.
+fn assert_versions_are_skipped(receiver: &mut Region, tail_version: u64) {
+    let result = receiver.commit_command(&[put_entry("sword", b"gold", Some(tail_version))]);
     assert!(result.is_err(), "a version of the tail still matches");
+    let arrived_version = receiver.state.get_accounts()[&PLAYER].state["sword"].version;
+    let [_, next_version] = write_entries(receiver, 1..2)[0];
+    assert!(UNIX_TIME_MS * 1000 < arrived_version && arrived_version < next_version);
 }
 
 #[test]
@@ -271,15 +301,11 @@ fn a_discarded_receipt_covers_no_delivery_after_a_second_recovery() {
 fn a_discarded_receipt_covers_no_delivery_of_the_tail() {
     let [mut survivor, mut receiver] = [0, 1].map(create_unlinked_region);
     write_entries(&mut survivor, 0..1);
-    let context = HistoryContext {
-        recovery_count: 1,
-        tail_start: Some(survivor.state.get_history_position()),
-        ..CONTEXT
-    };
+    let record = survivor.state.build_recovery_record();
     let mut discarded = continue_from(&survivor.state, false, CONTEXT);
     carry_with_entry(&mut discarded, "axe");
     carry_with_entry(&mut survivor, "shield");
-    for sender in [discarded, continue_from(&survivor.state, false, context)] {
+    for sender in [discarded, recover_from(&survivor.state, &record)] {
         (receiver.get_leader()).receive_deliveries(&build_first_batch(&sender));
         receiver.commit_all();
     }

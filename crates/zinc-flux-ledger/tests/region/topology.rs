@@ -105,7 +105,6 @@ fn repeated_merge_payload_has_no_pointer_version_above_the_heir() {
         let mut removed_region = Region::new(removed_region.state, LedgerConfig::default());
         let context = HistoryContext {
             recovery_count,
-            tail_start: None,
             is_unreplicated,
             unix_time: std::time::Duration::from_millis(UNIX_TIME_MS),
             random_bits: 0,

@@ -334,10 +334,16 @@ impl Replica {
         context: &mut Context,
         term_increment: u64,
         nodes: &[NodeId],
+        first_entry: Option<Bytes>,
     ) {
         self.step_down(context);
         self.writer.write_changes(context, &mut self.consensus);
-        let state = InitialState::force_single_voter(context, &mut self.consensus, term_increment);
+        let state = InitialState::force_single_voter(
+            context,
+            &mut self.consensus,
+            term_increment,
+            first_entry,
+        );
         self.recovery_nodes = nodes.into();
         (self.consensus, self.writer, self.rejoin) = (state.consensus, state.writer, state.rejoin);
         (self.election_timer, self.handover) = Default::default();

@@ -1,11 +1,13 @@
 //! The state of a group's only member, from which a creation or a recovery starts.
 
+use bytes::Bytes;
+
 use super::consensus::{Consensus, deliver_entry};
 use crate::context::Context;
 use crate::disk::Vote;
 use crate::membership::{Member, Membership};
 use crate::message::{build_entry, encode_value};
-use crate::{GroupEvent, LogId, NodeId, ReplicaId};
+use crate::{LogId, NodeId, ReplicaId};
 
 pub(super) fn build_initial_vote(replica: ReplicaId, term: u64) -> Vote {
     Vote {
@@ -30,19 +32,18 @@ pub(super) fn create_single_voter(
     (vote, Membership::with_single_voter(id, voter, nodes))
 }
 
-/// Takes and commits the written log of `previous`, with `replica` as the only member.
+/// Takes and commits the written log of `previous`, with `replica` as the only member. Its first
+/// leader commits `first_entry`, which is written together with the configuration.
 pub(super) fn restart_as_single_voter(
     context: &mut Context,
     previous: &mut Consensus,
     replica: ReplicaId,
     term_increment: u64,
     nodes: &[NodeId],
+    first_entry: Option<Bytes>,
 ) -> Consensus {
     let (group, raft) = (previous.group, &mut previous.raft);
     let mut log = std::mem::take(raft.mut_store());
-    if term_increment == LogId::FORCED_TERM_INCREMENT {
-        (context.events).push_back(GroupEvent::RecoveryTailStarted { group });
-    }
     for entry in log.iter_after(raft.raft_log.applied) {
         deliver_entry(context, group, entry);
     }
@@ -51,8 +52,15 @@ pub(super) fn restart_as_single_voter(
         index: log.get_last_id().index + 1,
     };
     let (vote, membership) = create_single_voter(context, replica, id, nodes);
-    let entry = build_entry(id, true, encode_value(&membership));
-    context.disk.write_entry(group, &entry);
-    log.append(entry);
+    let next_id = LogId {
+        index: id.index + 1,
+        ..id
+    };
+    let configuration = build_entry(id, true, encode_value(&membership));
+    let first_entry = first_entry.map(|data| build_entry(next_id, false, data));
+    for entry in [configuration].into_iter().chain(first_entry) {
+        context.disk.write_entry(group, &entry);
+        log.append(entry);
+    }
     Consensus::new(group, vote, log, membership, id.index)
 }

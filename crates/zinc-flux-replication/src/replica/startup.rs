@@ -131,9 +131,17 @@ impl InitialState {
         context: &mut Context,
         previous: &mut Consensus,
         term_increment: u64,
+        first_entry: Option<Bytes>,
     ) -> Self {
         let (replica, nodes) = (context.allocate_replica_id(), [context.config.node_id]);
-        let consensus = restart_as_single_voter(context, previous, replica, term_increment, &nodes);
+        let consensus = restart_as_single_voter(
+            context,
+            previous,
+            replica,
+            term_increment,
+            &nodes,
+            first_entry,
+        );
         Self::write_new(context, consensus)
     }
 }

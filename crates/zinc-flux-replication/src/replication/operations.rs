@@ -287,10 +287,17 @@ impl Replication {
     /// other replicas hold are lost. Call it on one survivor only, the one with the longest log,
     /// and only if no quorum of the old voters is running. If the node restarts before the group has
     /// a second voter, the replica is [stranded](GroupStatus::is_stranded).
-    pub fn force_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Result<(), GroupError> {
+    ///
+    /// `first_entry` follows the log in every copy of the restarted group, before any proposal.
+    pub fn force_group(
+        &mut self,
+        group: GroupId,
+        nodes: &[NodeId],
+        first_entry: Option<Bytes>,
+    ) -> Result<(), GroupError> {
         check_nodes(nodes)?;
         let (replica, context) = self.modify_replica(group)?;
-        replica.force_single_voter(context, LogId::FORCED_TERM_INCREMENT, nodes);
+        replica.force_single_voter(context, LogId::FORCED_TERM_INCREMENT, nodes, first_entry);
         Ok(())
     }
 
@@ -313,7 +320,7 @@ impl Replication {
         } else {
             LogId::RESUMED_TERM_INCREMENT
         };
-        replica.force_single_voter(context, term_increment, nodes);
+        replica.force_single_voter(context, term_increment, nodes, None);
         Ok(())
     }
 

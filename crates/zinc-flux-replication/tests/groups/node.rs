@@ -162,9 +162,7 @@ impl Process {
             }
             GroupEvent::ReplicaRemoved { group } => assert!(self.states.remove(&group).is_some()),
             GroupEvent::IdentitySuperseded { .. } => self.is_superseded = true,
-            GroupEvent::LeadershipLost { .. }
-            | GroupEvent::RouteChanged { .. }
-            | GroupEvent::RecoveryTailStarted { .. } => {}
+            GroupEvent::LeadershipLost { .. } | GroupEvent::RouteChanged { .. } => {}
         }
     }
 }

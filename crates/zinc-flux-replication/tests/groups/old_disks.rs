@@ -113,7 +113,7 @@ fn disk_from_the_creation_does_not_replace_the_only_voter_of_a_recovery() {
     cluster.stop_node(NODES[2], true);
     (cluster
         .get_replication(NODES[1])
-        .force_group(GROUP, &NODES[1..2]))
+        .force_group(GROUP, &NODES[1..2], None))
     .unwrap();
     cluster.run_for(100);
     let disk = cluster.get_machine(NODES[1]).disk.clone();

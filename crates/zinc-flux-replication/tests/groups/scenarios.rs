@@ -252,7 +252,7 @@ fn forced_group_outranks_lost_replicas_that_return() {
         Err(GroupError::NoQuorum { group: GROUP })
     );
     replication
-        .force_group(GROUP, &[NODES[0], NODES[3], NODES[4]])
+        .force_group(GROUP, &[NODES[0], NODES[3], NODES[4]], None)
         .unwrap();
     cluster.wait_until(Cluster::is_healthy);
     NODES[1..3]

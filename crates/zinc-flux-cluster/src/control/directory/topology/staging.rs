@@ -52,7 +52,6 @@ pub(super) fn continue_history(
     {
         state.skip_discarded_numbers(HistoryContext {
             recovery_count: 0,
-            tail_start: None,
             is_unreplicated: context.config.seed_peers.is_empty(),
             unix_time: context.now.unix,
             random_bits: context.random.u64(..),

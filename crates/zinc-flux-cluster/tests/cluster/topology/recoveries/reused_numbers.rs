@@ -59,6 +59,50 @@ fn recovery_from_an_isolated_leader_lists_every_discarded_position() {
 }
 
 #[test]
+fn recovery_lists_every_discarded_position_although_its_survivor_restarts() {
+    let mut cluster = start_world(6, 2);
+    cluster.complete_move(0, REGION_1, REGION_1_NODES);
+    cluster.wait_until(10, |cluster| cluster.find_leader(REGION_1) == Some(3));
+    cluster.nodes[3].partition_index = 1;
+    let commands = vec![cluster.build_command(1, build_source(ORE, 1))];
+    let request = Request::Region(REGION_1, RegionRequest::ExecuteCommands(commands));
+    cluster.submit_request(3, request);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.execute_operation(REGION_1, build_source(ORE, 2));
+    let position = cluster.get_leader_state(REGION_1).get_command_count();
+    // Without another node, the region gets no second voter and therefore no leader.
+    for node in [0, 1, 2, 4, 5] {
+        cluster.kill_process(node);
+    }
+    cluster.nodes[3].partition_index = 0;
+    let recover_region = |cluster: &mut TestCluster, stopped_nodes: &[u32]| {
+        let request = ControlRequest::RecoverGroup {
+            group: GroupId(1),
+            is_dry_run: false,
+            requires_quorum: false,
+            stopped_nodes: stopped_nodes.iter().copied().map(NodeId).collect(),
+            known_nodes: (0..6).map(NodeId).collect(),
+        };
+        cluster.run_for(Duration::from_secs(3));
+        cluster.execute_control(3, request).unwrap();
+        cluster.run_for(Duration::from_secs(1));
+    };
+    recover_region(&mut cluster, &[0, 1, 2, 4, 5]);
+    cluster.kill_process(3);
+    for node in 0..4 {
+        cluster.start_node(node);
+    }
+    recover_region(&mut cluster, &[4, 5]);
+    cluster.wait_for_leader(REGION_1);
+    cluster.execute_operation(REGION_1, build_source(ORE, 3));
+    let page = cluster.get_leader_state(REGION_1).read_feed(position, 1);
+    assert!(
+        page.skipped_ranges[0].first_sequence <= position,
+        "skipped_ranges omits the discarded position"
+    );
+}
+
+#[test]
 fn uncommitted_carry_of_a_survivor_arrives_after_a_discarded_one() {
     let mut cluster = start_world(6, 2);
     cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
