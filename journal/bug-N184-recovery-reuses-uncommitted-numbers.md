@@ -8,15 +8,16 @@ and are lost. After a recovery from the first, the discarded version matches the
 
 **Cause.** The recovery commits the survivor's whole log, and the skip begins after it.
 
-**Fix.** The survivor notes its feed position and state version before it commits the tail. Its first record begins the skip there, moves the tail's
-feed entries above the skip, and gives the entries that the tail wrote a new version. Dropping the tail would discard more acknowledged commands,
-because a restarted replica's commit index lags.
+**Fix.** The survivor writes a record with its committed feed position and state version, in one batch with its new configuration. The next leader,
+whichever replica it is, begins the skip there. It moves the tail's feed entries above the skip, and gives the entries that the tail wrote a new version,
+also in parcels and deliveries. No frame or delivery leaves the region until that has committed. Dropping the tail would discard more acknowledged
+commands, because a restarted replica's commit index lags.
 
-**Test.** `reused_numbers::recovery_from_an_isolated_leader_lists_every_discarded_position`, which fails without the fix, and the ledger's
-`history::a_recovery_renumbers_the_tail_that_it_commits`.
+**Failed attempt.** A position in the survivor's memory was lost if it restarted, or if another replica led first.
 
-**Cost.** One appended event. A tail that the lost replicas did commit is renumbered too: its readers must go back, and its versions, which a retry and the
-feed's stored outcome still name, get 409.
+**Test.** `reused_numbers::recovery_from_an_isolated_leader_lists_every_discarded_position` and
+`recovery_lists_every_discarded_position_although_its_survivor_restarts`, and the ledger's three `history::a_recovery_renumbers_` tests.
 
-**Not covered.** The position is only in memory, so it is lost if the survivor restarts, or another replica leads, before that record. An account that
-the tail carries away keeps its versions (`history::a_recovery_renumbers_the_entries_of_an_account_that_its_tail_carries` is expected to fail).
+**Cost.** Three appended events and an optional section of snapshots. A delivered account raises the receiver's state version to the sender's current one.
+A tail that the lost replicas did commit is renumbered too: its readers must go back, and its versions, which a retry and the feed's stored outcome still
+name, get 409.

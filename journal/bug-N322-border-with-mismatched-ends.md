@@ -1,4 +1,4 @@
-# N322: a lossy recovery left the ends of two different borders (partly fixed)
+# N322: a lossy recovery left the ends of two different borders
 
 **Found by** an independent model tester of the fix of N182, by reading (`n322_recovery_discards_border_replacement.py`).
 
@@ -7,12 +7,11 @@ afterwards never arrived. Audits balanced, `link reconcile` found nothing, and `
 
 **Cause.** The two ends had different border IDs, so each ignored the other's frames. Neither audits nor drains compared those IDs.
 
-**Fix.** A drain compares them. If they differ, both ends take their unacknowledged parcels back, and the removal continues.
+**Fix.** A drain compares them. If they differ, both ends take their unacknowledged parcels back, and the removal continues. Each region also sends
+the IDs with its cut report, so an audit names such a border as unpaired, and the directory removes it.
 
-**What remains.** Nothing names such a border, so its carries stay in transit until an operator removes it. An audit would need the ID
-in each cut report, which is stored; that was not attempted.
+**Test.** `removal_returns_the_carries_between_the_ends_of_different_borders` and
+`carry_ends_without_an_operator_after_a_region_has_lost_the_replacement_of_a_border` failed without the fix.
 
-**Test.** `removal_returns_the_carries_between_the_ends_of_different_borders` failed without the fix.
-`carry_ends_without_an_operator_after_a_region_has_lost_the_replacement_of_a_border` is expected to fail.
-
-**Cost.** One more number per link in a peer response. As in N182, a returned account that had already arrived exists twice.
+**Cost.** One more number per link in two peer responses. Backups store cut reports, so the IDs travel beside them. As in N182, a returned account that
+had already arrived exists twice.

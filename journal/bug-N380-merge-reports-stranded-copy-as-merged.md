@@ -11,9 +11,9 @@ with "now only in region 0", although the carried copy never arrived. Before the
 retires its own, so a parcel that is still retained at an open end is in transit. The merge then exits 3, until `border remove` returns the copy.
 The sender's first answer would not do, because it can precede a removal, or come from a deposed leader.
 
-**What remains.** A lookup still misses a stranded parcel after `border close`, until the border is removed.
+If the receiver has another border with the sender, the second read also accepts a closed end, because no removal in progress explains that.
 
-**Test.** `lookup_finds_a_parcel_between_the_ends_of_different_borders` failed without the fix.
+**Test.** `lookup_finds_a_parcel_between_the_ends_of_different_borders`, which also closes the border, failed without the fix.
 `parcel_of_an_outdated_trace_is_not_pending_after_the_removal_of_its_border` guards the second read.
 
-**Cost.** One more read in a lookup that overlaps a border's removal. Peer messages gain a field and two variants; no stored format changes.
+**Cost.** One more read in a lookup that overlaps a border's removal. Peer messages gain two fields and two variants; no stored format changes.

@@ -9,8 +9,9 @@ logged 2,000 units.
 
 **Fix.** It also contains each region's count of lossy recoveries, which its leader derives from its term.
 
-**What remains.** The revision is compared when the reconciliation begins, so one that is running during a recovery can still log its discrepancy.
+Each write of a reconciliation requires that count too, so one that is running during a recovery stops.
 
-**Test.** `reconciliation::a_lossy_recovery_of_either_end_outdates_the_revision`.
+**Test.** `reconciliation::a_lossy_recovery_of_either_end_outdates_the_revision` and the unit test
+`lossy_recovery_refuses_the_steps_of_a_running_reconciliation`.
 
-**Cost.** One more field in a reply of the peer protocol. Nothing stored changes.
+**Cost.** One more field in a request and a reply of the peer protocol. Nothing stored changes.

@@ -29,6 +29,14 @@ pub struct LinkDiscrepancy {
     pub sink_total: u128,
 }
 
+/// The state of one end of the border that a write requires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LinkVersion {
+    pub generation: u32,
+    /// The number of the region's lossy recoveries, which can restore an earlier generation.
+    pub recovery_count: u64,
+}
+
 /// What the coordinator asks of one end of the border.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReconcileStep {

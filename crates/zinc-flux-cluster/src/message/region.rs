@@ -18,7 +18,7 @@ use zinc_flux_ledger::{
 };
 use zinc_flux_replication::LogId;
 
-use super::reconcile::{ReconcileReply, ReconcileStep, ReconciliationReport};
+use super::reconcile::{LinkVersion, ReconcileReply, ReconcileStep, ReconciliationReport};
 use super::region_status::RegionStatus;
 use super::registry::{ListRequest, TraceRequest};
 
@@ -157,7 +157,7 @@ pub(crate) enum RegionPeerRequest {
     /// `ReconcileReply`.
     InspectBorder(RegionId, ReconcileStep),
     /// A step of `ReconcileLink` that writes. It fails unless the link has the given generation.
-    ReconcileBorder(RegionId, ReconcileStep, u32),
+    ReconcileBorder(RegionId, ReconcileStep, LinkVersion),
     /// Returns `LinkSequences`, or `SkippedAccounts` if there are any.
     ExecuteStep(Box<TopologyStep>),
     /// Returns `MergePayload`, if the region is sealed.
@@ -325,8 +325,9 @@ pub enum RegionResponse {
     /// The result of one step of a reconciliation.
     #[doc(hidden)]
     ReconcileReply(Box<ReconcileReply>),
-    /// The region's totals at a cut.
-    Cut(Box<CutReport>),
+    /// The region's totals at a cut, the ID of its border with each neighbor then, and the number of
+    /// its lossy recoveries until now.
+    Cut(Box<CutReport>, Vec<(RegionId, u64)>, u64),
     /// The output of `RegionState::encode_snapshot` at a cut.
     Snapshot(Bytes),
     /// Each neighbor with the ID of their border, and the sequence numbers sent to it and applied from it.

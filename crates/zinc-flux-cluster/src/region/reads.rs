@@ -177,7 +177,11 @@ fn read_cut(state: &RegionState, epoch: u64) -> Result<RegionResponse, RequestEr
         return Err(ControlError::NotFound(message).into());
     }
     let cut = (state.get_cut(epoch)).map_err(|_| RequestError::CutEvicted { region, epoch })?;
-    Ok(RegionResponse::Cut(Box::new(cut.report.clone())))
+    Ok(RegionResponse::Cut(
+        Box::new(cut.report.clone()),
+        cut.border_ids.clone(),
+        state.get_recovery_count(),
+    ))
 }
 
 /// Returns whether a deposed leader must not answer `request`. A departure stays true, and the

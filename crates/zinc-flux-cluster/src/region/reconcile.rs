@@ -2,8 +2,8 @@
 //!
 //! Invariant: each step starts after the previous one has committed, and the receiver stays halted
 //! until the last. An interrupted reconciliation can therefore be repeated from the start.
-//! Each write requires the generation that the coordinator read before the halt, so the delayed
-//! steps of a paused or partitioned coordinator fail once another attempt has begun.
+//! Each write requires the generation and the count of lossy recoveries that the coordinator read before
+//! the halt, so the delayed steps of a paused or partitioned coordinator fail once either has changed.
 //! The border's revision consists of both generations and both regions' counts of lossy recoveries,
 //! so a request for an earlier one writes nothing.
 
@@ -18,9 +18,9 @@ use zinc_flux_replication::LogId;
 use super::commit_queue::DeferredResponse;
 use crate::context::Context;
 use crate::message::{
-    AnyRequest, ControlError, Destination, LinkDiscrepancy, ReconcileReply, ReconcileStep,
-    ReconciliationReport, RegionPeerRequest, RegionResponse, RequestError, RequestId,
-    RequestResult, Response, get_group_id,
+    AnyRequest, ControlError, Destination, LinkDiscrepancy, LinkVersion, ReconcileReply,
+    ReconcileStep, ReconciliationReport, RegionPeerRequest, RegionResponse, RequestError,
+    RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::{ReplyTo, Requester};
 
@@ -40,7 +40,7 @@ fn find_link(state: &RegionState, peer: RegionId) -> Result<LinkId, RequestError
 
 fn build_generation_error(region: RegionId, peer: RegionId) -> RequestError {
     RequestError::Control(ControlError::Unavailable(format!(
-        "another reconciliation changed the link of region {region} to region {peer}; retry"
+        "another reconciliation or a recovery changed the link of region {region} to region {peer}; retry"
     )))
 }
 
@@ -78,11 +78,17 @@ impl ReconcileStep {
         leader: &mut RegionLeader,
         state: &RegionState,
         peer: RegionId,
-        expected_generation: u32,
+        expected_version: LinkVersion,
     ) -> Result<DeferredResponse, RequestError> {
         let link = find_link(state, peer)?;
         let generation = (leader.get_link_generation(link)).map_err(RequestError::from_invalid)?;
-        if expected_generation != generation {
+        let recovery_count = leader.get_recovery_count();
+        if expected_version
+            != (LinkVersion {
+                generation,
+                recovery_count,
+            })
+        {
             return Err(build_generation_error(state.get_id(), peer));
         }
         let defer_reply =
@@ -126,18 +132,20 @@ struct ReconcileTask {
 
 impl ReconcileTask {
     /// Returns the border's revision if `generation`, which `side` has just reported, completes one
-    /// that is not `expected_revision`. Fails if another task has written since that revision.
+    /// that is not `expected_revision`. Fails after another task's write or a recovery since that revision.
     fn check_generation(
         &mut self,
         side: usize,
         generation: u32,
         recovery_count: u64,
     ) -> Result<Option<LogId>, RequestError> {
+        let previous_count = std::mem::replace(&mut self.recovery_counts[side], recovery_count);
         let Some(expected_revision) = self.expected_revision else {
             return Ok(None);
         };
-        self.recovery_counts[side] = recovery_count;
-        if *self.expected_generations[side].get_or_insert(generation) != generation {
+        if *self.expected_generations[side].get_or_insert(generation) != generation
+            || (self.inspected_count > 0 && recovery_count != previous_count)
+        {
             return Err(build_generation_error(
                 self.regions[side],
                 self.regions[1 - side],
@@ -220,7 +228,15 @@ impl ReconcileTask {
         };
         self.generations[side] = Some(generation.wrapping_add(1));
         self.expected_generations[side] = self.generations[side];
-        RegionPeerRequest::ReconcileBorder(peer, step, generation)
+        let recovery_count = self.recovery_counts[side];
+        RegionPeerRequest::ReconcileBorder(
+            peer,
+            step,
+            LinkVersion {
+                generation,
+                recovery_count,
+            },
+        )
     }
 
     fn record_discrepancies(&mut self, from: RegionId, to: RegionId, plan: &Reconciliation) {
@@ -331,12 +347,13 @@ impl Reconciler {
 #[cfg(test)]
 mod tests {
     use zinc_flux_ledger::world::{CellLayout, GridLayout, Topology, WorldDefinition};
-    use zinc_flux_ledger::{LedgerConfig, QuantityDefinition, RegionContents, TickRate};
+    use zinc_flux_ledger::{
+        HistoryContext, LedgerConfig, QuantityDefinition, RegionContents, TickRate,
+    };
 
     use super::*;
 
-    #[test]
-    fn repeated_halt_refuses_the_last_step_of_an_earlier_attempt() {
+    fn create_region() -> RegionState {
         let grid = GridLayout {
             topology: Topology::Grid,
             column_count: 2,
@@ -353,11 +370,41 @@ mod tests {
         let world =
             WorldDefinition::generate("pair", quantities, &grid, tick_rate.unwrap()).unwrap();
         let definition = &world.get_region_definition(RegionId(0)).unwrap();
-        let mut state = RegionState::new(definition, RegionContents::default()).unwrap();
+        RegionState::new(definition, RegionContents::default()).unwrap()
+    }
+
+    #[test]
+    fn lossy_recovery_refuses_the_steps_of_a_running_reconciliation() {
+        let state = create_region();
+        let mut leader = RegionLeader::new(&state, LedgerConfig::default());
+        leader.continue_history(HistoryContext {
+            recovery_count: 1,
+            is_unreplicated: false,
+            unix_time: Duration::ZERO,
+            random_bits: 0,
+        });
+        let results = [0, 1].map(|recovery_count| {
+            let version = LinkVersion {
+                generation: 0,
+                recovery_count,
+            };
+            (ReconcileStep::HaltInbound.execute_write(&mut leader, &state, RegionId(1), version))
+                .is_ok()
+        });
+        assert_eq!(results, [false, true]);
+    }
+
+    #[test]
+    fn repeated_halt_refuses_the_last_step_of_an_earlier_attempt() {
+        let mut state = create_region();
         let mut leader = RegionLeader::new(&state, LedgerConfig::default());
         // Returns whether the step was accepted, and whether the link is halted after it.
         let mut commit_step = |step: ReconcileStep, generation| {
-            let result = step.execute_write(&mut leader, &state, RegionId(1), generation);
+            let version = LinkVersion {
+                generation,
+                recovery_count: 0,
+            };
+            let result = step.execute_write(&mut leader, &state, RegionId(1), version);
             if let Some(record) = leader.take_record() {
                 state
                     .apply_record(state.get_applied_index() + 1, &record)

@@ -214,7 +214,12 @@ impl Replica {
     fn read_without_leadership(&self, request: &AnyRegionRequest) -> Option<RegionResponse> {
         match request {
             AnyRegionRequest::Peer(RegionPeerRequest::ReadInitialCut) => {
-                Some(RegionResponse::Cut(self.state.build_cut_report().into()))
+                // No border has been replaced yet, and nothing is reconciled with this cut.
+                Some(RegionResponse::Cut(
+                    self.state.build_cut_report().into(),
+                    Vec::new(),
+                    0,
+                ))
             }
             AnyRegionRequest::Peer(RegionPeerRequest::ReadQuantities) => {
                 Some(RegionResponse::Quantities(self.state.list_registry()))

@@ -288,8 +288,8 @@ fn execute_write(
             leader.append_marker(marker);
             return Ok(DeferredResponse::Read(request));
         }
-        Peer(RegionPeerRequest::ReconcileBorder(peer, step, generation)) => {
-            return step.execute_write(leader, state, peer, generation);
+        Peer(RegionPeerRequest::ReconcileBorder(peer, step, version)) => {
+            return step.execute_write(leader, state, peer, version);
         }
         Public(RegionRequest::ClaimAccounts(ids)) => {
             let statuses = ids.into_iter().map(|id| leader.get_claim_status(id));

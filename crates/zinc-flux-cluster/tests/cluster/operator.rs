@@ -66,7 +66,15 @@ pub fn build_snapshots(plan: &WorldPlan) -> Vec<Bytes> {
 
 /// Starts `node_count` nodes and a world of `region_count` regions at 10 Hz.
 pub fn start_world(node_count: u32, region_count: u32) -> TestCluster {
-    let mut cluster = TestCluster::new(node_count, |_| {});
+    start_configured_world(node_count, region_count, |_| {})
+}
+
+pub fn start_configured_world(
+    node_count: u32,
+    region_count: u32,
+    configure_node: fn(&mut zinc_flux_cluster::CoreConfig),
+) -> TestCluster {
+    let mut cluster = TestCluster::new(node_count, configure_node);
     let plan = build_plan(node_count, region_count, 10.0);
     cluster.create_world(&plan, &build_snapshots(&plan));
     cluster

@@ -62,6 +62,8 @@ pub struct CutAuditor {
     /// By quantity, the units of deliveries that were sent and not received, and those unacknowledged.
     delivery_totals: Vec<(u128, u128)>,
     settled_epoch: u64,
+    /// By region and neighbor, the ID of the border, unless it dates from the world's creation.
+    border_ids: BTreeMap<(RegionId, RegionId), u64>,
     expected_initial_totals: Option<Vec<u128>>,
     previous_result: Option<AuditResult>,
 }
@@ -91,6 +93,7 @@ impl CutAuditor {
             violation_count: 0,
             delivery_totals: Vec::new(),
             settled_epoch: epoch,
+            border_ids: BTreeMap::new(),
             expected_initial_totals: None,
             previous_result: None,
         }
@@ -121,6 +124,12 @@ impl CutAuditor {
     /// That heir may hold either it or an earlier region with the same ID.
     pub fn mark_ambiguous(&mut self, region: RegionId) {
         self.ambiguous_regions.insert(region);
+    }
+
+    /// Sets the ID of the border between `region` and each neighbor. Call it before that region's report.
+    pub fn set_border_ids(&mut self, region: RegionId, border_ids: &[(RegionId, u64)]) {
+        let added_borders = border_ids.iter().filter(|&&(_, id)| id != 0);
+        (self.border_ids).extend(added_borders.map(|&(peer, id)| ((region, peer), id)));
     }
 
     /// Checks the report of one region; call it at most once per region. Cumulative counters must
@@ -341,6 +350,10 @@ impl CutAuditor {
 
     fn check_link(&mut self, outbound: &OutboundCut, inbound: &InboundCut) {
         let (from, to) = (inbound.from, outbound.to);
+        // A lossy recovery has discarded the replacement of the border, so each end lacks its counterpart.
+        if self.border_ids.get(&(from, to)) != self.border_ids.get(&(to, from)) {
+            return self.record_violation(Violation::UnpairedLink { from, to });
+        }
         if outbound.is_halted || inbound.is_halted {
             self.record_violation(Violation::HaltedLink { from, to });
         }

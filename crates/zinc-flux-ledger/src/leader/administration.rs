@@ -33,6 +33,11 @@ impl RegionLeader {
         }
     }
 
+    /// Returns the number of lossy recoveries before this leader, unless the region is sealed.
+    pub fn get_recovery_count(&self) -> u64 {
+        self.logged.get_recovery_count()
+    }
+
     /// Changes the tick rate between ticks, which then find it overridden.
     pub fn set_tick_rate(&mut self, tick_rate: TickRate) {
         self.log_tick_rate(tick_rate, true);

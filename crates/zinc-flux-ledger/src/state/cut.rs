@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use super::lazy_snapshot::LazySnapshot;
 use super::{RecordError, RegionState};
-use crate::QuantityId;
 use crate::audit::{CutContents, CutReport, InboundCut, OutboundCut};
 use crate::codec::DecodeError;
 use crate::limits::{MAX_CUT_COUNT, MAX_CUT_SNAPSHOT_COUNT};
 use crate::sign::{Sign, add_to_totals};
+use crate::{QuantityId, RegionId};
 
 /// The request for a cut. It travels with every frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct CutMarker {
 pub struct Cut {
     /// The recomputed sums and the link totals.
     pub report: CutReport,
+    /// The ID of the border with each neighbor. Backups store `report` without them.
+    pub border_ids: Vec<(RegionId, u64)>,
     /// The snapshot at the marker, if it was requested and has not been released.
     pub snapshot: Option<LazySnapshot>,
     /// The epoch of the previous marker. This marker serves every later epoch up to its own.
@@ -194,6 +196,7 @@ impl RegionState {
         self.fields.check_totals(&report.cell_totals)?;
         self.cuts.push_cut(Cut {
             report,
+            border_ids: (self.links.iter().map(|link| (link.peer, link.border_id))).collect(),
             snapshot,
             previous_epoch,
         });

@@ -79,11 +79,14 @@ enum ParcelRoute {
         is_open: bool,
     },
     Delivery(StreamId, DeliveryPosition),
-    /// A parcel whose receiver lacks the border. It is pending while the sender's end is open and retains it.
+    /// A parcel whose receiver lacks the border. It is pending while the sender's end retains it, unless
+    /// a removal may have retired the receiver's end after the parcel's arrival.
     UnpairedLink {
         from_region: RegionId,
         border_id: u64,
         sequence: u64,
+        /// Whether the receiver has another border with the sender, which no removal in progress explains.
+        has_other_border: bool,
     },
 }
 
@@ -219,12 +222,15 @@ impl RegionState {
                 from_region,
                 border_id,
                 sequence,
+                has_other_border,
             } => {
                 let is_followed =
                     |parcel: &Parcel| (parcel.account_id, parcel.sequence) == (account, sequence);
                 from_region == self.id
                     && (self.links.iter())
-                        .filter(|link| link.border_id == border_id && !link.is_closed)
+                        .filter(|link| {
+                            link.border_id == border_id && (has_other_border || !link.is_closed)
+                        })
                         .any(|link| link.parcels.iter().any(is_followed))
             }
         }
@@ -278,15 +284,16 @@ impl RegionState {
             from_region,
             border_id,
             sequence,
-            is_open: true,
+            is_open,
         })) = parcel
-            && !(self.links.iter())
-                .any(|link| (link.peer, link.border_id) == (from_region, border_id))
+            && let link = self.links.iter().find(|link| link.peer == from_region)
+            && link.map_or(is_open, |link| link.border_id != border_id)
         {
             return AccountTrace::BorderAbsent(ParcelId(ParcelRoute::UnpairedLink {
                 from_region,
                 border_id,
                 sequence,
+                has_other_border: link.is_some(),
             }));
         }
         if let Some(contents) = self.accounts.get_account(account) {

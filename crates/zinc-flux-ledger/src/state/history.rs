@@ -110,6 +110,11 @@ impl RegionState {
         self.history.is_restored || !self.history.skipped_ranges.is_empty()
     }
 
+    /// Returns the number of lossy recoveries before the latest leader, unless the region is sealed.
+    pub fn get_recovery_count(&self) -> u64 {
+        self.history.recovery_count
+    }
+
     /// Returns the record that a lossy recovery from this committed state must append to the log. It
     /// makes the next leader renumber the entries between this state and the record.
     pub fn build_recovery_record(&self) -> Bytes {

@@ -4,7 +4,7 @@
 //! includes everything that was acknowledged before. Concurrent callers share the next cut. A cut that
 //! retains state has all of an addition or none of it, because a restore could not complete a part.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -12,7 +12,7 @@ use zinc_flux_ledger::audit::{AuditResult, AuditVerdict, CutAuditor, CutReport, 
 use zinc_flux_ledger::limits::MAX_CUT_SNAPSHOT_COUNT;
 use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{CutMarker, RegionId};
-use zinc_flux_replication::{GroupId, encode_value};
+use zinc_flux_replication::{GroupId, LogId, encode_value};
 
 use super::leader::propose_command;
 use super::quantities::needs_recovery;
@@ -50,12 +50,17 @@ const RECENT_CUT_COUNT: usize = 64;
 /// A removed region remains for this long after an export or a backup that includes it.
 const DOWNLOAD_DURATION: Duration = Duration::from_secs(60);
 
+/// The number of lossy recoveries of each region that has had one.
+type RecoveryCounts = BTreeMap<RegionId, u64>;
+
 /// The callers that share one cut.
 #[derive(Default)]
 struct Callers {
     reply_addresses: Vec<ReplyTo>,
     /// The other callers, which need the regions' state, each with its deadline for additions.
     retaining_callers: Vec<(ReplyTo, Duration)>,
+    /// The reconciliations with a revision, each with the recoveries that the revision reflects.
+    conditional_reconciliations: Vec<(ReplyTo, RecoveryCounts)>,
     reconciles_deliveries: bool,
 }
 
@@ -66,7 +71,34 @@ impl Callers {
 
     fn into_addresses(self) -> impl Iterator<Item = ReplyTo> {
         let retaining_addresses = self.retaining_callers.into_iter().map(|caller| caller.0);
-        self.reply_addresses.into_iter().chain(retaining_addresses)
+        let reconciling_addresses = self
+            .conditional_reconciliations
+            .into_iter()
+            .map(|caller| caller.0);
+        self.reply_addresses
+            .into_iter()
+            .chain(retaining_addresses)
+            .chain(reconciling_addresses)
+    }
+
+    /// Answers each conditional reconciliation whose revision lacks one of the cut's `recovery_counts`
+    /// with the current `revision`. The others log the cut's losses.
+    fn check_recovery_counts(
+        &mut self,
+        context: &mut Context,
+        recovery_counts: &RecoveryCounts,
+        revision: LogId,
+    ) {
+        for (reply_to, known_counts) in std::mem::take(&mut self.conditional_reconciliations) {
+            if (recovery_counts.iter())
+                .any(|(region, count)| known_counts.get(region) < Some(count))
+            {
+                context.send_control_response(reply_to, Ok(ControlResponse::Revision(revision)));
+            } else {
+                self.reply_addresses.push(reply_to);
+                self.reconciles_deliveries = true;
+            }
+        }
     }
 }
 
@@ -83,6 +115,7 @@ struct Collection {
     /// Whether the directory had yet to hear from every region after a lossy recovery. Such a cut may
     /// count a removed region beside its heir.
     precedes_recovery: bool,
+    recovery_counts: RecoveryCounts,
     auditor: CutAuditor,
 }
 
@@ -242,6 +275,21 @@ impl AuditCoordinator {
         (self.queued_callers.get_or_insert_default()).reconciles_deliveries = true;
     }
 
+    /// Queues a reconciliation that logs nothing if its cut follows a recovery that `observations` lack.
+    pub fn enqueue_conditional_reconciliation(
+        &mut self,
+        reply_to: ReplyTo,
+        view: &ClusterView,
+        observations: &Observations,
+    ) {
+        let counts = view.iter_regions().filter_map(|(region, _)| {
+            let term = observations.get_group_report(GroupId(region.0))?.term;
+            Some((region, LogId::count_lossy_recoveries(term))).filter(|&(_, count)| count > 0)
+        });
+        let callers = self.queued_callers.get_or_insert_default();
+        (callers.conditional_reconciliations).push((reply_to, counts.collect()));
+    }
+
     pub fn into_callers(self) -> impl Iterator<Item = ReplyTo> {
         self.queued_callers
             .into_iter()
@@ -331,6 +379,7 @@ impl AuditCoordinator {
             topology_version,
             unaddressed_regions: view.removals.list_old_regions().collect(),
             precedes_recovery: needs_recovery(state),
+            recovery_counts: RecoveryCounts::new(),
         });
         self.send_due_requests(context);
     }
@@ -377,13 +426,15 @@ impl AuditCoordinator {
         &mut self,
         context: &mut Context,
         state: &DirectoryState,
+        revision: LogId,
         id: RequestId,
         result: RequestResult,
     ) -> Option<AuditRecord> {
         let view = &state.view;
         let collection = self.collection.as_mut()?;
         let region = collection.pending_requests.remove(&id)?;
-        if let Ok(Response::Region(RegionResponse::Cut(report))) = result
+        if let Ok(Response::Region(RegionResponse::Cut(report, border_ids, recovery_count))) =
+            result
             && report.region == region
         {
             let encoded_report = Box::from(&encode_value(&report)[..]);
@@ -393,6 +444,10 @@ impl AuditCoordinator {
             for &receiver in &report.deliveries.pending_receivers {
                 collection.unaddressed_regions.remove(receiver);
             }
+            if recovery_count > 0 {
+                collection.recovery_counts.insert(region, recovery_count);
+            }
+            collection.auditor.set_border_ids(region, &border_ids);
             collection.auditor.add_report(*report, previous.as_ref());
         }
         let collection = self.collection.take_if(|collection| {
@@ -401,6 +456,9 @@ impl AuditCoordinator {
         self.settled_epoch =
             (collection.auditor.find_settled_epoch()).unwrap_or(self.settled_epoch);
         self.record_regions(context.now.monotonic, &collection);
+        if let Some(callers) = &mut self.active_callers {
+            callers.check_recovery_counts(context, &collection.recovery_counts, revision);
+        }
         let topology_version = collection.topology_version;
         let precedes_recovery = collection.precedes_recovery;
         let cut_regions: RegionSet = collection.regions.iter().copied().collect();

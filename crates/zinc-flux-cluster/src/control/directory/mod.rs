@@ -129,9 +129,10 @@ impl Directory {
         {
             leader.quantities.handle_response(context, result);
         } else if let Some(leader) = &mut self.leader
-            && let Some(record) = leader
-                .audits
-                .handle_response(context, &self.state, id, result)
+            && let Some(record) =
+                leader
+                    .audits
+                    .handle_response(context, &self.state, leader.revision, id, result)
             && leader::propose_command(context, &state::DirectoryCommand::RecordAudit(record))
                 .is_none()
         {

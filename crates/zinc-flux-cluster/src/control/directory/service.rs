@@ -138,7 +138,14 @@ impl DirectoryLeader {
                 view.require_running()?;
                 // A delayed copy must not log a later loss.
                 self.revision.index += 1;
-                self.audits.enqueue_reconciliation(reply_to);
+                match expected_revision {
+                    Some(_) => (self.audits).enqueue_conditional_reconciliation(
+                        reply_to,
+                        view,
+                        &self.observations,
+                    ),
+                    None => self.audits.enqueue_reconciliation(reply_to),
+                }
                 return Ok(None);
             }
             Public(ControlRequest::Audit { retains_state }) => {

@@ -28,7 +28,6 @@ fn lose_transfer(cluster: &mut TestCluster, groups: &[GroupId]) {
 }
 
 #[test]
-#[should_panic(expected = "the reconciliation logged a later loss")]
 fn a_reconciliation_that_overlaps_a_recovery_does_not_log_its_loss() {
     let mut cluster = start_market();
     lose_transfer(&mut cluster, &[6, 7].map(GroupId));

@@ -133,7 +133,7 @@ pub async fn get_region_cut(
     Path((region, epoch)): Path<(u32, u64)>,
 ) -> JsonResult<RegionCut> {
     let request = RegionRequest::ReadCut { epoch };
-    expect_response!(RegionResponse::Cut(report) = session.call_region(region, request).await?);
+    expect_response!(RegionResponse::Cut(report, ..) = session.call_region(region, request).await?);
     Ok(Json(RegionCut {
         region,
         tick: report.tick,

@@ -3,6 +3,7 @@
 use zinc_flux_ledger::AccountTrace;
 
 use super::*;
+use crate::operator::start_configured_world;
 
 /// Makes region 1 lose `change`, and carries the player from `from_region` over the border's only end.
 fn check_carry_after_discarded_change(change: TopologyChange, from_region: RegionId) {
@@ -82,8 +83,9 @@ fn audit_keeps_the_border_of_a_region_that_the_directory_has_forgotten() {
 }
 
 /// Makes region 1 lose the removal and the repeated addition of its border, and carries the player from `from_region`.
+/// No audit is scheduled, because it would remove the border.
 fn carry_after_discarded_replacement(from_region: RegionId) -> TestCluster {
-    let mut cluster = start_world(6, 2);
+    let mut cluster = start_configured_world(6, 2, |config| config.audit_interval = None);
     cluster.complete_move(0, REGION_0, DIRECTORY_NODES);
     cluster.complete_move(0, REGION_1, REGION_1_NODES);
     cluster.execute_operation(from_region, mine_ore(5));
@@ -126,6 +128,8 @@ fn lookup_finds_a_parcel_between_the_ends_of_different_borders() {
         let mut cluster = carry_after_discarded_replacement(from_region);
         let expected = (from_region, Some(RegionId(1 - from_region.0)));
         assert_eq!(locate_parcel(&mut cluster, from_region), expected);
+        cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+        assert_eq!(locate_parcel(&mut cluster, from_region), expected);
     }
 }
 
@@ -165,7 +169,6 @@ fn parcel_of_an_outdated_trace_is_not_pending_after_the_removal_of_its_border() 
 }
 
 #[test]
-#[should_panic(expected = "the account stays in transit")]
 fn carry_ends_without_an_operator_after_a_region_has_lost_the_replacement_of_a_border() {
     let mut cluster = carry_after_discarded_replacement(REGION_1);
     cluster.run_audit(0, false);
@@ -176,6 +179,11 @@ fn carry_ends_without_an_operator_after_a_region_has_lost_the_replacement_of_a_b
         BORDER.into_iter().any(holds_player),
         "the account stays in transit"
     );
+    for _ in 0..2 {
+        (cluster.execute_control(0, ControlRequest::ReconcileDeliveries)).unwrap();
+    }
+    cluster.assert_balanced(0);
+    assert_eq!(cluster.locate_player(), (REGION_1, 5));
 }
 
 /// Makes region 1 lose the removal of its border, which was closed earlier if `is_closed`. With
