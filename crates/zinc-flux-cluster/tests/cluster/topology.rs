@@ -176,7 +176,7 @@ impl TestCluster {
         (location.region, location.account.get_balance(ORE))
     }
 
-    fn get_leader_state(&mut self, region: RegionId) -> RegionState {
+    pub fn get_leader_state(&mut self, region: RegionId) -> RegionState {
         let leader = self.wait_for_leader(region);
         self.get_core(leader)
             .get_region_state(region)

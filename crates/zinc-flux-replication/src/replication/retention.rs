@@ -1,5 +1,7 @@
 //! The operations on [retained logs](crate::retained_log).
 
+use bytes::Bytes;
+
 use super::Replication;
 use super::operations::check_nodes;
 use crate::disk::Vote;
@@ -18,6 +20,22 @@ impl Replication {
             replacement_id: replacement.id,
             replacement_node: replacement.voters.first()?.node,
         })
+    }
+
+    /// Returns the snapshot of the retained log of `group`, and the index and data of each committed
+    /// entry after it.
+    pub fn get_retained_commits(
+        &self,
+        group: GroupId,
+    ) -> Option<(&Bytes, impl Iterator<Item = (u64, &Bytes)>)> {
+        let log = self.context.retained_logs.get(&group)?;
+        let entries = (log.entries.iter()).filter(|entry| {
+            entry.index <= log.commit_index && entry.kind == 0 && !entry.data.is_empty()
+        });
+        Some((
+            &log.snapshot.data,
+            entries.map(|entry| (entry.index, &entry.data)),
+        ))
     }
 
     /// For each retained log, asks the nodes that `list_nodes` returns whether the group has grown.
@@ -56,6 +74,7 @@ impl Replication {
         group: GroupId,
         min_term: u64,
         nodes: &[NodeId],
+        first_entry: Option<Bytes>,
     ) -> Result<(), GroupError> {
         check_nodes(nodes)?;
         let context = &mut self.context;
@@ -78,7 +97,7 @@ impl Replication {
         let state =
             InitialState::recover(context, group, vote, snapshot, entries, log.commit_index);
         let mut replica = Replica::new(context, state.expect("a retained log is validated"));
-        replica.force_single_voter(context, LogId::FORCED_TERM_INCREMENT, nodes);
+        replica.force_single_voter(context, LogId::FORCED_TERM_INCREMENT, nodes, first_entry);
         // It replaces any replica that still awaits its snapshot.
         self.groups.insert(group, replica);
         Ok(())

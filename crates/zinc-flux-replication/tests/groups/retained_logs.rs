@@ -18,7 +18,7 @@ fn start_with_retained_logs() -> Cluster {
     cluster.groups.retain(|&group| group != RECOVERED_GROUP);
     cluster.run_for(100);
     let replication = cluster.get_replication(NODES[0]);
-    (replication.force_group(RECOVERED_GROUP, &NODES[..1])).unwrap();
+    (replication.force_group(RECOVERED_GROUP, &NODES[..1], None)).unwrap();
     cluster.wait_until(|cluster| {
         (cluster.iter_running().skip(1))
             .all(|(_, replication)| replication.get_retained_log(RECOVERED_GROUP).is_some())
@@ -51,7 +51,7 @@ fn a_retained_log_survives_compaction_and_pins_no_segment() {
 
     // The checker compares the restarted state with every earlier one.
     let replication = cluster.get_replication(NODES[1]);
-    (replication.force_retained_log(RECOVERED_GROUP, 0, &NODES)).unwrap();
+    (replication.force_retained_log(RECOVERED_GROUP, 0, &NODES, None)).unwrap();
     cluster.groups.push(RECOVERED_GROUP);
     cluster.wait_until(Cluster::is_healthy);
     cluster.wait_for_commits(10);
@@ -62,7 +62,7 @@ fn the_deletion_of_a_group_deletes_its_retained_log() {
     let mut cluster = start_with_retained_logs();
     let replication = cluster.get_replication(NODES[1]);
     replication.set_deleted_groups(|group, _| group == RECOVERED_GROUP);
-    assert!((replication.force_retained_log(RECOVERED_GROUP, 0, &NODES)).is_err());
+    assert!((replication.force_retained_log(RECOVERED_GROUP, 0, &NODES, None)).is_err());
     restart_node(&mut cluster, NODES[1]);
     let replication = cluster.get_replication(NODES[1]);
     assert_eq!(replication.get_retained_log(RECOVERED_GROUP), None);

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use zinc_flux_replication::{GroupId, LogId, NodeId, RetainedLogStatus};
+use bytes::Bytes;
+use zinc_flux_ledger::RegionState;
+use zinc_flux_replication::{GroupId, LogId, NodeId, Replication, RetainedLogStatus};
 
 use super::{
     RecoveryPlan, build_conflict, choose_new_nodes, list_log_ids, list_risks, plan_seal_record,
@@ -16,7 +18,18 @@ use crate::control::Control;
 use crate::control::operation::{BroadcastResult, RecoveryOptions, RecoveryStep};
 use crate::control::protocol::{Outcome, describe_group};
 use crate::message::peer::PeerRequest;
-use crate::message::{ClusterView, ControlError, RecoveryReport};
+use crate::message::{ClusterView, ControlError, RecoveryReport, is_region_group};
+
+/// Returns the record that a restart from the retained log of `group` appends, if that is a region's.
+fn build_recovery_record(replication: &Replication, group: GroupId) -> Option<Bytes> {
+    let (snapshot, records) =
+        (replication.get_retained_commits(group)).filter(|_| is_region_group(group))?;
+    let mut state = RegionState::decode_snapshot(snapshot).ok()?;
+    for (index, record) in records {
+        state.apply_record(index, record).ok()?;
+    }
+    Some(state.build_recovery_record())
+}
 
 pub(super) struct ReachableLog {
     node: NodeId,
@@ -107,7 +120,9 @@ impl Control {
         let replication = &mut context.replication;
         if (replication.get_retained_log(group)).is_some_and(|log| log.last_log_id == last_log_id) {
             tracing::warn!(%group, "an operator restarts the group from this retained log");
-            (replication.force_retained_log(group, min_term, nodes)).map_err(build_conflict)?;
+            let record = build_recovery_record(replication, group);
+            (replication.force_retained_log(group, min_term, nodes, record))
+                .map_err(build_conflict)?;
         }
         self.build_recovery_outcome(context, group, Ok(()))
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use zinc_flux_cluster::Request;
 use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::{RegionRequest, Request};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use super::operator::{
@@ -77,6 +77,34 @@ fn a_retained_log_serves_only_after_an_accepted_loss_with_stopped_nodes() {
     cluster.execute_operation(REGION_0, mine_ore(100));
     swap_nodes(&mut cluster, &[], &[0]);
     assert_one_history(&mut cluster, 111);
+}
+
+#[test]
+fn a_restart_from_a_retained_log_renumbers_only_its_uncommitted_commands() {
+    let mut cluster = start_funded_world(3);
+    stop_in_turn(&mut cluster, &[2]);
+    let survivor = 1 - cluster.wait_for_leader(REGION_0);
+    let leader = 1 - survivor;
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.run_for(Duration::from_secs(1));
+    let position = cluster.get_leader_state(REGION_0).get_command_count();
+    cluster.kill_process(survivor);
+    let commands = vec![cluster.build_command(1, mine_ore(100))];
+    let request = RegionRequest::ExecuteCommands(commands);
+    cluster.submit_request(leader, Request::Region(REGION_0, request));
+    cluster.run_for(Duration::from_millis(200));
+    swap_nodes(&mut cluster, &[leader], &[survivor]);
+    recover_all(&mut cluster, survivor, true).unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    cluster.nodes[survivor as usize].is_disk_stalled = true;
+    swap_nodes(&mut cluster, &[], &[leader, 2]);
+    assert!(has_retained_log(&mut cluster, leader));
+    swap_nodes(&mut cluster, &[survivor], &[]);
+    recover_all(&mut cluster, 2, true).unwrap();
+    cluster.execute_operation(REGION_0, mine_ore(1));
+    let page = cluster.get_leader_state(REGION_0).read_feed(0, 100);
+    assert_eq!(read_balance(&mut cluster, 2), Some(112));
+    assert_eq!(page.skipped_ranges[0].first_sequence, position + 1);
 }
 
 #[test]
