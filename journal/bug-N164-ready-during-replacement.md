@@ -23,6 +23,7 @@ It can then be ready too early if it has also restarted since it stored the move
 **Test.** `health::a_returned_node_is_ready_only_once_its_replicas_are_replaced` covers a restart, a partition and an empty disk, and failed before the fix.
 So did `a_node_that_restarts_twice_is_ready_only_once_its_replicas_are_replaced` and `an_emptied_node_is_not_ready_during_the_exchange_of_voters`.
 `a_node_stays_ready_while_its_replicas_are_drained` and `a_restarted_node_becomes_ready_without_the_directory` guard the availability.
+`a_node_that_restarts_twice_without_the_directory_is_not_ready_too_early` is expected to fail.
 
 **Cost.** Such a node is ready later. The first check after a move also asks the group's new nodes, and fails if it has no leader. The directory scans the reported
 demotions for each report, which is unmeasured. An emptied node is unready while the directory is down, and any starting node for up to 2.5 s after a failover of the directory beside

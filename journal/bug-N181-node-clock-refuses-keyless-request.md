@@ -12,5 +12,6 @@ directory answers its reports with the middle values of the clocks that it reads
 
 **Test.** `node_with_a_wrong_clock_executes_a_request_without_a_key` covers hosts; only the script covers HTTP.
 `node_with_a_wrong_clock_and_no_replica_executes_a_request_without_a_key` failed before the second part.
+`node_with_a_wrong_clock_and_no_replica_executes_a_request_before_its_first_report` is expected to fail.
 
 **Cost.** The peer protocol gains a directive. A node without replicas that has not reached the directory since its start knows only its own clock.

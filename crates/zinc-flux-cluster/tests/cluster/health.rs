@@ -117,11 +117,26 @@ fn list_voter_counts(cluster: &mut TestCluster) -> Vec<(usize, bool)> {
 fn assert_three_voters_at_readiness(cluster: &mut TestCluster) {
     cluster.wait_for(|cluster| is_ready(cluster, 2).then_some(()));
     let counts = list_voter_counts(cluster);
-    assert!(counts.iter().all(|&(count, _)| count == 3), "{counts:?}");
+    assert!(
+        counts.iter().all(|&(count, _)| count == 3),
+        "node 2 is ready beside a group with two voters: {counts:?}"
+    );
 }
 
 #[test]
 fn a_node_that_restarts_twice_is_ready_only_once_its_replicas_are_replaced() {
+    check_second_restart(Duration::from_millis(50));
+}
+
+/// After a missed report, the node relies on a view that no longer names its groups.
+#[test]
+#[should_panic(expected = "node 2 is ready beside a group with two voters")]
+fn a_node_that_restarts_twice_without_the_directory_is_not_ready_too_early() {
+    check_second_restart(Duration::from_secs(60));
+}
+
+/// Restarts node 2 twice during its replacement. Packets to its last process take `delay`.
+fn check_second_restart(delay: Duration) {
     let mut cluster = start_world(4, 8);
     cluster.nodes[3].sync_latency = Duration::from_millis(900);
     cluster.kill_process(2);
@@ -132,9 +147,11 @@ fn a_node_that_restarts_twice_is_ready_only_once_its_replicas_are_replaced() {
     cluster.kill_process(2);
     for node in [0, 1, 3] {
         let delays = &mut cluster.nodes[node].peer_delays;
-        delays.insert(2, Duration::from_millis(50));
+        delays.insert(2, delay);
     }
     cluster.start_node(2);
+    // The replacement must outlast the timeout of a report.
+    cluster.nodes[3].is_disk_stalled = delay > Duration::from_secs(1);
     assert_three_voters_at_readiness(&mut cluster);
 }
 

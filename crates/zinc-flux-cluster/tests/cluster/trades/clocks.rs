@@ -86,6 +86,16 @@ fn node_with_a_wrong_clock_executes_a_request_without_a_key() {
 
 #[test]
 fn node_with_a_wrong_clock_and_no_replica_executes_a_request_without_a_key() {
+    send_keyless_request_without_a_replica(false);
+}
+
+#[test]
+#[should_panic(expected = "KeyInFuture")]
+fn node_with_a_wrong_clock_and_no_replica_executes_a_request_before_its_first_report() {
+    send_keyless_request_without_a_replica(true);
+}
+
+fn send_keyless_request_without_a_replica(restarts_node: bool) {
     let mut cluster = TestCluster::with_world(3, 1, 1.0);
     let node = cluster.add_node();
     cluster.nodes[node as usize].clock_offset_s = 3600;
@@ -98,6 +108,10 @@ fn node_with_a_wrong_clock_and_no_replica_executes_a_request_without_a_key() {
             .count(),
         0
     );
+    if restarts_node {
+        cluster.kill_process(node);
+        cluster.start_node(node);
+    }
     let request = Request::Region(REGION_0, RegionRequest::ResumeTicks);
     let mut now = cluster.get_now();
     now.unix += Duration::from_secs(3600);
