@@ -26,11 +26,14 @@ fn start_world_with_unknown_heir() -> (TestCluster, [u32; 3]) {
     (cluster, heir_nodes)
 }
 
-/// Adds `DUNGEON` again on `region_nodes`, with a source, and then starts `heir_nodes`.
-fn add_region_again(cluster: &mut TestCluster, region_nodes: [u32; 3], heir_nodes: [u32; 3]) {
+/// Adds `DUNGEON` again on `region_nodes`, with a source.
+fn add_region_again(cluster: &mut TestCluster, region_nodes: [u32; 3]) {
     cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
     cluster.complete_move(3, DUNGEON, region_nodes);
     cluster.execute_operation(DUNGEON, build_source(ORE, 77));
+}
+
+fn start_heir(cluster: &mut TestCluster, heir_nodes: [u32; 3]) {
     for node in heir_nodes {
         cluster.start_node(node);
     }
@@ -50,7 +53,8 @@ fn assert_region_is_kept(cluster: &mut TestCluster) {
 /// Adds `DUNGEON` again, and asserts that a second recovery, which discards `make_changes`, keeps it.
 fn check_second_recovery(make_changes: impl FnOnce(&mut TestCluster)) {
     let (mut cluster, heir_nodes) = start_world_with_unknown_heir();
-    add_region_again(&mut cluster, REGION_1_NODES, heir_nodes);
+    add_region_again(&mut cluster, REGION_1_NODES);
+    start_heir(&mut cluster, heir_nodes);
     cluster.discard_changes(DIRECTORY_NODES, make_changes);
     assert_region_is_kept(&mut cluster);
 }
@@ -75,10 +79,10 @@ fn region_with_a_reused_id_survives_the_discarding_of_its_addition() {
         let region_nodes = [(); 3].map(|()| cluster.add_node());
         cluster.run_for(Duration::from_secs(2));
         cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
-            add_region_again(cluster, region_nodes, heir_nodes);
+            add_region_again(cluster, region_nodes);
             (region_nodes[..stopped_count].iter()).for_each(|&node| cluster.kill_process(node));
         });
-        cluster.run_for(Duration::from_secs(10));
+        start_heir(&mut cluster, heir_nodes);
         (region_nodes[..stopped_count].iter()).for_each(|&node| cluster.start_node(node));
         assert_region_is_kept(&mut cluster);
     }
