@@ -455,3 +455,52 @@ fn keeps_writing_while_the_process_has_no_descriptor() {
         40
     );
 }
+
+/// Appends entries that need several new segments, and returns the number that were synced.
+fn append_until_failure(wal: &mut Wal, writer: &mut WalWriter) -> usize {
+    let sync_entry = |&index: &u64| {
+        wal.append_entry(0, 1, index, 0, &[1; 40_000]);
+        let mut batch = wal.take_batch().unwrap();
+        let result = writer.write_batch(&mut batch);
+        result.map(|()| wal.handle_batch_synced(batch)).is_ok()
+    };
+    (1..=40).take_while(sync_entry).count()
+}
+
+fn count_entries(path: &Path) -> usize {
+    let (_, _, recovered) = open_directory(path, create_config()).unwrap();
+    recovered.groups[&0].entries.len()
+}
+
+/// A change of the working directory does the same to a relative path, but would affect other tests.
+#[test]
+fn keeps_writing_to_the_locked_directory_after_its_path_leads_elsewhere() {
+    let root = tempfile::tempdir().unwrap();
+    let [first, second, link] = ["first", "second", "link"].map(|name| root.path().join(name));
+    for path in [&first, &second] {
+        fs::create_dir(path).unwrap();
+    }
+    std::os::unix::fs::symlink(&first, &link).unwrap();
+    let (mut wal, mut writer, _) = open_directory(&link, create_config()).unwrap();
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&second, &link).unwrap();
+
+    assert_eq!(append_until_failure(&mut wal, &mut writer), 40);
+    drop(writer);
+    assert_eq!(fs::read_dir(&second).unwrap().count(), 0);
+    assert_eq!(count_entries(&first), 40);
+}
+
+#[test]
+fn writes_nothing_to_a_directory_that_has_replaced_the_locked_one() {
+    let root = tempfile::tempdir().unwrap();
+    let [path, moved_path] = ["node", "moved"].map(|name| root.path().join(name));
+    let (mut wal, mut writer, _) = open_directory(&path, create_config()).unwrap();
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+
+    let synced_count = append_until_failure(&mut wal, &mut writer);
+    drop(writer);
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+    assert!(synced_count > 0 && count_entries(&moved_path) >= synced_count);
+}

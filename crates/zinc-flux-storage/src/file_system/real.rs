@@ -2,12 +2,14 @@
 //!
 //! Invariant: `sync` returns only after the data is on stable storage. On Linux a file is opened
 //! with `O_DIRECT | O_DSYNC`, so that one system call both writes and syncs. Where direct I/O is
-//! unsupported, writes are buffered and `sync` flushes them.
+//! unsupported, writes are buffered and `sync` flushes them. While the directory is locked, no
+//! operation reaches another one, whatever becomes of its path.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use super::{FileSystem, WritableFile};
@@ -16,6 +18,8 @@ use super::{FileSystem, WritableFile};
 #[derive(Clone, Debug)]
 pub struct RealFileSystem {
     directory: PathBuf,
+    /// The canonical path of the latest lock, and the descriptor that holds it.
+    lock: Arc<Mutex<(PathBuf, Weak<File>)>>,
 }
 
 impl RealFileSystem {
@@ -23,7 +27,23 @@ impl RealFileSystem {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         Self {
             directory: directory.into(),
+            lock: Arc::default(),
         }
+    }
+
+    /// Returns the path of the locked directory, which depends on neither the working directory nor a
+    /// symbolic link. It fails if another directory has taken that path.
+    fn resolve_directory(&self) -> io::Result<PathBuf> {
+        let (path, lock) = (self.lock.lock().unwrap_or_else(PoisonError::into_inner)).clone();
+        let Some(lock) = lock.upgrade() else {
+            return Ok(self.directory.clone());
+        };
+        let (current, locked) = (fs::metadata(&path)?, lock.metadata()?);
+        if (current.dev(), current.ino()) != (locked.dev(), locked.ino()) {
+            let message = format!("{} was replaced while it was locked", path.display());
+            return Err(io::Error::other(message));
+        }
+        Ok(path)
     }
 }
 
@@ -43,13 +63,16 @@ fn create_directory(directory: &Path) -> io::Result<()> {
 impl FileSystem for RealFileSystem {
     fn lock_directory(&self) -> io::Result<Box<dyn Send>> {
         create_directory(&path::absolute(&self.directory)?)?;
-        let directory = File::open(&self.directory)?;
+        let path = self.directory.canonicalize()?;
+        let directory = Arc::new(File::open(&path)?);
         directory.try_lock()?;
+        *self.lock.lock().unwrap_or_else(PoisonError::into_inner) =
+            (path, Arc::downgrade(&directory));
         Ok(Box::new(directory))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(&self.directory)?
+        let mut names = fs::read_dir(self.resolve_directory()?)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
@@ -57,11 +80,11 @@ impl FileSystem for RealFileSystem {
     }
 
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
-        fs::read(self.directory.join(name))
+        fs::read(self.resolve_directory()?.join(name))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
-        let path = self.directory.join(name);
+        let path = self.resolve_directory()?.join(name);
         let mut options = OpenOptions::new();
         options.write(true).create(true).truncate(false).mode(0o600);
         #[cfg(target_os = "linux")]
@@ -77,15 +100,16 @@ impl FileSystem for RealFileSystem {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.directory.join(old_name), self.directory.join(new_name))
+        let directory = self.resolve_directory()?;
+        fs::rename(directory.join(old_name), directory.join(new_name))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.directory.join(name))
+        fs::remove_file(self.resolve_directory()?.join(name))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        File::open(self.resolve_directory()?)?.sync_all()
     }
 
     fn spawn_task(&self, task: Box<dyn FnOnce() + Send>) -> io::Result<()> {
