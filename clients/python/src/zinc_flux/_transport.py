@@ -4,6 +4,7 @@ Invariant: a command fails definitely only if no earlier attempt can have taken 
 """
 
 import contextlib
+import functools
 import ipaddress
 import math
 import random
@@ -17,6 +18,7 @@ from uuid import UUID
 import httpx
 from pydantic import BaseModel, ValidationError
 
+from ._interrupts import call_without_interrupts
 from .errors import (
     ApiError,
     ClientClosedError,
@@ -191,13 +193,15 @@ class Transport:
     ) -> Model:
         prefix = "" if request.region is None else f"regions/{request.region:d}/"
         query = {"key": str(request.key) if request.key else None, **request.query}
-        response = self.http_client.request(
+        send_request = functools.partial(
+            self.http_client.request,
             request.method,
             f"{url}/v1/{prefix}{request.path}",
             params={name: value for name, value in query.items() if value is not None},
             json=request.body,
             timeout=timeout_s,
         )
+        response = call_without_interrupts(send_request)
         if self._settings.routes_to_leaders:
             with contextlib.suppress(KeyError, ValueError):
                 leader_url = validate_url(response.headers["Zinc-Flux-Leader"])

@@ -78,10 +78,11 @@ class Worker:
                 self._has_capacity.wait()
             if self._is_stopping:
                 raise ClientClosedError
+            # In this order, an interrupt cannot leave a queued command without a wake-up.
+            if not self._submissions:
+                self._loop.call_soon_threadsafe(self._take_submissions)
             self._pending_count += 1
             self._submissions.append(command)
-            if len(self._submissions) == 1:
-                self._loop.call_soon_threadsafe(self._take_submissions)
 
     def is_current(self) -> bool:
         """Returns whether the caller runs on the worker's thread, as a future's callback does."""

@@ -15,6 +15,7 @@ from uuid import UUID
 from pydantic import BaseModel
 
 from ._encoding import generate_key_text
+from ._interrupts import create_future
 from ._process import ProcessResources, get_process_id
 from ._transport import Request, Settings, Transport
 from ._worker import Worker
@@ -126,8 +127,7 @@ class Client:
 
         Unanswered commands have no defined order. The call blocks while there are 16,384 of them.
         """
-        future: Future[CommandResult] = Future()
-        future.set_running_or_notify_cancel()
+        future: Future[CommandResult] = create_future()
         self._get_worker().submit_command(region, key, tuple(operations), future)
         return future
 

@@ -1,0 +1,56 @@
+"""Tests of exceptions from signal handlers, such as `KeyboardInterrupt`."""
+
+import contextlib
+import itertools
+import sys
+import threading
+from collections.abc import Callable
+
+import pytest
+from test_commands import OPERATIONS, TIMEOUT_S, start_mock_node
+
+import zinc_flux as zf
+
+
+def interrupt_call(call: Callable[[], object], event_index: int) -> bool:
+    """Raises at one of the points where CPython runs signal handlers, if `call` has that many."""
+    indexes = itertools.count()
+
+    def raise_interrupt(_frame: object, event: str, _argument: object) -> None:
+        if event in ("call", "c_return") and next(indexes) == event_index:
+            raise KeyboardInterrupt
+
+    # `Thread.start` turns some interrupts into a `RuntimeError`.
+    with contextlib.suppress(KeyboardInterrupt, RuntimeError):
+        try:
+            sys.setprofile(raise_interrupt)
+            call()
+        finally:
+            sys.setprofile(None)
+    return next(indexes) > event_index
+
+
+def execute_command(client: zf.Client) -> None:
+    client.execute_command(0, OPERATIONS)
+
+
+def read_state(client: zf.Client) -> None:
+    # The mock node has no document to return.
+    with contextlib.suppress(zf.UnavailableError):
+        client.read_state(0, "key")
+
+
+@pytest.mark.parametrize("call", [execute_command, read_state])
+def test_an_interrupted_call_blocks_no_later_one(call: Callable[[zf.Client], None]) -> None:
+    with start_mock_node(lambda _key: 200) as url:
+        client = zf.Client(url, "token", retry_timeout_s=0 if call is read_state else TIMEOUT_S)
+        call(client)
+        for event_index in itertools.count():
+            if not interrupt_call(lambda: call(client), event_index):
+                break
+            thread = threading.Thread(target=call, args=[client], daemon=True)
+            thread.start()
+            thread.join(TIMEOUT_S)
+            assert not thread.is_alive(), f"a call hangs after an interrupt at event {event_index}"
+        client.close()
+    assert event_index > 10
