@@ -188,6 +188,25 @@ internal static class PackageTests
         static ReadOnlySpan<ulong> LeakTick(EmbeddedLake lake) => lake.BeginTick(0).GetCells(Water);
     }
 
+    public static void DisposalInAFinalizerFreesNoOtherObject(EmbeddedLake lake)
+    {
+        List<Reply> laterReplies = [];
+        LeakOwner(lake.Node, laterReplies);
+        GC.Collect();
+        GC.WaitForPendingFinalizers();
+        using Reply reply = laterReplies[0];
+        reply.Wait(30_000);
+
+        [MethodImpl(MethodImplOptions.NoInlining)]
+        static void LeakOwner(Node node, List<Reply> laterReplies)
+        {
+            // This empties the pool, whose safe handles may be reachable through earlier tests.
+            List<Reply> replies = [.. Enumerable.Range(0, 100).Select(_ => node.ReadAccount(0, 1))];
+            _ = new ReplyOwner(node, replies[^1], laterReplies);
+            replies[..^1].ForEach(reply => reply.Dispose());
+        }
+    }
+
     public static void ConcurrentUseThrowsAndDisposalWaitsForTheCall(EmbeddedLake lake)
     {
         // The region answers no command while its tick is open.
@@ -210,5 +229,15 @@ internal static class PackageTests
         Reply reply = node.SubmitCommands(region, [command]);
         reply.Wait(TimeoutMs);
         return reply;
+    }
+
+    /// <summary>Its finalizer runs before that of its reply's safe handle, and then takes a pooled one.</summary>
+    private sealed class ReplyOwner(Node node, Reply reply, List<Reply> laterReplies)
+    {
+        ~ReplyOwner()
+        {
+            reply.Dispose();
+            laterReplies.Add(node.ReadAccount(0, 1));
+        }
     }
 }

@@ -94,7 +94,7 @@ internal readonly struct Handle
         slot.Pointer = 0;
         lock (s_freeSlotsLock)
         {
-            if (s_freeSlots.Count < MaxPooledSlotCount)
+            if (s_freeSlots.Count < MaxPooledSlotCount && !slot.WasUnreachable)
             {
                 s_freeSlots.Push(slot);
             }
@@ -115,13 +115,23 @@ internal readonly struct Handle
         public void Dispose() => Interlocked.Decrement(ref slot.State);
     }
 
-    internal sealed class Slot() : SafeHandle(0, ownsHandle: true)
+    internal sealed class Slot : SafeHandle
     {
+        private readonly WeakReference<Slot> _self;
+
         /// <summary>The generation in the high bits, and the number of leases in the low bits.</summary>
         public long State;
         public Action<nint>? Free;
         public bool IsThreadSafe;
         public bool HasSpans;
+
+        public Slot() : base(0, ownsHandle: true) => _self = new(this);
+
+        /// <summary>
+        /// Whether the slot's finalizer is queued, as when a finalizer of the host disposes of it. That would free
+        /// the slot's next object.
+        /// </summary>
+        public bool WasUnreachable => !_self.TryGetTarget(out _);
 
         public nint Pointer
         {
