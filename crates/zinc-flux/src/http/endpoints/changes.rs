@@ -7,7 +7,6 @@ use std::io;
 
 use axum::body::Body;
 use axum::extract::{Path, Query};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
@@ -69,7 +68,12 @@ pub async fn stream_changes(
         io::Result::Ok(Some((line, reader)))
     });
     let body = Body::from_stream(stream::iter([Ok(first_line)]).chain(later_lines));
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], body))
+    let headers = [
+        ("content-type", "application/x-ndjson"),
+        // Otherwise nginx holds the lines until they fill its buffer.
+        ("x-accel-buffering", "no"),
+    ];
+    Ok((headers, body))
 }
 
 struct ChangeReader {

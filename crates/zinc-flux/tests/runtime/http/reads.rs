@@ -98,6 +98,14 @@ async fn names_the_cause_of_each_invalid_read() {
 }
 
 #[tokio::test]
+async fn a_change_stream_tells_proxies_not_to_buffer_it() {
+    let cluster = HttpCluster::start(1);
+    let request = cluster.build_request(Method::GET, "/v1/regions/0/changes");
+    let response = request.send().await.unwrap();
+    assert_eq!(response.headers()["x-accel-buffering"], "no");
+}
+
+#[tokio::test]
 async fn a_change_stream_misses_no_command_across_a_failover() {
     let mut cluster = HttpCluster::start(3);
     let mut stream = cluster.client.stream_changes(0, ChangeQuery::default());
