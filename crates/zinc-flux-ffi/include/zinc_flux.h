@@ -731,7 +731,8 @@ ZfStatus zf_reply_get_claim(const struct ZfReply *reply,
 ZfStatus zf_reply_wait(struct ZfReply *reply, uint32_t timeout_ms);
 
 // Reads the result of the command at `command_index`. The status is `ZF_STATUS_OK` for a refusal
-// too; another status means that the command was not executed by this request.
+// too. After `ZF_STATUS_UNAVAILABLE` or `ZF_STATUS_KEY_EXPIRED` the command may have taken effect,
+// so a new key could apply it twice.
 ZfStatus zf_reply_get_command_result(const struct ZfReply *reply,
                                      size_t command_index,
                                      struct ZfCommandResult *result);

@@ -290,7 +290,8 @@ pub extern "C" fn zf_reply_wait(reply: Option<&mut ZfReply>, timeout_ms: u32) ->
 }
 
 /// Reads the result of the command at `command_index`. The status is `ZF_STATUS_OK` for a refusal
-/// too; another status means that the command was not executed by this request.
+/// too. After `ZF_STATUS_UNAVAILABLE` or `ZF_STATUS_KEY_EXPIRED` the command may have taken effect,
+/// so a new key could apply it twice.
 #[unsafe(no_mangle)]
 pub extern "C" fn zf_reply_get_command_result(
     reply: Option<&ZfReply>,

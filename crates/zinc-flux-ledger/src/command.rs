@@ -360,7 +360,8 @@ pub enum Refusal {
     BorderClosed { to_region: RegionId },
 }
 
-/// Why a command was neither executed nor stored.
+/// Why a command has no result. After `KeyExpired`, `KeyTableFull`, `AccountUnresolved` or
+/// `Unavailable`, another attempt may have executed it, so a new key could apply it twice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant and fields")]
 pub enum CommandError {

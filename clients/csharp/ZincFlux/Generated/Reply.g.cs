@@ -92,7 +92,8 @@ unsafe partial struct Reply
     }
 
     /// <summary>Reads the result of the command at <c>command_index</c>. The status is <c>ZF_STATUS_OK</c> for a refusal
-    /// too; another status means that the command was not executed by this request.</summary>
+    /// too. After <c>ZF_STATUS_UNAVAILABLE</c> or <c>ZF_STATUS_KEY_EXPIRED</c> the command may have taken effect,
+    /// so a new key could apply it twice.</summary>
     public CommandResult GetCommandResult(int commandIndex)
     {
         TryGetCommandResult(commandIndex, out var output).ThrowIfFailed();
