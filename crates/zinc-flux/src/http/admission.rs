@@ -69,7 +69,7 @@ pub(super) async fn admit_request(
 ) -> ApiResult<Response> {
     let server = &policy.server;
     let (mut parts, body) = request.into_parts();
-    let mut session = Session::authenticate_request(server.clone(), &parts)?;
+    let mut session = Session::authenticate_request(server.clone(), &parts).await?;
     if let Some(connection) = parts.extensions.get::<Connection>() {
         connection.exempt_from_eviction();
     }

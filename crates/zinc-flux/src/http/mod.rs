@@ -19,6 +19,7 @@ mod server;
 mod session;
 mod socket;
 mod stream;
+mod token_refresh;
 
 pub use limits::HttpLimits;
 pub(crate) use server::HttpServer;

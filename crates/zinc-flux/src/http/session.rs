@@ -17,6 +17,7 @@ use super::probe::CallerProbe;
 use super::problem::{ApiError, ApiResult, expect_response};
 use super::registry::Registry;
 use super::request_metrics::HttpMetrics;
+use super::token_refresh::TokenRefresher;
 use crate::token_hash::{hash_secret, parse_token_setting};
 use crate::{HttpConfig, NodeHandle};
 
@@ -35,6 +36,7 @@ pub(super) struct ServerState {
     pub metrics: HttpMetrics,
     pub bootstrap_token_hash: Option<[u8; 32]>,
     rate_limiter: RateLimiter,
+    token_refresher: TokenRefresher,
     bulk_reads: Semaphore,
     /// Maps have their own permits, because each one waits for its unavailable regions.
     map_reads: Semaphore,
@@ -55,6 +57,7 @@ impl ServerState {
                 .as_deref()
                 .and_then(parse_token_setting),
             rate_limiter: RateLimiter::new(limits.max_requests_per_s),
+            token_refresher: TokenRefresher::default(),
             bulk_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
             map_reads: Semaphore::new(MAX_CONCURRENT_BULK_READ_COUNT),
         }
@@ -95,15 +98,28 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn authenticate_request(server: Arc<ServerState>, request: &Parts) -> ApiResult<Self> {
+    pub async fn authenticate_request(
+        server: Arc<ServerState>,
+        request: &Parts,
+    ) -> ApiResult<Self> {
         let (_, secret) = (request.headers.get(AUTHORIZATION))
             .and_then(|value| value.to_str().ok()?.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .ok_or_else(|| {
                 create_authentication_error("the header `Authorization: Bearer TOKEN` is required")
             })?;
-        let probe = (request.extensions.get().cloned()).expect("the server adds a CallerProbe");
-        Self::authenticate_token(server, hash_secret(secret.trim()), probe)
+        let probe: &CallerProbe = request
+            .extensions
+            .get()
+            .expect("the server adds a CallerProbe");
+        let token_hash = hash_secret(secret.trim());
+        match Self::authenticate_token(server.clone(), token_hash, probe.clone()) {
+            Err(error) if error.0.status == StatusCode::UNAUTHORIZED => {
+                server.token_refresher.refresh_tokens(&server.node).await?;
+                Self::authenticate_token(server, token_hash, probe.clone())
+            }
+            result => result,
+        }
     }
 
     pub fn renew_authentication(&mut self) -> ApiResult<()> {

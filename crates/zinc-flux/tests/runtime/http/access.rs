@@ -1,6 +1,10 @@
 //! Tokens, scopes and TLS.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use zinc_flux::{Environment, NodeId, PacketFilter};
 use zinc_flux_client::ClientError;
 use zinc_flux_client::api::{ChangeQuery, NodeState, Scope};
 
@@ -253,6 +257,64 @@ async fn node_that_starts_alone_serves_only_diagnostics_to_stored_tokens() {
     // Two of three restarted replicas do not start the directory, so the peer confirms the token.
     let _peer = Node::start(cluster.configs[1].clone()).unwrap();
     poll_until(async || fetch_path("/v1/world").await.0 == 200).await;
+}
+
+/// Drops the packets to node 0 while the flag is set.
+struct IsolationFilter(Arc<AtomicBool>);
+
+impl PacketFilter for IsolationFilter {
+    fn filter_packet(&mut self, peer: NodeId, _: &mut Vec<u8>, delays: &mut Vec<Duration>) {
+        if peer != NodeId(0) || !self.0.load(Ordering::SeqCst) {
+            delays.push(Duration::ZERO);
+        }
+    }
+}
+
+#[tokio::test]
+async fn node_that_missed_the_creation_of_a_token_does_not_deny_it() {
+    let mut cluster = HttpCluster::start_without_world(3, |_| ());
+    let is_isolated = Arc::new(AtomicBool::new(false));
+    cluster.nodes.truncate(1);
+    for config in &cluster.configs[1..] {
+        let environment = Environment {
+            packet_filter: Some(Box::new(IsolationFilter(is_isolated.clone()))),
+            ..Environment::new(&config.data_dir)
+        };
+        let node = Node::start_with_environment(config.clone(), environment);
+        cluster.nodes.push(node.unwrap());
+    }
+    create_world(&cluster.nodes[0], 3);
+    for node in 0..3 {
+        poll_until(async || {
+            cluster
+                .client
+                .check_restart(node)
+                .await
+                .is_ok_and(|causes| causes.is_empty())
+        })
+        .await;
+    }
+
+    is_isolated.store(true, Ordering::SeqCst);
+    let client = cluster.create_client(|config| drop(config.urls.remove(0)));
+    let secret = client
+        .create_token("gateway", &[Scope::Read])
+        .await
+        .unwrap();
+    let fetch_status = async |secret: &str| {
+        let request = cluster.build_anonymous_request(Method::GET, "/v1/world");
+        fetch_json(request.bearer_auth(secret)).await.0
+    };
+    assert_eq!(fetch_status(&secret).await, 503);
+
+    is_isolated.store(false, Ordering::SeqCst);
+    poll_until(async || {
+        let status = fetch_status(&secret).await;
+        assert_ne!(status, 401);
+        status == 200
+    })
+    .await;
+    poll_until(async || fetch_status("wrong").await == 401).await;
 }
 
 #[tokio::test]
