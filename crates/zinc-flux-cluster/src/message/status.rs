@@ -173,7 +173,7 @@ pub struct RegionOverview {
 /// One audit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditRecord {
-    /// When the cut began, by the directory leader's clock.
+    /// When the cut began, by the directory leader's clock, or by its peers' if most of them contradict it.
     pub unix_time_ms: u64,
     /// How long the collection of the reports took.
     pub duration_ms: u64,

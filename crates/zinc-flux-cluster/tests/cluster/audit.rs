@@ -309,3 +309,21 @@ fn only_the_download_waits_for_a_snapshot_job() {
         current_state.get_cut(epoch).unwrap().report
     );
 }
+
+#[test]
+fn one_wrong_clock_misdates_no_audit() {
+    let mut cluster = start_world(3, 1);
+    for (wrong_node, offset_s) in (0..3).flat_map(|node| [(node, -3600), (node, 3600)]) {
+        cluster.nodes[wrong_node].clock_offset_s = offset_s;
+        cluster.run_for(Duration::from_secs(3));
+        let start_time = cluster.get_now().unix;
+        let record = cluster.run_audit((wrong_node as u32 + 1) % 3, false);
+        let date_error = start_time.abs_diff(Duration::from_millis(record.unix_time_ms));
+        assert!(
+            date_error < Duration::from_secs(1),
+            "node {wrong_node}, offset_s {offset_s}: date_error is {date_error:?}"
+        );
+        cluster.nodes[wrong_node].clock_offset_s = 0;
+        cluster.run_for(Duration::from_secs(3));
+    }
+}

@@ -104,7 +104,9 @@ impl Callers {
 
 struct Collection {
     epoch: u64,
-    start_time: Now,
+    start_time: Duration,
+    /// The start by the wall clock, which one wrong clock does not change.
+    unix_time_ms: u64,
     next_batch_time: Option<Duration>,
     requested_count: usize,
     pending_requests: FxHashMap<RequestId, RegionId>,
@@ -370,7 +372,8 @@ impl AuditCoordinator {
         );
         self.collection = Some(Collection {
             epoch,
-            start_time: context.now,
+            start_time: context.now.monotonic,
+            unix_time_ms: context.peer_clocks.compute_corrected_time_ms(context.now),
             next_batch_time: Some(context.now.monotonic),
             requested_count: 0,
             pending_requests: FxHashMap::default(),
@@ -567,6 +570,7 @@ impl Collection {
         let Collection {
             epoch,
             start_time,
+            unix_time_ms,
             auditor,
             ..
         } = self;
@@ -591,8 +595,8 @@ impl Collection {
                 .map_or_else(|| format!("#{index}"), |quantity| quantity.name.clone())
         });
         AuditRecord {
-            unix_time_ms: start_time.unix.as_millis() as u64,
-            duration_ms: (now.monotonic - start_time.monotonic).as_millis() as u64,
+            unix_time_ms,
+            duration_ms: (now.monotonic - start_time).as_millis() as u64,
             quantity_names: quantity_names.collect(),
             result,
         }
