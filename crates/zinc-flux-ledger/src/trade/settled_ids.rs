@@ -95,17 +95,18 @@ impl SettledOfferIds {
     }
 
     /// Returns how many of the oldest IDs may leave the queue at `unix_time_ms`. A date in the
-    /// future is from a wrong clock, and must not retain all later IDs.
+    /// future shows no age, because either clock may be wrong. Such an ID expires with a later one.
     pub fn count_expired_ids(&self, unix_time_ms: u64) -> usize {
         let old_count = self.queue.len().saturating_sub(MIN_SETTLED_OFFER_COUNT);
         let is_expired = |time_ms: u64| {
-            time_ms.abs_diff(unix_time_ms) > SETTLED_OFFER_RETENTION_MS
-                && (time_ms > unix_time_ms
-                    || (self.queue.range(old_count..)).all(|later| later.1 >= time_ms))
+            unix_time_ms - time_ms > SETTLED_OFFER_RETENTION_MS
+                && (self.queue.range(old_count..)).all(|later| later.1 >= time_ms)
         };
-        (self.queue.range(..old_count))
-            .take_while(|&&(_, time_ms)| is_expired(time_ms))
-            .count()
+        (self.queue.range(..old_count).zip(1..))
+            .filter(|&(&(_, time_ms), _)| time_ms <= unix_time_ms)
+            .take_while(|&(&(_, time_ms), _)| is_expired(time_ms))
+            .last()
+            .map_or(0, |(_, count)| count)
     }
 
     /// Appends `offer`, and returns whether its ID is new.

@@ -442,3 +442,9 @@ impl World {
         );
     }
 }
+
+/// Returns the range between a clock at `unix_time_ms` and one that differs by `error_ms`.
+pub fn build_time_range(unix_time_ms: u64, error_ms: i64) -> std::ops::RangeInclusive<u64> {
+    let other_time_ms = unix_time_ms.saturating_add_signed(error_ms);
+    unix_time_ms.min(other_time_ms)..=unix_time_ms.max(other_time_ms)
+}

@@ -12,6 +12,8 @@ const BUYER: AccountId = AccountId(77);
 struct Market {
     region: Region,
     unix_time_ms: u64,
+    /// The error of the second of two clocks.
+    clock_error_ms: i64,
     key_count: u128,
 }
 
@@ -20,6 +22,7 @@ impl Market {
         let mut market = Self {
             region: World::create_pair().regions.swap_remove(0),
             unix_time_ms: UNIX_TIME_MS,
+            clock_error_ms: 0,
             key_count: 0,
         };
         market.region.get_leader().add_claim(BUYER, false);
@@ -40,7 +43,8 @@ impl Market {
             ..build_command(0, operations)
         };
         let leader = self.region.get_leader();
-        leader.set_time(Duration::ZERO, self.unix_time_ms);
+        let time_range_ms = build_time_range(self.unix_time_ms, self.clock_error_ms);
+        leader.set_time_range(Duration::ZERO, time_range_ms);
         let reply = leader.execute_command(&command, self.unix_time_ms).unwrap();
         self.region.commit_all();
         match reply.outcome {
@@ -189,4 +193,27 @@ fn a_sparse_id_is_refused_after_any_time_and_any_number_of_offers() {
         assert_eq!(market.settle_offer(2 * index), None);
     }
     assert!(market.is_id_refused(0), "the ID was reused");
+}
+
+#[test]
+fn one_of_two_clocks_expires_no_id_and_retains_none_permanently() {
+    let id_count = MIN_SETTLED_OFFER_COUNT + MAX_EVICTED_OFFER_RANGE_COUNT + 2;
+    for clock_error_ms in [-86_400_000, 86_400_000] {
+        let mut market = Market::new();
+        market.clock_error_ms = clock_error_ms;
+        for index in 0..id_count {
+            assert_eq!(market.settle_offer(2 * index), None);
+        }
+        assert!(market.is_id_refused(0), "clock_error_ms {clock_error_ms}");
+
+        market.clock_error_ms = 0;
+        for index in id_count..=id_count + MIN_SETTLED_OFFER_COUNT {
+            assert_eq!(market.settle_offer(2 * index), None);
+        }
+        assert!(market.is_id_refused(0), "clock_error_ms {clock_error_ms}");
+
+        market.unix_time_ms += SETTLED_OFFER_RETENTION_MS + 1;
+        assert_eq!(market.settle_offer(1 << 40), None);
+        assert_eq!(market.settle_offer(0), None, "the queue has not shrunk");
+    }
 }
