@@ -34,7 +34,7 @@ impl RegionLeader {
     }
 
     /// Like [`set_time`](Self::set_time), for clocks without a majority. Offers expire by the start of
-    /// `time_range_ms`; keys and new offers are dated by its end. A wrong clock thus ends neither early.
+    /// `time_range_ms`; new keys and offers may be dated by its end. A wrong clock thus ends neither early.
     #[inline]
     pub fn set_time_range(&mut self, monotonic_time: Duration, time_range_ms: RangeInclusive<u64>) {
         let (earliest_time_ms, unix_time_ms) = time_range_ms.into_inner();
@@ -63,9 +63,14 @@ impl RegionLeader {
         let interval = clock.monotonic_time.saturating_sub(clock.logged_time);
         if interval >= READING_INTERVAL {
             (clock.logged_time, clock.has_tick_command) = (clock.monotonic_time, false);
+            let interval_ms = interval.as_millis() as u64;
+            // Of two clocks, the later would evict keys whose dates correct clients have yet to use, and
+            // the earlier would set the trusted time back. The trusted time is never ahead, so it decides.
+            let trusted_time_ms =
+                (self.logged.keys.get_trusted_time_ms()).saturating_add(interval_ms);
             let reading = KeyClock {
-                interval_ms: interval.as_millis() as u64,
-                unix_time_ms: clock.unix_time_ms,
+                interval_ms,
+                unix_time_ms: (trusted_time_ms.max(clock.earliest_time_ms)).min(clock.unix_time_ms),
             };
             self.append_event(&Event::KeyClock(reading));
         }

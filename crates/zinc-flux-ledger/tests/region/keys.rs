@@ -15,6 +15,8 @@ struct TimedRegion {
     region: Region,
     elapsed_ms: u64,
     clock_error_ms: u64,
+    /// The further error of the second of two clocks.
+    second_clock_error_ms: i64,
     key_count: u128,
 }
 
@@ -27,6 +29,7 @@ impl TimedRegion {
             region,
             elapsed_ms: 0,
             clock_error_ms: 0,
+            second_clock_error_ms: 0,
             key_count: 0,
         }
     }
@@ -44,7 +47,8 @@ impl TimedRegion {
     fn execute_command(&mut self, command: &Command) -> Result<CommandReply, CommandError> {
         let unix_time_ms = UNIX_TIME_MS + self.elapsed_ms + self.clock_error_ms;
         let leader = self.region.get_leader();
-        leader.set_time(Duration::from_millis(self.elapsed_ms), unix_time_ms);
+        let time_range_ms = build_time_range(unix_time_ms, self.second_clock_error_ms);
+        leader.set_time_range(Duration::from_millis(self.elapsed_ms), time_range_ms);
         leader.execute_command(command, unix_time_ms)
     }
 
@@ -225,6 +229,33 @@ fn a_client_that_is_ahead_expires_no_new_key() {
     timed.run_load(50 * SECOND_MS, 2000, 0, &write_nothing());
     timed.overwrite_map();
     timed.assert_expired(&first_read);
+}
+
+#[test]
+fn one_of_two_clocks_that_is_ahead_expires_no_new_key() {
+    const AHEAD_MS: u64 = 40 * SECOND_MS;
+    let mut timed = TimedRegion::new();
+    timed.second_clock_error_ms = AHEAD_MS as i64;
+    let first_command = timed.run_load(10, 100, AHEAD_MS, &write_nothing());
+    for _ in 0..600 {
+        timed.run_load(100, 100, AHEAD_MS, &write_nothing());
+        timed.run_load(1, 1000, 0, &write_nothing());
+    }
+    timed.assert_expired(&first_command);
+}
+
+#[test]
+fn one_of_two_clocks_that_is_behind_delays_no_eviction() {
+    let mut timed = TimedRegion::new();
+    let first_command = timed.run_load(3 * SECOND_MS, 100_000, 0, &write_nothing());
+    timed.second_clock_error_ms = -(DAY_MS as i64);
+    timed.run_load(
+        KEY_RETENTION_MS + 5 * SECOND_MS,
+        100_000,
+        0,
+        &write_nothing(),
+    );
+    timed.assert_expired(&first_command);
 }
 
 #[test]

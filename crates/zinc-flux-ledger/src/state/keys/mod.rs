@@ -40,7 +40,7 @@ const CATCH_UP_DIVISOR: u64 = 16;
 pub(crate) struct KeyClock {
     /// Monotonic time since the previous reading, or since the leadership began if that is less.
     pub interval_ms: u64,
-    /// The median of the replicas' wall clocks.
+    /// The median of the replicas' wall clocks, or without a majority a time between the middle two.
     pub unix_time_ms: u64,
 }
 
@@ -403,7 +403,7 @@ impl KeyTable {
         }
     }
 
-    fn get_trusted_time_ms(&self) -> u64 {
+    pub fn get_trusted_time_ms(&self) -> u64 {
         self.trusted_time_ms.unwrap_or(0)
     }
 
