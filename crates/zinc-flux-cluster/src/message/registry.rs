@@ -201,6 +201,9 @@ pub enum Resolution {
     /// The region holds the account, or is the destination of its parcel.
     Exists(RegionId),
     Unavailable,
+    /// The committed state of the asking region holds the account. If the leader lacks it, then a
+    /// later closure or carry has made this result outdated.
+    Resident,
 }
 
 /// The result of a request between nodes.

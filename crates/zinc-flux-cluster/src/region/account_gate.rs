@@ -8,9 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use zinc_flux_ledger::{
-    AccountId, AccountPointer, MissingAccount, RegionId, RegionLeader, RegionState,
-};
+use zinc_flux_ledger::{AccountId, MissingAccount, RegionId, RegionLeader, RegionState};
 use zinc_flux_replication::LogId;
 
 use super::account_search::{read_resolutions, request_partial_resolutions, request_resolutions};
@@ -405,16 +403,11 @@ impl AccountGate {
         let mut parked = (self.parked_requests.iter_mut()).find(|parked| {
             [SearchState::Pending(id), SearchState::Ending(id)].contains(&parked.search)
         });
-        for ((account, missing), mut resolution) in accounts.into_iter().zip(resolutions) {
-            // The search has read the committed state, which may lack this region's closure.
+        for ((account, missing), resolution) in accounts.into_iter().zip(resolutions) {
             let is_local = resolution == Resolution::Exists(leader.get_id());
-            if is_local
-                && (leader.describe_recipient(account).departure)
-                    .is_some_and(AccountPointer::is_closure)
+            if missing.needs_claim
+                && matches!(resolution, Resolution::Exists(_) | Resolution::Resident)
             {
-                resolution = Resolution::Unavailable;
-            }
-            if missing.needs_claim && matches!(resolution, Resolution::Exists(_)) {
                 self.existing_accounts.insert(account);
             }
             if let Resolution::Granted(grant, version, marker) = resolution {
@@ -428,6 +421,7 @@ impl AccountGate {
                     leader.add_claim(account, origin != SearchOrigin::Commands);
                 }
             } else if let Some(parked) = &mut parked
+                && resolution != Resolution::Resident
                 && (!is_local || now + 2 * RETRY_DELAY >= parked.start_time + MAX_SHORT_WAIT)
             {
                 parked.resolutions.insert(account, resolution);
@@ -523,6 +517,6 @@ fn to_location(resolution: Resolution) -> Option<Option<RegionId>> {
     match resolution {
         Resolution::Exists(region) => Some(Some(region)),
         Resolution::Absent => Some(None),
-        Resolution::Granted(..) | Resolution::Unavailable => None,
+        Resolution::Granted(..) | Resolution::Unavailable | Resolution::Resident => None,
     }
 }

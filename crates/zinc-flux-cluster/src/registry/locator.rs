@@ -34,8 +34,8 @@ const RESERVED_REQUEST_COUNT: usize = 32;
 enum Caller {
     Locate(ReplyTo),
     ReadAccount(ReplyTo, RegionId),
-    /// The element of a resolution with this index.
-    Resolve(ReplyTo, usize),
+    /// The element with this index of a resolution for this region.
+    Resolve(ReplyTo, usize, RegionId),
 }
 
 struct Task {
@@ -154,7 +154,8 @@ impl AccountLocator {
                 Some(region) => search.follow_hint(region),
                 None => search.query_registry(),
             };
-            self.begin_task(context, Caller::Resolve(reply_to, index), search, step);
+            let caller = Caller::Resolve(reply_to, index, claimant.region);
+            self.begin_task(context, caller, search, step);
         }
     }
 
@@ -424,7 +425,14 @@ impl AccountLocator {
                     lookup.map(RegionResponse::Account).map(Response::Region),
                 );
             }
-            Caller::Resolve(reply_to, index) => {
+            Caller::Resolve(reply_to, index, region) => {
+                let is_resident = location.is_some_and(|location| {
+                    location.region == region && location.in_transit_to.is_none()
+                });
+                let resolution = match is_resident {
+                    true => Resolution::Resident,
+                    false => resolution,
+                };
                 self.record_resolution(context, reply_to, index, resolution)
             }
         }

@@ -248,6 +248,25 @@ fn failed_search_for_a_closed_account_stores_no_result() {
     );
 }
 
+#[test]
+fn search_during_an_uncommitted_closure_decides_no_command() {
+    let (mut cluster, account) = (start_cluster(), find_shard_account(1));
+    cluster.apply_operations(0, &[build_put(account)]);
+    cluster.apply_operations(8, &[pay_account(PLAYER)]);
+    // The search for `PLAYER` holds the command back until the closure's record is dropped.
+    cluster.set_partition(6..9, 1);
+    for node in &mut cluster.nodes[..3] {
+        node.sync_latency = Duration::from_millis(50);
+    }
+    let closure_id = cluster.submit_operations(0, 1, &[Operation::CloseAccount { account }]);
+    let operations = [account, PLAYER].map(|account| Operation::RequireAccount { account });
+    let id = cluster.submit_operations(0, 2, &operations);
+    assert_eq!(cluster.wait_for_outcome(closure_id), Ok(None));
+    let outcome = cluster.wait_for_outcome(id);
+    assert_eq!(cluster.count_departures(0), 0);
+    assert_eq!(outcome, Ok(Some(Refusal::AccountNotFound { account })));
+}
+
 /// An open bug: the account's last known region may have closed it, and the refusal would be stored.
 #[test]
 #[should_panic(expected = "the registry answers, but the command got")]
