@@ -4,6 +4,7 @@ mod drains;
 mod duplicated_totals;
 mod feeds;
 mod heirs;
+mod late_carries;
 mod quantities;
 mod recoveries;
 mod restores;

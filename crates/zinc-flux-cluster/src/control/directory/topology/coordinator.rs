@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use zinc_flux_ledger::world::RegionSet;
 use zinc_flux_ledger::{RegionId, Removal};
 use zinc_flux_replication::LogId;
 
@@ -27,6 +28,8 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long new regions wait for the live nodes to learn of them. A node without that view would
 /// answer that they do not exist.
 const MAX_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
+/// How long callers wait for the live nodes to learn of a removal. A failed node stays live for longer.
+const MAX_REMOVAL_PROPAGATION_DELAY: Duration = Duration::from_millis(500);
 /// After this time, a round that still awaits a response counts as blocked.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(30);
 
@@ -59,6 +62,10 @@ pub(in super::super) struct TopologyCoordinator {
     has_current_runs: bool,
     /// Each caller with its deadline and the version that it awaits.
     waiters: Vec<(ReplyTo, Duration, u64)>,
+    /// The removed regions in the view after the latest command.
+    removed_regions: RegionSet,
+    /// The view with the latest removal, and until when callers wait for the nodes to report it.
+    removal_propagation: Option<(LogId, Duration)>,
 }
 
 impl TopologyCoordinator {
@@ -66,10 +73,12 @@ impl TopologyCoordinator {
         let round_times = self.runs.values().filter_map(|run| run.next_round_time);
         round_times
             .chain(self.waiters.first().map(|waiter| waiter.1))
+            .chain(self.removal_propagation.map(|(_, deadline)| deadline))
             .min()
     }
 
-    /// Answers `reply_to` once the change with `version` is complete, or after `MAX_WAIT`.
+    /// Answers `reply_to` once the change with `version` is complete and the latest removal has
+    /// propagated, or after `MAX_WAIT`.
     pub fn add_waiter(&mut self, context: &Context, reply_to: ReplyTo, version: u64) {
         self.waiters
             .push((reply_to, context.now.monotonic + MAX_WAIT, version));
@@ -110,9 +119,23 @@ impl TopologyCoordinator {
         let now = context.now.monotonic;
         if !std::mem::replace(&mut self.has_current_runs, true) {
             self.update_runs(now, state);
+            if self.removed_regions != input.view.removals.regions {
+                self.removed_regions = input.view.removals.regions.clone();
+                self.removal_propagation =
+                    Some((input.view.version, now + MAX_REMOVAL_PROPAGATION_DELAY));
+            }
         }
+        // A node with an earlier view would accept a carry to the removed region.
+        self.removal_propagation
+            .take_if(|&mut (view_version, deadline)| {
+                let mut nodes = input
+                    .observations
+                    .list_outdated_nodes(input.view, view_version);
+                deadline <= now || nodes.next().is_none()
+            });
+        let is_propagated = self.removal_propagation.is_none();
         let is_due = |&mut (_, deadline, version): &mut _| {
-            deadline <= now || !state.pending_changes.contains_key(&version)
+            deadline <= now || (is_propagated && !state.pending_changes.contains_key(&version))
         };
         for (reply_to, _, version) in Vec::from_iter(self.waiters.extract_if(.., is_due)) {
             let progress = match state.pending_changes.get(&version) {
