@@ -14,7 +14,7 @@ use crate::config::Now;
 
 /// A leader rereads the voters of its group at this interval.
 const VOTER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// An older reading does not count against this node's clock in its status.
+/// An older reading does not count against this node's clock in its status, and decides no median.
 const MAX_REPORTED_AGE: Duration = Duration::from_secs(5);
 /// A smaller difference may be the time that a reading spent in transit.
 const MIN_OFFSET_MS: u64 = 5000;
@@ -31,6 +31,10 @@ struct Reading {
 }
 
 impl Reading {
+    fn is_recent(self, now: Now) -> bool {
+        now.monotonic <= self.arrival_time + MAX_REPORTED_AGE
+    }
+
     fn extrapolate_time_ms(self, now: Now) -> u64 {
         let age = now.monotonic.saturating_sub(self.arrival_time);
         self.unix_time_ms.saturating_add(age.as_millis() as u64)
@@ -122,13 +126,28 @@ impl PeerClocks {
     }
 
     fn iter_recent_readings(&self, now: Now) -> impl Iterator<Item = &Reading> {
-        (self.readings.values())
-            .filter(move |reading| now.monotonic <= reading.arrival_time + MAX_REPORTED_AGE)
+        (self.readings.values()).filter(move |reading| reading.is_recent(now))
     }
 
     /// Returns the later middle value, because a late time refuses no correct key.
     fn find_median_ms<'a>(&self, now: Now, readings: impl Iterator<Item = &'a Reading>) -> u64 {
         *self.find_median_range_ms(now, readings).end()
+    }
+
+    /// Returns a range that includes the middle values both with and without the old `readings`. The
+    /// clock of such a reading may have been corrected, so it must not form a majority with a wrong one.
+    fn find_plausible_range_ms<'a>(
+        &self,
+        now: Now,
+        readings: impl Iterator<Item = &'a Reading> + Clone,
+    ) -> RangeInclusive<u64> {
+        let range = self.find_median_range_ms(now, readings.clone());
+        let recent_readings = readings.clone().filter(|reading| reading.is_recent(now));
+        if !(1..readings.count()).contains(&recent_readings.clone().count()) {
+            return range;
+        }
+        let recent_range = self.find_median_range_ms(now, recent_readings);
+        *range.start().min(recent_range.start())..=*range.end().max(recent_range.end())
     }
 
     /// Returns the middle values of `readings` and this node's clock. They differ only if the count is
@@ -193,9 +212,9 @@ impl GroupClock {
         let readings = (self.voters.iter()).filter_map(|voter| clocks.readings.get(voter));
         if readings.clone().count() < 2 {
             // A new or demoted group has too few clocks to outvote a wrong one.
-            return clocks.find_median_range_ms(now, clocks.readings.values());
+            return clocks.find_plausible_range_ms(now, clocks.readings.values());
         }
-        clocks.find_median_range_ms(now, readings)
+        clocks.find_plausible_range_ms(now, readings)
     }
 }
 

@@ -4,6 +4,7 @@ mod clocks;
 mod lost_offers;
 mod merges;
 mod offer_ids;
+mod outdated_clocks;
 mod reconciliation;
 
 use std::time::Duration;
