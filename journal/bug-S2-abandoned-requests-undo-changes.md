@@ -30,8 +30,8 @@ sends it as `?revision=`. That of a border consists of the link generations of b
 requests a reconciliation only for a halted border. The Python client has no repairs.
 
 **A partition.** It hid the closure from the kernel too. After each read of a revision, the node now sends the next byte of its response, and waits until TCP
-has acknowledged it; a closed socket answers with a reset. Every response starts with `HTTP/1.`, so the caller reads the same bytes as before. Only further
-probes, under contention, add a `100 Continue`. On three processes, a paused node deleted the new token of a silent caller before this change, and not after it.
+has acknowledged it; a closed socket answers with a reset. Every response starts with `HTTP/1.`, so the caller reads the same bytes as before. That allows
+[7 probes](bug-N481-unrequested-interim-response.md). On three processes, a paused node deleted the new token of a silent caller before this change, and not after it.
 It needs `SIOCOUTQ`, which only Linux has.
 
 **Open, and impossible to fix.** A request with neither a key nor a revision, whose closure a proxy hides. Take two runs.
@@ -46,7 +46,7 @@ manual. `attempt_without_a_key_that_a_proxy_delays_undoes_no_later_change` is ex
 `http::retries::closure_that_the_server_has_not_read_*`, `http::retries::*_while_its_caller_is_unreachable`, `http::probe`, `http::retries::repair_runs_only_for_*` and `reconciliation::*conditional_*`.
 
 **Cost.** One event variant in format 3. A request without a key takes one more round trip to the group, and one to its caller. On a reused
-connection, the caller's delayed acknowledgement raised a tick rate change from 10 to 54 ms (one run of 20). An HTTP/1.0 request gets 503 after 7 revisions. A recovery probes twice, so it
+connection, the caller's delayed acknowledgement raised a tick rate change from 10 to 54 ms (one run of 20). Under contention, a request gets 503 after 7 attempts. A recovery probes twice, so it
 waits 6 s for lost nodes instead of 3 s. Each read or write of an HTTP connection takes an uncontended lock. A reconciliation takes two to four more
 reads, and the reports gain `revision`. Other times are unmeasured.
 

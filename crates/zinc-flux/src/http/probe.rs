@@ -3,7 +3,8 @@
 //! A probe sends the next byte of the response early. The caller's kernel acknowledges that byte if the
 //! socket is open, and otherwise resets the connection.
 //!
-//! Invariant: a probe is written only between two responses, so the caller reads valid HTTP.
+//! Invariant: a probe is written only between two responses, and the caller reads the same bytes as
+//! without it. An interim response would allow more probes, but nginx and Node.js fail on an unrequested one.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -11,16 +12,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use hyper::Version;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep};
 
 use super::socket::SocketMonitor;
 
-/// The bytes of successive probes. A caller receives it whole only if they exceed the common prefix.
-const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
-/// Every response starts with this many bytes of `INTERIM_RESPONSE`.
-const COMMON_PREFIX_BYTES: usize = "HTTP/1.".len();
+/// The bytes of successive probes. Every response starts with them.
+const RESPONSE_PREFIX: &[u8] = b"HTTP/1.";
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -31,7 +29,7 @@ struct ProbeState {
     written_count: u64,
     /// The number of probes that the stream has passed to the socket.
     flushed_count: u64,
-    /// The bytes of `INTERIM_RESPONSE` that were written ahead of the next response.
+    /// The bytes of `RESPONSE_PREFIX` that were written ahead of the next response.
     offset: usize,
 }
 
@@ -45,13 +43,11 @@ pub(super) struct ProbedStream<S> {
     state: Arc<Mutex<ProbeState>>,
 }
 
-/// Probes the connection of one request.
+/// Probes one connection.
 #[derive(Clone)]
 pub(super) struct CallerProbe {
     socket: SocketMonitor,
     state: Arc<Mutex<ProbeState>>,
-    /// HTTP/1.0 has no interim responses.
-    pub version: Version,
 }
 
 impl CallerProbe {
@@ -60,7 +56,6 @@ impl CallerProbe {
         let probe = Self {
             socket,
             state: Arc::default(),
-            version: Version::HTTP_11,
         };
         let state = probe.state.clone();
         (ProbedStream { stream, state }, probe)
@@ -92,32 +87,15 @@ impl CallerProbe {
     fn request_probe(&self, previous_count: u64) -> io::Result<bool> {
         let mut state = lock_state(&self.state);
         if state.written_count == previous_count {
-            if self.version < Version::HTTP_11 && state.offset >= COMMON_PREFIX_BYTES {
+            if state.offset == RESPONSE_PREFIX.len() {
                 return Err(io::Error::other(format!(
-                    "HTTP/1.0 permits only {COMMON_PREFIX_BYTES} attempts, and concurrent changes preceded each"
+                    "concurrent changes preceded each of its {} attempts",
+                    state.offset
                 )));
             }
             state.is_requested = true;
         }
         Ok(state.flushed_count > previous_count)
-    }
-}
-
-impl<S: AsyncWrite + Unpin> ProbedStream<S> {
-    /// Writes the next bytes of `INTERIM_RESPONSE`, up to `end_offset`.
-    fn poll_write_interim(
-        stream: &mut S,
-        context: &mut Context<'_>,
-        state: &mut ProbeState,
-        end_offset: usize,
-    ) -> Poll<io::Result<()>> {
-        let bytes = &INTERIM_RESPONSE[state.offset..end_offset];
-        let byte_count = ready!(Pin::new(stream).poll_write(context, bytes))?;
-        if byte_count == 0 {
-            return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
-        }
-        state.offset = (state.offset + byte_count) % INTERIM_RESPONSE.len();
-        Poll::Ready(Ok(()))
     }
 }
 
@@ -148,14 +126,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ProbedStream<S> {
         let Self { stream, state } = self.get_mut();
         let mut state = lock_state(state);
         state.is_requested = false;
-        while state.offset > COMMON_PREFIX_BYTES {
-            ready!(Self::poll_write_interim(
-                stream,
-                context,
-                &mut state,
-                INTERIM_RESPONSE.len()
-            ))?;
-        }
         if state.offset == 0 {
             return Pin::new(stream).poll_write_vectored(context, buffers);
         }
@@ -173,10 +143,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ProbedStream<S> {
         let Self { stream, state } = self.get_mut();
         let mut state = lock_state(state);
         if state.is_requested {
-            let end_offset = state.offset + 1;
-            ready!(Self::poll_write_interim(
-                stream, context, &mut state, end_offset
-            ))?;
+            let byte = &RESPONSE_PREFIX[state.offset..=state.offset];
+            if ready!(Pin::new(&mut *stream).poll_write(context, byte))? == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            state.offset += 1;
             state.is_requested = false;
             state.written_count += 1;
         }
@@ -197,9 +168,9 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn any_number_of_probes_adds_only_whole_interim_responses() {
+    async fn probes_change_no_byte_of_the_responses() {
         const RESPONSE: &[u8] = b"HTTP/1.1 204 No Content\r\n\r\n";
-        for probe_count in 0..3 * INTERIM_RESPONSE.len() {
+        for probe_count in 0..=RESPONSE_PREFIX.len() {
             // The small buffer forces partial writes.
             let (stream, mut caller) = tokio::io::duplex(3);
             let state = Arc::default();
@@ -219,10 +190,7 @@ mod tests {
             let mut output = Vec::new();
             let ((), result) = tokio::join!(write_responses, caller.read_to_end(&mut output));
             result.unwrap();
-            let excess_count = probe_count.saturating_sub(COMMON_PREFIX_BYTES);
-            let interim_count = excess_count.div_ceil(INTERIM_RESPONSE.len());
-            let expected_output = [INTERIM_RESPONSE.repeat(interim_count), RESPONSE.repeat(2)];
-            assert_eq!(output, expected_output.concat(), "{probe_count} probes");
+            assert_eq!(output, RESPONSE.repeat(2), "{probe_count} probes");
         }
     }
 }

@@ -192,9 +192,7 @@ impl Acceptor {
         let router = TowerToHyperService::new(self.router.clone());
         let service = service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
-            let mut probe = probe.clone();
-            probe.version = request.version();
-            request.extensions_mut().insert(probe);
+            request.extensions_mut().insert(probe.clone());
             router.call(request)
         });
         let mut http = http1::Builder::new()

@@ -4,7 +4,7 @@
 //! caller was connected, so it follows no change that the caller made after it gave up. Each read
 //! of a revision is therefore followed by a probe of the socket.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -14,6 +14,9 @@ use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{LogId, RegionRequest, RegionResponse};
 
 use super::{ApiError, ApiResult, Session, expect_response};
+
+/// The longest delay after the second conflict of a change without a key. It doubles with each further one.
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -143,14 +146,12 @@ async fn call_region_conditionally(
     region: u32,
     request: RegionRequest,
 ) -> ApiResult<(LogId, RegionResponse)> {
-    let (mut revision, deadline) = (LogId::default(), Instant::now() + request.get_timeout());
+    let mut attempts = Attempts::new(LogId::default(), request.get_timeout());
     loop {
-        let request = RegionRequest::Conditional(revision, request.clone().into());
+        let request = RegionRequest::Conditional(attempts.revision, request.clone().into());
         match session.call_region(region, request).await? {
-            RegionResponse::Revision(current) => {
-                update_revision(session, &mut revision, current, deadline).await?
-            }
-            response => return Ok((revision, response)),
+            RegionResponse::Revision(current) => attempts.update_revision(session, current).await?,
+            response => return Ok((attempts.revision, response)),
         }
     }
 }
@@ -172,32 +173,58 @@ pub(super) async fn read_directory_revision(session: &Session) -> ApiResult<LogI
 /// Sends `request` for `revision`, and again for each revision that is returned instead of a result.
 pub(super) async fn call_conditionally(
     session: &Session,
-    mut revision: LogId,
+    revision: LogId,
     request: ControlRequest,
 ) -> ApiResult<ControlResponse> {
-    let deadline = Instant::now() + request.get_timeout();
+    let mut attempts = Attempts::new(revision, request.get_timeout());
     loop {
-        let request = ControlRequest::Conditional(revision, request.clone().into());
+        let request = ControlRequest::Conditional(attempts.revision, request.clone().into());
         match session.call_control(request).await? {
             ControlResponse::Revision(current) => {
-                update_revision(session, &mut revision, current, deadline).await?
+                attempts.update_revision(session, current).await?
             }
             response => return Ok(response),
         }
     }
 }
 
-async fn update_revision(
-    session: &Session,
-    revision: &mut LogId,
-    current: LogId,
+/// The attempts of one change without a key.
+struct Attempts {
+    /// The revision of the next attempt. With the default, that attempt only reads the current one.
+    revision: LogId,
     deadline: Instant,
-) -> ApiResult<()> {
-    session.require_open_connection().await?;
-    if std::mem::replace(revision, current) != LogId::default() && Instant::now() >= deadline {
-        return Err(ApiError::from_unavailable(
-            "concurrent changes have preceded each attempt of this request, which has no key",
-        ));
+    max_backoff: Duration,
+}
+
+impl Attempts {
+    fn new(revision: LogId, timeout: Duration) -> Self {
+        Self {
+            revision,
+            deadline: Instant::now() + timeout,
+            max_backoff: Duration::ZERO,
+        }
     }
-    Ok(())
+
+    /// Prepares the next attempt, after one has returned the revision `current`.
+    async fn update_revision(&mut self, session: &Session, current: LogId) -> ApiResult<()> {
+        if self.revision != LogId::default() {
+            let remaining_time = self.deadline.saturating_duration_since(Instant::now());
+            if remaining_time.is_zero() {
+                return Err(ApiError::from_unavailable(
+                    "concurrent changes have preceded each attempt of this request, which has no key",
+                ));
+            }
+            let max_backoff = self.max_backoff.min(remaining_time);
+            self.max_backoff = (2 * self.max_backoff).max(INITIAL_BACKOFF);
+            // A request has few probes, and contenders that retry at once would use them up together.
+            if !max_backoff.is_zero() {
+                tokio::time::sleep(max_backoff.mul_f64(fastrand::f64())).await;
+                self.revision = LogId::default();
+                return Ok(());
+            }
+        }
+        session.require_open_connection().await?;
+        self.revision = current;
+        Ok(())
+    }
 }

@@ -146,6 +146,23 @@ async fn concurrent_attempts_without_a_key_get_valid_responses() {
     assert_eq!(tokens.len(), TOKEN_COUNT);
 }
 
+/// nginx and Node.js fail on a `100 Continue` that they have not requested.
+#[tokio::test]
+async fn concurrent_attempts_without_a_key_get_no_interim_response() {
+    const ATTEMPT_COUNT: usize = 64;
+    let cluster = HttpCluster::start(1);
+    let attempts = (0..ATTEMPT_COUNT).map(async |index| {
+        let body = json!({"name": format!("shop{index}"), "secret": format!("{index:032}"), "scopes": ["read"]}).to_string();
+        let header = format!("Content-Length: {}", body.len());
+        let mut stream = send_head(&cluster, "POST /v1/tokens", &header).await;
+        stream.write_all(body.as_bytes()).await.unwrap();
+        read_status(&mut stream).await.unwrap()
+    });
+    let mut statuses = BTreeSet::from_iter(futures_util::future::join_all(attempts).await);
+    statuses.remove(&503);
+    assert_eq!(statuses, [204].into());
+}
+
 /// The server does not read while it holds unparsed input, so only the socket shows the closure.
 #[cfg(target_os = "linux")]
 #[tokio::test]
