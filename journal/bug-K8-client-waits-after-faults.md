@@ -23,6 +23,9 @@ include that region. The second cause needed no further change after the fix of 
 `healing::removed_regions::the_cut_of_a_removed_region_without_a_quorum_is_evicted` failed before the fix, as did seeds 309021 and 2009950.
 `clients_are_answered_after_rare_schedules` keeps all the seeds, but any change of timing changes what a seed exercises.
 
+Seed 72520 fails with the same message at `20112b2`. Its client submits a topology change to the core of a removed node, and waits for that request's timeout of
+15 s. The simulator has no HTTP server, which answers 503 at once on a node that knows of its removal. The retry on another node succeeded. We changed nothing.
+
 ## Cost
 
 A backup whose removed region is unreachable for 5 s takes a new cut instead of waiting. No format changes.
