@@ -20,5 +20,15 @@ Key tables fill for their 10 minutes of retention, so the first run had ended to
 | 3 nodes, 12 regions, no failover: live heap, MB | 146 | 182 | 192 | 197 | 200 | 200 | 202 | | |
 | 12 nodes, 60 regions, 49 failovers, at `13ce6f5`: RSS, MiB | 1,205 | 1,429 | 1,500 | 1,543 | 1,569 | 1,587 | 1,669 | 1,789 | 1,880 |
 
-**It remains open.** The first world's heap grew by under 1 byte per command after 20 minutes, so commands leak little or nothing. We cannot
-explain the second world's growth. We changed nothing, and have no test.
+The first world's heap grew by under 1 byte per command after 20 minutes, so commands leak little or nothing. A heap profile of the second world had
+646, 721, 764, 827 and 832 MB at minutes 12, 20, 30, 40 and 44. The growth was in key tables, feeds and settled offer IDs, which are bounded per region or
+account, and fill as players spread to idle regions.
+
+A third run at `a7164cab` had 12 nodes, and 60 regions at 5 Hz with 12,000 players in all of them from the start. It passed, with 29 million commands and 37 failovers on an overloaded machine:
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 55 | 60 | 70 | 79 |
+|---|---|---|---|---|---|---|---|---|---|
+| All nodes' RSS, MiB | 1,539 | 1,608 | 1,643 | 1,676 | 1,695 | 1,777 | 1,777 | 1,783 | 1,790 |
+
+**It remains open.** We found no unbounded structure, but did not explain the step at minutes 50 to 55, and have shown no final level. We changed nothing,
+and have no test: no run short enough for CI tells this growth from a table that fills.
