@@ -1,7 +1,9 @@
 """Tests of exceptions from signal handlers, such as `KeyboardInterrupt`."""
 
+import concurrent.futures
 import contextlib
 import itertools
+import subprocess
 import sys
 import threading
 from collections.abc import Callable
@@ -20,8 +22,7 @@ def interrupt_call(call: Callable[[], object], event_index: int) -> bool:
         if event in ("call", "c_return") and next(indexes) == event_index:
             raise KeyboardInterrupt
 
-    # `Thread.start` turns some interrupts into a `RuntimeError`.
-    with contextlib.suppress(KeyboardInterrupt, RuntimeError):
+    with contextlib.suppress(KeyboardInterrupt):
         try:
             sys.setprofile(raise_interrupt)
             call()
@@ -54,3 +55,48 @@ def test_an_interrupted_call_blocks_no_later_one(call: Callable[[zf.Client], Non
             assert not thread.is_alive(), f"a call hangs after an interrupt at event {event_index}"
         client.close()
     assert event_index > 10
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="N520: `wait` leaks the futures' locks")
+def test_an_interrupt_inside_futures_wait_blocks_no_later_command() -> None:
+    may_answer = threading.Event()
+
+    def raise_after_acquisition(_frame: object, event: str, function: object) -> None:
+        if event == "c_return" and getattr(function, "__name__", None) == "acquire":
+            raise KeyboardInterrupt
+
+    with (
+        start_mock_node(lambda _key: 200 if may_answer.wait(TIMEOUT_S) else None) as url,
+        zf.Client(url, "token") as client,
+    ):
+        future = client.submit_command(0, OPERATIONS)
+        with pytest.raises(KeyboardInterrupt):
+            sys.setprofile(raise_after_acquisition)
+            concurrent.futures.wait([future])
+        sys.setprofile(None)
+        may_answer.set()
+        try:
+            # The first of these may be answered before `future` is.
+            for _ in range(100):
+                client.submit_command(0, OPERATIONS).result(2)
+        finally:
+            # Otherwise `close` would wait for the blocked thread.
+            with contextlib.suppress(RuntimeError):
+                future._condition.release()
+
+
+FINALIZER_PROGRAM = """
+import sys
+from zinc_flux._interrupts import call_without_interrupts
+
+class Owner:
+    def __del__(self):
+        call_without_interrupts(lambda: print(sys.is_finalizing(), flush=True))
+
+owner = Owner()
+"""
+
+
+def test_a_request_during_finalization_waits_for_no_thread() -> None:
+    command = [sys.executable, "-c", FINALIZER_PROGRAM]
+    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "True\n"

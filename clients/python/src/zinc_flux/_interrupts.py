@@ -1,10 +1,16 @@
 """Protects shared locks from the exception of a signal handler, such as `KeyboardInterrupt`.
 
-Invariant: the main thread takes no lock of the client through an `__enter__` that is written in
-Python. The exception can arrive inside that method, and the lock then stays locked forever.
+Invariant: each lock that the client takes on the main thread is an `RLock`, and an exception is
+followed by `release_leaked_lock`. A `with` statement is not enough: the exception can arrive inside
+an `__enter__` that is written in Python, and in Python 3.14 after any `__enter__`.
 """
 
-import operator
+import _thread
+import contextlib
+import contextvars
+import functools
+import queue
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -13,46 +19,77 @@ from typing import Any, TypeVar
 Result = TypeVar("Result")
 
 
-class _AtomicCondition(threading.Condition):
-    """A `with` statement calls the lock's own methods, between which no signal handler runs."""
+def release_leaked_lock(lock: "threading.RLock | threading.Condition") -> None:
+    """Releases `lock` if this thread holds it. Call it in an `except` clause.
 
-    __enter__: Any = property(operator.attrgetter("_lock.__enter__"))
-    __exit__: Any = property(operator.attrgetter("_lock.__exit__"))
+    After an interrupt, `Condition.wait` may not hold the lock, and the enclosing `with` statement
+    then raises a `RuntimeError`. This function raises the interrupt in its place.
+    """
+    with contextlib.suppress(RuntimeError):
+        lock.release()
+    error = sys.exception()
+    if isinstance(error, RuntimeError) and "un-acquired" in str(error) and error.__context__:
+        raise error.__context__ from None
 
-    def wait(self, timeout: float | None = None) -> bool:
-        """An interrupt can skip the reacquisition, and `__exit__` would then raise instead."""
+
+def _protect_method(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call_method(future: Future[Any], /, *arguments: object, **keywords: object) -> object:
         try:
-            return super().wait(timeout)
-        finally:
-            if not self._is_owned():  # type: ignore[attr-defined]
-                self.acquire()
+            return method(future, *arguments, **keywords)
+        except BaseException:
+            # The lock has no public name. A version without it loses only this protection.
+            if condition := getattr(future, "_condition", None):
+                release_leaked_lock(condition)
+            del future  # It may refer to the exception, whose traceback refers to this frame.
+            raise
+
+    return call_method
+
+
+class _ProtectedFuture(Future[Any]):
+    __repr__ = _protect_method(Future.__repr__)
+    add_done_callback = _protect_method(Future.add_done_callback)
+    cancel = _protect_method(Future.cancel)
+    cancelled = _protect_method(Future.cancelled)
+    done = _protect_method(Future.done)
+    exception = _protect_method(Future.exception)
+    result = _protect_method(Future.result)
+    running = _protect_method(Future.running)
 
 
 def create_future() -> Future[Any]:
-    """Returns a running future. An interrupted wait for it cannot block the thread that ends it."""
-    future: Future[Any] = Future()
-    future._condition.__class__ = _AtomicCondition
+    """Returns a running future. Its interrupted methods cannot block the thread that ends it."""
+    future = _ProtectedFuture()
     future.set_running_or_notify_cancel()
     return future
 
 
 def call_without_interrupts(function: Callable[[], Result]) -> Result:
     """Calls `function` on a thread that runs no signal handlers. An interrupt ends the wait."""
-    if threading.current_thread() is not threading.main_thread():
+    # In Python 3.11, a thread that starts during finalization never runs.
+    if sys.is_finalizing() or threading.current_thread() is not threading.main_thread():
         return function()
-    future: Future[Result] = create_future()
+    outcomes: queue.SimpleQueue[tuple[Result] | BaseException] = queue.SimpleQueue()
 
-    def resolve_future() -> None:
+    def store_outcome() -> None:
         try:
-            future.set_result(function())
+            outcomes.put((function(),))
         except BaseException as error:
-            future.set_exception(error)
+            outcomes.put(error)
 
     try:
-        threading.Thread(target=resolve_future, name="zinc-flux-request", daemon=True).start()
+        # `Thread.start` takes a lock that every new thread needs.
+        _thread.start_new_thread(contextvars.copy_context().run, (store_outcome,))
     except RuntimeError as error:
         if "new thread" not in str(error):
             raise
         # No thread can start while the interpreter exits, or at the process's limit.
         return function()
-    return future.result()
+    outcome = outcomes.get()
+    if isinstance(outcome, tuple):
+        return outcome[0]
+    try:
+        raise outcome
+    finally:
+        del outcome  # Its traceback refers to this frame.

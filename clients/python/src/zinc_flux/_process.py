@@ -8,6 +8,7 @@ import os
 import threading
 import weakref
 
+from ._interrupts import release_leaked_lock
 from ._transport import Settings, Transport
 from ._worker import Worker
 from .errors import ClientClosedError
@@ -38,12 +39,19 @@ class ProcessResources:
         self.transport = Transport(settings)
         self._settings = settings
         self._worker: Worker | None = None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
 
     def get_worker(self) -> Worker:
         """Starts the worker at the first call."""
         if self._worker:
             return self._worker
+        try:
+            return self._start_worker()
+        except BaseException:
+            release_leaked_lock(self._lock)
+            raise
+
+    def _start_worker(self) -> Worker:
         with self._lock:
             if self.transport.http_client.is_closed:
                 raise ClientClosedError
@@ -53,8 +61,12 @@ class ProcessResources:
             return self._worker
 
     def close(self) -> None:
-        with self._lock:
-            self.transport.http_client.close()
+        try:
+            with self._lock:
+                self.transport.http_client.close()
+        except BaseException:
+            release_leaked_lock(self._lock)
+            raise
         if self._worker:
             self._worker.stop()
             self._worker.join()

@@ -19,6 +19,7 @@ import httpx
 from ._connection import cancel_until_done
 from ._dispatcher import AnyFuture, Dispatcher, Submission
 from ._encoding import MAX_COMMAND_BYTES, encode_command, generate_key_text
+from ._interrupts import release_leaked_lock
 from ._transport import ATTEMPT_TIMEOUT_S, Settings
 from .errors import ApiError, ClientClosedError, ZincFluxError
 from .models import CommandResult, Problem
@@ -44,7 +45,7 @@ class Worker:
         self._dispatcher = Dispatcher(settings, self._http_client, self._complete_command)
         self._loop = asyncio.new_event_loop()
         self._stop_signal = asyncio.Event()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._has_capacity = threading.Condition(self._lock)
         self._submissions: list[Submission] = []
         self._pending_count = 0
@@ -72,7 +73,14 @@ class Worker:
                 ApiError(Problem(status=413, code="payload_too_large", detail=detail))
             )
         command = Submission(region, key_text, line, line.count(b'"type":"get"'), future)
-        may_block = isinstance(future, Future)
+        try:
+            self._enqueue_command(command)
+        except BaseException:
+            release_leaked_lock(self._lock)
+            raise
+
+    def _enqueue_command(self, command: Submission) -> None:
+        may_block = isinstance(command.future, Future)
         with self._lock:
             while may_block and self._pending_count >= MAX_PENDING_COUNT and not self.is_current():
                 self._has_capacity.wait()
