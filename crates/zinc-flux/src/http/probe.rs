@@ -164,8 +164,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ProbedStream<S> {
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::http::socket::SharedSocket;
 
     #[tokio::test]
     async fn probes_change_no_byte_of_the_responses() {
@@ -191,6 +193,21 @@ mod tests {
             let ((), result) = tokio::join!(write_responses, caller.read_to_end(&mut output));
             result.unwrap();
             assert_eq!(output, RESPONSE.repeat(2), "{probe_count} probes");
+        }
+    }
+
+    /// An open bug: a request without a key needs a probe for each conflict with a concurrent change.
+    #[tokio::test]
+    #[should_panic(expected = "concurrent changes preceded each of its 7 attempts")]
+    async fn a_request_can_make_eight_attempts() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _caller = (TcpStream::connect(listener.local_addr().unwrap()).await).unwrap();
+        let socket = SharedSocket::new(listener.accept().await.unwrap().0);
+        let monitor = socket.create_monitor();
+        let (mut stream, probe) = CallerProbe::attach_to_stream(socket, monitor);
+        for previous_count in 0..8 {
+            probe.request_probe(previous_count).unwrap();
+            stream.flush().await.unwrap();
         }
     }
 }
