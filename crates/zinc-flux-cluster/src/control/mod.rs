@@ -354,7 +354,7 @@ impl Control {
                 if let Ok(ControlResponse::Peer(PeerResponse::Directives(_, directives))) = &result
                 {
                     self.begin_shards(context, directives);
-                    self.agent.required_groups.record_departures(directives);
+                    self.record_departures(directives);
                 }
                 self.agent.handle_response(context, id, result)
             }

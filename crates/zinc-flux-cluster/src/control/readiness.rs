@@ -34,6 +34,8 @@ pub(super) struct RequiredGroups {
     departed_groups: BTreeSet<GroupId>,
     /// Whether the directory has named the departures from before this process.
     pub has_all_departures: bool,
+    /// Whether `departed_groups` may contain one of those, which need not have had a replica here.
+    has_initial_departures: bool,
     /// Whether the directory has missed a report of a node that kept its disk. A restart during its
     /// outage would otherwise leave the node unready.
     pub trusts_stored_view: bool,
@@ -41,13 +43,16 @@ pub(super) struct RequiredGroups {
 
 impl RequiredGroups {
     /// Adds the departures that only the directory knows of, as after the loss of this node's disk.
-    pub fn record_departures(&mut self, directives: &[Directive]) {
+    fn record_departures(&mut self, directives: &[Directive]) {
         for directive in directives {
             if let Directive::AwaitReplacement(group) = directive {
                 self.departed_groups.insert(*group);
             }
-            self.has_all_departures |= *directive == Directive::ConfirmDepartures;
         }
+        let is_confirmed = directives.contains(&Directive::ConfirmDepartures);
+        self.has_all_departures |= is_confirmed;
+        self.has_initial_departures =
+            (self.has_initial_departures || is_confirmed) && !self.departed_groups.is_empty();
     }
 
     /// Follows the placement, and returns why the local replicas are not ready.
@@ -78,16 +83,28 @@ pub(super) struct ReadinessChecks {
     is_broadcasting: bool,
     /// The callers that share the next broadcast, each with its deadline.
     waiters: Vec<(ReplyTo, Duration)>,
+    /// Whether the next broadcast runs even without `waiters`.
+    is_refresh_due: bool,
     next_broadcast_time: Duration,
 }
 
 impl ReadinessChecks {
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        (!self.is_broadcasting && !self.waiters.is_empty()).then_some(self.next_broadcast_time)
+        let is_due = self.is_refresh_due || !self.waiters.is_empty();
+        (is_due && !self.is_broadcasting).then_some(self.next_broadcast_time)
     }
 }
 
 impl Control {
+    /// Handles the response to a report. Only a check drops a departed group, so one runs until the
+    /// initial ones are dropped. A caller could otherwise find them in a later, unrelated outage.
+    pub(super) fn record_departures(&mut self, directives: &[Directive]) {
+        let required = &mut self.agent.required_groups;
+        required.record_departures(directives);
+        self.readiness_checks.is_refresh_due =
+            required.has_initial_departures && required.has_been_ready;
+    }
+
     pub(super) fn begin_readiness_check(
         &mut self,
         context: &mut Context,
@@ -111,7 +128,7 @@ impl Control {
         {
             return;
         }
-        checks.is_broadcasting = true;
+        (checks.is_broadcasting, checks.is_refresh_due) = (true, false);
         let mut nodes = BTreeSet::from([context.config.node_id]);
         let groups = self.agent.required_groups.groups.iter();
         for status in groups.filter_map(|&group| context.replication.get_group_status(group)) {

@@ -10,7 +10,7 @@ use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupOverview,
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
-use crate::recovery::operator::{recover_all, stop_in_turn};
+use crate::recovery::operator::{REGION_GROUP, recover_all, stop_in_turn};
 
 fn list_groups(cluster: &mut TestCluster, node: u32) -> Vec<GroupOverview> {
     let status = cluster.get_status(node);
@@ -187,6 +187,33 @@ fn a_restarted_node_becomes_ready_without_the_directory() {
     }
     cluster.start_node(node);
     cluster.wait_until(5, |cluster| is_ready(cluster, node));
+}
+
+/// The directory names such a group to every starting node, because the replaced node is unknown.
+#[test]
+fn a_node_that_starts_during_a_promotion_is_ready_in_a_later_outage_of_that_group() {
+    for delay_ms in (0..2000).step_by(250) {
+        println!("delay_ms {delay_ms}");
+        let mut cluster = start_world(3, 1);
+        let spare_node = cluster.add_node();
+        cluster.wait_until(10, |cluster| is_ready(cluster, spare_node));
+        cluster.kill_process(spare_node);
+        cluster.kill_process(2);
+        cluster.run_for(Duration::from_secs(1));
+        (cluster.nodes[..2].iter_mut())
+            .for_each(|node| node.sync_latency = Duration::from_millis(500));
+        cluster.start_node(2);
+        cluster.wait_for(|cluster| {
+            let status = (cluster.get_core(0).get_replication()).get_group_status(REGION_GROUP)?;
+            (status.voter_sets.len() == 2).then_some(())
+        });
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.start_node(spare_node);
+        cluster.run_for(Duration::from_secs(10));
+        stop_in_turn(&mut cluster, &[2, 1]);
+        let blockers = cluster.list_blockers(spare_node, ControlRequest::CheckReadiness);
+        assert!(blockers.is_empty(), "{blockers:?}");
+    }
 }
 
 #[test]
