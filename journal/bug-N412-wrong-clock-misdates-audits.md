@@ -11,6 +11,7 @@ and claimed to count from an audit of an hour ago.
 
 **Test.** `one_wrong_clock_misdates_no_audit`, which fails without the fix.
 
-**What remains.** Of only two known clocks, neither can be shown to be wrong, so the leader uses its own.
+**What remains.** Of only two known clocks, neither can be shown to be wrong, so the leader uses its own. `one_of_two_clocks_misdates_no_audit`
+is expected to fail.
 
 **Cost.** None.

@@ -310,20 +310,55 @@ fn only_the_download_waits_for_a_snapshot_job() {
     );
 }
 
+/// Audits through `node`, whose clock is correct.
+fn assert_correct_audit_date(cluster: &mut TestCluster, node: u32) {
+    let start_time = cluster.get_now().unix;
+    let record = cluster.run_audit(node, false);
+    let date_error = start_time.abs_diff(Duration::from_millis(record.unix_time_ms));
+    let offsets_s = Vec::from_iter(cluster.nodes.iter().map(|node| node.clock_offset_s));
+    assert!(
+        date_error < Duration::from_secs(1),
+        "the audit is misdated by {date_error:?}; offsets_s are {offsets_s:?}"
+    );
+}
+
 #[test]
 fn one_wrong_clock_misdates_no_audit() {
     let mut cluster = start_world(3, 1);
     for (wrong_node, offset_s) in (0..3).flat_map(|node| [(node, -3600), (node, 3600)]) {
         cluster.nodes[wrong_node].clock_offset_s = offset_s;
         cluster.run_for(Duration::from_secs(3));
-        let start_time = cluster.get_now().unix;
-        let record = cluster.run_audit((wrong_node as u32 + 1) % 3, false);
-        let date_error = start_time.abs_diff(Duration::from_millis(record.unix_time_ms));
-        assert!(
-            date_error < Duration::from_secs(1),
-            "node {wrong_node}, offset_s {offset_s}: date_error is {date_error:?}"
-        );
+        assert_correct_audit_date(&mut cluster, (wrong_node as u32 + 1) % 3);
         cluster.nodes[wrong_node].clock_offset_s = 0;
         cluster.run_for(Duration::from_secs(3));
     }
+}
+
+/// Nodes 0 and 1 restart without node 2, so that neither knows a time at which their clocks agreed.
+fn check_audit_date_with_two_clocks(offset_s: i64) {
+    for wrong_node in [0, 1] {
+        let mut cluster = start_world(3, 1);
+        cluster.kill_process(2);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.nodes[wrong_node].clock_offset_s = offset_s;
+        for node in [1, 0] {
+            cluster.kill_process(node);
+            cluster.run_for(Duration::from_millis(10));
+            cluster.start_node(node);
+            cluster.run_for(Duration::from_secs(3));
+        }
+        assert_correct_audit_date(&mut cluster, 1 - wrong_node as u32);
+    }
+}
+
+#[test]
+fn two_correct_clocks_misdate_no_audit() {
+    check_audit_date_with_two_clocks(0);
+}
+
+/// An open bug (N412): the directory's leader cannot tell which clock is wrong.
+#[test]
+#[should_panic(expected = "the audit is misdated by 3")]
+fn one_of_two_clocks_misdates_no_audit() {
+    check_audit_date_with_two_clocks(-3600);
 }
