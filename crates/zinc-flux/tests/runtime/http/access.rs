@@ -318,6 +318,26 @@ async fn node_that_missed_the_creation_of_a_token_does_not_deny_it() {
 }
 
 #[tokio::test]
+async fn wrong_token_waits_for_no_read_of_a_failed_directory() {
+    let mut cluster = HttpCluster::start(5);
+    let status = cluster.client.get_status().await.unwrap();
+    let voters = status.directory.target_replicas;
+    (cluster.nodes).retain(|node| !voters.contains(&node.get_config().node_id.0));
+
+    // A read of the directory fails only after 4 s. The two other nodes confirm each other's tokens.
+    poll_until(async || {
+        let request =
+            (cluster.build_anonymous_request(Method::GET, "/v1/world")).bearer_auth("wrong");
+        let Ok(response) = request.timeout(Duration::from_secs(2)).send().await else {
+            return false;
+        };
+        let detail = response.text().await.unwrap_or_default();
+        detail.contains("cannot read the tokens from the directory")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn hashed_bootstrap_token_accepts_the_token_and_not_the_hash() {
     let mut cluster = HttpCluster::start(1);
     let hash = zinc_flux::hash_bootstrap_token(&cluster.client_config.token);
