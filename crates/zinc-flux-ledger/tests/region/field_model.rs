@@ -6,7 +6,9 @@ use fastrand::Rng;
 use zinc_flux_ledger::*;
 
 use crate::harness::*;
-use crate::overdrafts::{create_square_world, create_world_with_config, get_live_ore};
+use crate::overdrafts::{
+    commit_format_2_tick, create_square_world, create_world_with_config, get_live_ore,
+};
 
 const AREA: usize = 4096;
 
@@ -101,13 +103,19 @@ fn read_sparse_ore(tick: &OpenTick) -> Vec<u64> {
         .collect()
 }
 
-/// Returns the number of commands that debited more than the logged value of their cell.
-fn run_schedule(seed: u64) -> usize {
-    let random = &mut Rng::with_seed(seed);
+/// Returns a column whose density and magnitude depend on `seed`.
+fn draw_column(seed: u64, random: &mut Rng) -> Vec<u64> {
     let (mut ore, shift) = (vec![0; AREA], [0, 20, 50][seed as usize % 3]);
     for _ in 0..[5, 100, 3000][seed as usize / 3 % 3] {
         ore[random.usize(..AREA)] = draw_amount(random, u64::MAX) >> shift;
     }
+    ore
+}
+
+/// Returns the number of commands that debited more than the logged value of their cell.
+fn run_schedule(seed: u64) -> usize {
+    let random = &mut Rng::with_seed(seed);
+    let ore = draw_column(seed, random);
     let config = LedgerConfig {
         field_checkpoint_interval: Duration::from_millis(200),
         ..LedgerConfig::default()
@@ -194,6 +202,38 @@ fn run_schedule(seed: u64) -> usize {
 fn fields_match_a_plain_array() {
     let overdraft_count: usize = (0..9).map(run_schedule).sum();
     assert!(overdraft_count > 20, "overdraft_count is {overdraft_count}");
+}
+
+#[test]
+fn repair_of_format_2_keeps_the_total_of_any_column() {
+    let mut repair_count = 0;
+    for seed in 0..9 {
+        let random = &mut Rng::with_seed(seed);
+        let mut world = create_square_world(draw_column(seed, random));
+        for _ in 0..8 {
+            let region = &mut world.regions[0];
+            let max_count = [3, 60][random.usize(..2)];
+            let total = commit_format_2_tick(region, |tick| {
+                let mut model = read_sparse_ore(tick);
+                (0..3).for_each(|_| write_randomly(tick, &mut model, random, max_count));
+                model.into_iter().map(u128::from).sum::<u128>()
+            });
+            repair_count += usize::from(!region.state.get_column(ORE).unwrap().is_current());
+            if random.bool() {
+                region.fail_over()
+            } else {
+                region.elect_replica()
+            }
+            region.commit_all();
+            let ore = region.get_ore();
+            let live_ore = region.run_and_roll_back_tick(|tick| read_sparse_ore(tick));
+            assert_eq!(live_ore, ore, "seed {seed}");
+            let repaired_total: u128 = ore.into_iter().map(u128::from).sum();
+            assert_eq!(repaired_total, total, "seed {seed}");
+        }
+        world.assert_balanced();
+    }
+    assert!(repair_count > 20, "repair_count is {repair_count}");
 }
 
 #[test]

@@ -73,7 +73,7 @@ fn repair_ore(world: &mut World) -> Vec<u64> {
 }
 
 /// Commits a tick without the checkpoint that ends its record, as format 2 permits.
-fn commit_format_2_tick<T>(region: &mut Region, physics: impl FnOnce(&mut OpenTick) -> T) -> T {
+pub fn commit_format_2_tick<T>(region: &mut Region, physics: impl FnOnce(&mut OpenTick) -> T) -> T {
     let result = region.run_tick(physics);
     let count_checkpoints =
         |state: &RegionState| state.get_column(ORE).unwrap().get_checkpoint_count();

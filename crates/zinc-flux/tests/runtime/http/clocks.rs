@@ -85,6 +85,11 @@ async fn check_clock_error(
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
+    poll_until(async || {
+        let nodes = cluster.client.get_status().await.unwrap().nodes;
+        node_count == 1 || nodes.iter().any(|node| node.clock_offset_ms > 0)
+    })
+    .await;
     leader_clock.ahead_s.store(0, Ordering::Relaxed);
     check_new_command(&cluster).await;
 }
