@@ -8,10 +8,10 @@ Two of the nodes had become voters, so the region needed `region recover --accep
 **Cause.** A drain counted a group's placement and the voters in its latest report. The round took the nodes out of the placement, while the
 leader was executing the directive that had answered that report.
 
-**Fix.** The directory's leader remembers the nodes that its directives add, and counts them until a report shows that no change is in progress. Reports within
+**Fix.** The directory's leader remembers the nodes that its directives add, and counts them until a report shows whether a change adds them ([N530](bug-N530-stuck-move-blocks-every-removal.md)). Reports within
 2 s of a directive do not count, because it may be in transit or queued. A new leader assumes such a change of every group, for every node that may be running.
 
 **Test.** `removed_nodes_hold_no_region_that_has_begun_to_move_to_them` failed without the fix.
 
-**Cost.** A drain ends no earlier than 2 to 3 s after a move to the node or a failover of the directory, after which it also waits for the moves in progress.
+**Cost.** A drain ends no earlier than 2 to 3 s after a move to the node or a failover of the directory.
 No format changes. By the code, a change would be missed if it stayed queued for those 2 s, behind about 60 others, while every response of the directory was lost.

@@ -57,6 +57,8 @@ pub struct GroupStatus {
     pub demoted_node: Option<NodeId>,
     /// Whether a membership change is under way. A leader does not count the wait for `demoted_node`.
     pub is_reconfiguring: bool,
+    /// On the leader, the nodes that a pending change is to make the voters. Empty on other replicas.
+    pub requested_nodes: Vec<NodeId>,
     /// On the leader, the voters that are reachable, rejoined and replicating, itself included.
     /// Empty on other replicas.
     pub healthy_voters: Vec<NodeId>,

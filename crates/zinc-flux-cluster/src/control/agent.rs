@@ -362,6 +362,7 @@ impl Agent {
                     term: replica.term,
                     voter_nodes: replica.voter_nodes,
                     is_reconfiguring: replica.is_reconfiguring,
+                    incoming_nodes: replica.incoming_nodes,
                     reaches_all_voters: replica.reaches_all_voters,
                     unhealthy_nodes: replica.unhealthy_nodes,
                     shard_status: (ShardId::from_group(group)

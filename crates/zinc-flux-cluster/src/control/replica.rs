@@ -41,6 +41,9 @@ pub(super) fn summarize_replica(context: &Context, group: GroupId) -> Option<Rep
         awaits_creation: status.awaits_creation,
         voter_replicas: status.voter_replicas,
         is_reconfiguring: status.is_reconfiguring,
+        incoming_nodes: (status.learners.into_iter().chain(status.requested_nodes))
+            .filter(|node| status.is_reconfiguring && !voter_nodes.contains(node))
+            .collect(),
         reaches_all_voters: status.healthy_voters.len() == voter_nodes.len(),
         term: status.route.term,
         last_log_id: status.last_log_id,

@@ -158,6 +158,8 @@ pub(crate) struct GroupReport {
     pub term: u64,
     pub voter_nodes: ReplicaNodes,
     pub is_reconfiguring: bool,
+    /// The nodes that the change in progress may add to `voter_nodes`, possibly repeated.
+    pub incoming_nodes: Vec<NodeId>,
     /// Whether the replica leads, and every voter is reachable and replicating.
     pub reaches_all_voters: bool,
     pub unhealthy_nodes: ReplicaNodes,
@@ -230,6 +232,8 @@ pub(crate) struct ReplicaSummary {
     pub awaits_creation: bool,
     pub voter_replicas: Vec<(NodeId, ReplicaId)>,
     pub is_reconfiguring: bool,
+    /// The nodes that the change in progress may add to `voter_nodes`, possibly repeated.
+    pub incoming_nodes: Vec<NodeId>,
     /// Whether the replica leads, and every voter is reachable and replicating.
     pub reaches_all_voters: bool,
     pub term: u64,

@@ -114,6 +114,10 @@ impl Replica {
                 && !self.leadership.as_ref().is_some_and(|leadership| {
                     leadership.reconfiguration.awaits_demoted_voter(membership)
                 }),
+            requested_nodes: (self.leadership.iter())
+                .flat_map(|leadership| leadership.reconfiguration.get_requested_nodes(membership))
+                .copied()
+                .collect(),
             healthy_voters: collect_voters(Readiness::Following),
             ready_voters: collect_voters(Readiness::ReadyToLead),
             is_healthy_voter: established_voters.iter().any(is_local)

@@ -1,7 +1,7 @@
 //! The nodes that may become voters of a group before its leader reports them.
 //!
-//! Invariant: a node that a directive adds stays listed until a report shows that no change is in
-//! progress. An early report cannot show that, because the directive may be in transit or queued.
+//! Invariant: a node that a directive adds stays listed until a report shows whether a change in
+//! progress adds it. An early report cannot show that, because the directive may be in transit or queued.
 
 use std::time::Duration;
 
@@ -17,11 +17,10 @@ const START_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct PendingChange {
-    nodes: Vec<NodeId>,
-    /// Whether an earlier leader of the directory may have requested it, with any nodes.
-    is_inherited: bool,
-    /// The latest time at which it may have been requested.
-    request_time: Duration,
+    /// For each node, the time from which a report shows whether the change adds it.
+    start_deadlines: FxHashMap<NodeId, Duration>,
+    /// The same for any node, if an earlier leader of the directory may have requested the change.
+    inherited_deadline: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -41,26 +40,19 @@ impl IncomingNodes {
     ) {
         let changes = self.changes.get_or_insert_with(|| {
             let build_change = || PendingChange {
-                nodes: Vec::new(),
-                is_inherited: true,
-                request_time: now,
+                start_deadlines: FxHashMap::default(),
+                inherited_deadline: Some(now + START_TIMEOUT),
             };
             (view.iter_groups().map(|(group, _)| (group, build_change()))).collect()
         });
-        if let Some(change) = changes.get(&report.group)
-            && now >= change.request_time + START_TIMEOUT
-            && !report.is_reconfiguring
-        {
-            changes.remove(&report.group);
+        if let Some(change) = changes.get_mut(&report.group) {
+            change.inherited_deadline.take_if(|time| now >= *time);
+            change.start_deadlines.retain(|_, time| now < *time);
         }
         if let Some(Directive::SetNodes(_, nodes)) = directive {
             let change = changes.entry(report.group).or_default();
-            change.request_time = now;
-            for node in nodes {
-                if !report.voter_nodes.contains(node) && !change.nodes.contains(node) {
-                    change.nodes.push(*node);
-                }
-            }
+            let added_nodes = (nodes.iter()).filter(|node| !report.voter_nodes.contains(node));
+            (change.start_deadlines).extend(added_nodes.map(|&node| (node, now + START_TIMEOUT)));
         }
     }
 
@@ -70,12 +62,13 @@ impl IncomingNodes {
         }
     }
 
-    /// Returns whether a change of `group` may add `node`. An inherited one counts only if the node
-    /// `may_be_running`, so that a change that cannot finish does not block the removal of every lost node.
+    /// Returns whether a change that the latest report of `group` may lack adds `node`. An inherited one counts
+    /// only if the node `may_be_running`, so that a group that stops reporting does not block the removal of every lost node.
     pub fn may_add_node(&self, group: GroupId, node: NodeId, may_be_running: bool) -> bool {
         let change = (self.changes.as_ref()).and_then(|changes| changes.get(&group));
         change.is_some_and(|change| {
-            change.nodes.contains(&node) || (change.is_inherited && may_be_running)
+            change.start_deadlines.contains_key(&node)
+                || (change.inherited_deadline.is_some() && may_be_running)
         })
     }
 }

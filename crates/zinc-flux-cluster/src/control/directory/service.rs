@@ -518,7 +518,9 @@ impl DirectoryLeader {
                 || self
                     .observations
                     .get_group_report(group)
-                    .is_none_or(|report| report.voter_nodes.contains(&node))
+                    .is_none_or(|report| {
+                        report.voter_nodes.contains(&node) || report.incoming_nodes.contains(&node)
+                    })
         });
         (groups.count() + state.changes.count_staged_replicas(view, node, is_live)) as u32
     }

@@ -60,3 +60,45 @@ fn removed_nodes_hold_no_region_that_has_begun_to_move_to_them() {
         cluster.assert_balanced(0);
     }
 }
+
+#[test]
+fn a_move_that_cannot_finish_delays_no_other_removal_after_a_failover_of_the_directory() {
+    let mut cluster = TestCluster::with_world(3, 1, 1.0);
+    let nodes = [(); 5].map(|()| NodeId(cluster.add_node()));
+    cluster.run_for(Duration::from_secs(2));
+    let set_state = |cluster: &mut TestCluster, state| {
+        let request = ControlRequest::SetMemberState {
+            node: nodes[4],
+            state,
+        };
+        cluster.execute_control(0, request).unwrap()
+    };
+    let move_region = |cluster: &mut TestCluster, indexes: [usize; 3]| {
+        let (region, nodes) = (REGION_0, indexes.map(|index| nodes[index]).to_vec());
+        (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+        cluster.run_for(Duration::from_secs(5));
+    };
+    set_state(&mut cluster, MemberState::Draining);
+    move_region(&mut cluster, [0, 1, 2]);
+    cluster.nodes[nodes[3].0 as usize].blocked_peers = vec![3, 4, 5];
+    move_region(&mut cluster, [0, 1, 3]);
+    let leader = cluster.get_status(0).directory.leader.unwrap().0;
+    cluster.kill_process(leader);
+    cluster.start_node(leader);
+    cluster.run_for(Duration::from_secs(8));
+    assert_eq!(
+        cluster.get_status(0).regions[0].group.replica_nodes[..],
+        nodes[..3]
+    );
+    let response = set_state(&mut cluster, MemberState::Removed);
+    assert!(
+        matches!(
+            response,
+            ControlResponse::Member {
+                state: MemberState::Removed,
+                ..
+            }
+        ),
+        "{response:?}"
+    );
+}

@@ -40,7 +40,7 @@ impl Reconfiguration {
         self.target_nodes.first().copied()
     }
 
-    fn get_requested_nodes<'a>(&'a self, membership: &'a Membership) -> &'a [NodeId] {
+    pub fn get_requested_nodes<'a>(&'a self, membership: &'a Membership) -> &'a [NodeId] {
         if self.target_nodes.is_empty() && membership.planned_nodes.len() > 1 {
             &membership.planned_nodes
         } else {

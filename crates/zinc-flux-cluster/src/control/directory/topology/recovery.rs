@@ -346,6 +346,7 @@ mod tests {
             term: 1,
             voter_nodes: ReplicaNodes::new(),
             is_reconfiguring: false,
+            incoming_nodes: Vec::new(),
             reaches_all_voters: true,
             unhealthy_nodes: ReplicaNodes::new(),
             status: Some(RegionStatus {
