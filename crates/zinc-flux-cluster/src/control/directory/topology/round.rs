@@ -66,6 +66,8 @@ pub(super) struct Round {
     /// Whether the registry is rebuilt instead, because the heir may hold the accounts from before
     /// the region's lossy recovery.
     resets_registry: bool,
+    /// The lossy recoveries that the removed region had reported before the request for its payload.
+    payload_recovery_count: Option<u64>,
     skipped_accounts: Vec<AccountId>,
     /// The request that takes the payload to the heir.
     inheritance_request: Option<RequestId>,
@@ -155,6 +157,7 @@ impl Round {
                 }
             }
             (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, .. }) => {
+                self.payload_recovery_count = count_reported_recoveries(input, region);
                 self.send_to_region(
                     context,
                     region,
@@ -563,10 +566,7 @@ impl Round {
             let regions = [from, to].into_iter();
             let recovery_count: Option<u64> = regions
                 .filter(|&region| !input.view.removals.regions.contains(region))
-                .map(|region| {
-                    let report = input.observations.get_group_report(get_group_id(region))?;
-                    Some(LogId::count_lossy_recoveries(report.term))
-                })
+                .map(|region| count_reported_recoveries(input, region))
                 .sum();
             match recovery_count {
                 None => self.obstacle = Some(format!("region {from} or {to} has not reported")),
@@ -592,9 +592,7 @@ impl Round {
                 &TopologyChange::RemoveRegion { heir, .. },
             ) => {
                 self.resets_registry = is_recovered;
-                if !is_recovered {
-                    self.pointers = payload.list_pointers(heir).collect();
-                }
+                self.pointers = payload.list_pointers(heir).collect();
                 let action = StepAction::Inherit(payload, regions, feeds, receipts);
                 self.inheritance_request = Some(self.send_step(context, input, heir, action));
                 self.renew_lease(context, input, pending);
@@ -637,6 +635,14 @@ impl Round {
                     };
                     self.sequences.insert([region, peer], end);
                 }
+                // If the region was recovered after its payload was read, a rebuild of the registry may
+                // have found the payload's accounts in neither region.
+                if let (Some(_), Some(removed_region)) =
+                    (self.inheritance_request, pending.get_removed_region())
+                {
+                    self.resets_registry |= count_reported_recoveries(input, removed_region)
+                        > self.payload_recovery_count.or(Some(0));
+                }
                 self.report_pointers(context, input, region)?;
             }
             _ => return Err("the response belongs to another request".to_owned()),
@@ -651,6 +657,7 @@ impl Round {
         heir: RegionId,
     ) -> Result<(), String> {
         if std::mem::take(&mut self.resets_registry) {
+            self.pointers.clear();
             let request = AnyRequest::Locator(LocatorRequest::Broadcast(ShardRequest::Reset(None)));
             let id = context.send_request(Destination::Local, request, REPORT_TIMEOUT);
             self.pending_requests.insert(id, heir);
@@ -724,6 +731,12 @@ impl Round {
             skipped_accounts: self.skipped_accounts,
         })
     }
+}
+
+/// Returns the number of lossy recoveries of `region`, or `None` if it has not reported.
+fn count_reported_recoveries(input: RoundInput, region: RegionId) -> Option<u64> {
+    let report = input.observations.get_group_report(get_group_id(region))?;
+    Some(LogId::count_lossy_recoveries(report.term))
 }
 
 /// Returns a node whose replica of `region` holds its activation.

@@ -249,6 +249,26 @@ fn lookups_are_right_whichever_contents_the_heir_has_inherited() {
     }
 }
 
+/// The survivor lacks the player. Depending on the heir's downtime, the rebuild of the registry reads
+/// the heir before or after the retransmitted payload arrives.
+#[test]
+fn lookup_finds_an_account_that_the_heir_inherits_after_a_rebuild() {
+    for downtime_ms in [1000, 1300, 1600, 1900] {
+        let mut cluster = start_world_with_dungeon();
+        cluster.kill_process(REGION_NODES[0]);
+        cluster.execute_operation(DUNGEON, mine_ore(5));
+        kill_heir(&mut cluster);
+        remove_and_lose_seal(&mut cluster);
+        recover_dungeon(&mut cluster, HEIR_NODES);
+        cluster.run_for(Duration::from_millis(downtime_ms));
+        start_heir(&mut cluster);
+        cluster.run_for(Duration::from_secs(10));
+        let heir_state = cluster.get_leader_state(REGION_0);
+        assert!(heir_state.get_accounts().contains_key(&PLAYER));
+        assert_eq!(cluster.locate_player(), (REGION_0, 5), "{downtime_ms}");
+    }
+}
+
 /// An open bug. The reachable nodes equal those of `region_without_a_removal_serves_without_the_directory`.
 #[test]
 #[should_panic(expected = "the sealed region has served")]
