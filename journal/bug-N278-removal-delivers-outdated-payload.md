@@ -23,6 +23,8 @@ No recovery needs the directory. One request, one step and two fields in the pee
 **Open.** If every node with the record is stopped or emptied during the recovery, the region still serves, and exists twice or is deleted with its later commands.
 `region_is_sealed_again_if_every_node_with_its_record_is_stopped` is expected to fail. The reachable nodes then equal those of a region without a removal whose other
 nodes are lost for good, and that one must serve. No rule can tell them apart.
+If the payload had not left, nothing is lost, but the removal waits for a repetition, and audits and backups fail until then. That also happens if the directory
+stops between the seal and its first record.
 
 | Attempt | Result |
 |---|---|
