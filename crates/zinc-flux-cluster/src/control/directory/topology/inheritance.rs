@@ -110,8 +110,18 @@ impl TopologyState {
             });
         let precedes_removal =
             |version| recorded_removal.is_some_and(|removal| version <= removal.version);
+        let has_discarded_step = heir_status.step_version > self.topology.version
+            || pending_removal.is_some_and(|removal| {
+                removal.heir == heir && has_reached_inheritance(heir_status, removal.version)
+            });
+        // Format 2 has recorded no seal, but has not used an ID twice without an earlier recovery.
+        let has_unrecorded_removal = has_discarded_step
+            && self.recovery_count == 0
+            && LogId::count_lossy_recoveries(view.version.term) == 1;
         let replica_version = (self.node_check).find_replica_version(view, observations, region);
-        if let Some(status) = observations.get_region_status(get_group_id(region)) {
+        if let Some(report) = observations.get_group_report(get_group_id(region))
+            && let Some(status) = &report.status
+        {
             let version = status.step_version;
             let pending_removal = pending_removal.filter(|removal| removal.version == version);
             let first_heir = status.heir.or(pending_removal.map(|removal| removal.heir));
@@ -125,7 +135,13 @@ impl TopologyState {
                     self.iter_rewound_regions(view).any(|id| id == region)
                         && replica_version == Some(0)
                 }
-                _ => precedes_removal(version),
+                // Only a lossy recovery of the region itself can have discarded its seal.
+                _ => {
+                    precedes_removal(version)
+                        || (has_unrecorded_removal
+                            && LogId::count_lossy_recoveries(report.term) > 0
+                            && has_reached_inheritance(heir_status, version))
+                }
             };
         }
         if replica_version.is_some_and(|version| version == 0 || precedes_removal(version)) {
@@ -137,15 +153,8 @@ impl TopologyState {
         if self.is_verified_id(region) && precedes_removal(listed_version) {
             return true;
         }
-        // Format 2 has recorded no seal, but has not used an ID twice without an earlier recovery. An
-        // outdated replica would serve again if it were left to `region recover`.
-        let has_discarded_step = heir_status.step_version > self.topology.version
-            || pending_removal.is_some_and(|removal| {
-                removal.heir == heir && has_reached_inheritance(heir_status, removal.version)
-            });
-        has_discarded_step
-            && self.recovery_count == 0
-            && LogId::count_lossy_recoveries(view.version.term) == 1
+        // An outdated replica would serve again if it were left to `region recover`.
+        has_unrecorded_removal
     }
 
     /// Tells `auditor` which heirs can hold the regions of the cut that begins now. A later step is

@@ -142,3 +142,63 @@ fn earlier_removal_is_recorded_after_a_missed_node_check() {
 fn earlier_removal_is_recorded_if_its_heir_was_silent() {
     check_discarded_removal(start_world_with_format(2), &HEIR_NODES, &[SIBLING]);
 }
+
+/// Deletes the seal records of the stopped `node`, because format 2 has written none.
+fn delete_seal_records(cluster: &TestCluster, node: u32) {
+    const SEAL_VALUE_KEY: u32 = (4 << 28) + 16;
+    cluster.edit_disk(node, |wal, recovered| {
+        assert!(recovered.node_values.contains_key(&SEAL_VALUE_KEY));
+        wal.set_node_value(SEAL_VALUE_KEY, Default::default());
+    });
+}
+
+#[test]
+fn removal_without_a_seal_record_is_recorded_after_the_recovery_of_its_region() {
+    let mut cluster = start_world_with_format(2);
+    let lost_nodes = [(); 2].map(|()| cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.apply_change(build_addition(
+        [DUNGEON, HEIR].map(build_region).into(),
+        &[],
+    ));
+    cluster.complete_move(3, HEIR, HEIR_NODES);
+    cluster.complete_move(3, DUNGEON, [OUTDATED_NODE, lost_nodes[0], lost_nodes[1]]);
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.kill_process(OUTDATED_NODE);
+        cluster.apply_change(build_removal(DUNGEON, HEIR));
+        cluster.run_for(Duration::from_secs(1));
+        for node in REGION_1_NODES.into_iter().chain(HEIR_NODES) {
+            cluster.kill_process(node);
+            delete_seal_records(cluster, node);
+        }
+        for node in lost_nodes {
+            cluster.wipe_node(node);
+        }
+        for node in REGION_1_NODES {
+            cluster.start_node(node);
+        }
+    });
+    for node in lost_nodes.into_iter().chain([OUTDATED_NODE]) {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(5));
+    let request = ControlRequest::RecoverGroup {
+        group: GroupId(DUNGEON.0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: HEIR_NODES.map(NodeId).into(),
+        known_nodes: Vec::new(),
+    };
+    cluster.execute_control(3, request).unwrap();
+    cluster.run_for(Duration::from_secs(5));
+    for node in HEIR_NODES {
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(10));
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, 2 * REGION_TOTAL),
+        "the removed region serves beside its heir"
+    );
+}

@@ -1,0 +1,16 @@
+# N512: a region that 0.2.0 had removed served beside its heir
+
+**Found by** an independent model tester of [N74](bug-N74-upgrade-deletes-added-region.md)'s third fix, which introduced it.
+
+**Symptom.** 0.2.0 removed a region, and lost two nodes each of that region and of the directory. After the upgrade, the region was recovered before
+the directory. Its units and accounts then existed twice, in one of three runs.
+
+**Cause.** The fix demanded a recorded seal against every unsealed region with a leader, and 0.2.0 records none. The removal was recorded only if the heir reported first.
+
+**Fix.** After the directory's first lossy recovery, no ID has been used twice. A discarded step of the heir is then evidence against a region that has had a
+lossy recovery, as it is against one without a leader.
+
+**Test.** `upgraded_worlds::removal_without_a_seal_record_is_recorded_after_the_recovery_of_its_region` fails without the fix.
+
+**Cost.** Commands that such a region acknowledges before the directory records its removal are deleted with it, as in the remainder of [N278](bug-N278-removal-delivers-outdated-payload.md).
+As before that fix, the rule also deletes a recovered region that took an inherited ID after a restore by 0.2.0, if the first heir has a discarded step.
