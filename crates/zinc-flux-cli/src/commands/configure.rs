@@ -1,13 +1,14 @@
 //! `configure` and `node add`: commands that write node configurations and `cluster.json`.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use zinc_flux::{
     BootstrapToken, CLUSTER_FILE_NAME, ClusterLayout, LayoutError, NodeCertificate, NodeConfig,
-    NodeLayout, add_node_with_credentials, get_node_config_path, hash_bootstrap_token,
+    NodeId, NodeLayout, add_node_with_credentials, get_node_config_path, hash_bootstrap_token,
     load_node_configs,
 };
 use zinc_flux_api::ClusterFile;
@@ -68,9 +69,21 @@ pub fn configure_cluster(arguments: &ConfigureArguments) -> Result<()> {
     Ok(())
 }
 
+/// Waits for any other `node add` in `directory`, which `up` may have locked itself. Returns `None`
+/// if it has no configurations, in which case no node can be added.
+fn lock_node_configs(directory: &Path) -> Result<Option<File>> {
+    let config_path = get_node_config_path(directory, NodeId(0));
+    let Some(path) = config_path.ancestors().nth(2).filter(|path| path.is_dir()) else {
+        return Ok(None);
+    };
+    let lock = File::open(path).and_then(|file| file.lock().map(|()| Some(file)));
+    lock.with_context(|| format!("cannot lock {}", path.display()))
+}
+
 pub async fn add_node(arguments: &AddNodeArguments) -> Result<()> {
-    let mut cluster_file = ClusterFile::load(&arguments.cluster)?;
     let directory = std::path::absolute(&arguments.cluster)?.with_file_name("");
+    let _lock = lock_node_configs(&directory)?;
+    let mut cluster_file = ClusterFile::load(&arguments.cluster)?;
     let node = match &arguments.host {
         Some(host_and_rack) => {
             let configs = load_node_configs(&directory)?;

@@ -140,6 +140,21 @@ fn load_node_config(workspace: &Workspace, node: usize) -> NodeConfig {
 }
 
 #[test]
+fn concurrent_node_adds_each_enter_the_cluster_file() {
+    let workspace = &Workspace::new();
+    workspace.run_command("configure a.invalid,b.invalid,c.invalid --output-dir cluster");
+    std::thread::scope(|scope| {
+        for index in 0..8 {
+            let arguments = format!("node add host-{index}.invalid --cluster cluster/cluster.json");
+            scope.spawn(move || workspace.run_command(&arguments));
+        }
+    });
+    let cluster_file = ClusterFile::load(workspace.get_path("cluster/cluster.json")).unwrap();
+    let ids = Vec::from_iter(cluster_file.nodes.iter().map(|node| node.id));
+    assert_eq!(ids, Vec::from_iter(0..11));
+}
+
+#[test]
 fn node_add_grants_only_the_bootstrap_token_that_is_in_use() {
     let cluster = Cluster::start("world.toml --nodes 3");
     let (workspace, token) = (&cluster.workspace, cluster.connect_api().token);
