@@ -46,7 +46,8 @@ pub(crate) struct PeerClocks {
     readings: FxHashMap<NodeId, Reading>,
     /// For each peer whose latest readings lag behind `readings`, the first one with that lag.
     lagging_readings: FxHashMap<NodeId, Reading>,
-    /// This node's clock and a peer's when they last agreed within `MIN_OFFSET_MS`.
+    /// This node's clock and a peer's when they last agreed within `MIN_OFFSET_MS`. Until they have, the
+    /// first two clocks of peers that agreed.
     confirmed_readings: Option<[Reading; 2]>,
     /// The middle values of the directory's clocks, for a node that has no readings of its own.
     directory_readings: Option<[Reading; 2]>,
@@ -77,6 +78,14 @@ impl PeerClocks {
                 ..reading
             };
             self.confirmed_readings = Some([own_reading, reading]);
+        } else if self.confirmed_readings.is_none() {
+            let agreeing_readings = self.readings.iter().filter(|&(&node, other)| {
+                node != peer
+                    && other.is_recent(now)
+                    && other.extrapolate_time_ms(now).abs_diff(unix_time_ms) < MIN_OFFSET_MS
+            });
+            self.confirmed_readings = (agreeing_readings.min_by_key(|&(&node, _)| node))
+                .map(|(_, &other)| [other, reading]);
         }
     }
 
@@ -143,10 +152,11 @@ impl PeerClocks {
     ) -> RangeInclusive<u64> {
         let range = self.find_median_range_ms(now, readings.clone());
         let recent_readings = readings.clone().filter(|reading| reading.is_recent(now));
-        if !(1..readings.count()).contains(&recent_readings.clone().count()) {
-            return range;
-        }
-        let recent_range = self.find_median_range_ms(now, recent_readings);
+        let recent_range = match recent_readings.clone().count() {
+            count if count == readings.count() => return range,
+            0 => self.find_median_range_ms(now, self.confirmed_readings.iter().flatten()),
+            _ => self.find_median_range_ms(now, recent_readings),
+        };
         *range.start().min(recent_range.start())..=*range.end().max(recent_range.end())
     }
 

@@ -31,7 +31,7 @@ impl TestCluster {
         self.run_audit(nodes[0], true);
     }
 
-    pub(super) fn complete_move(&mut self, node: u32, region: RegionId, target_nodes: [u32; 3]) {
+    pub fn complete_move(&mut self, node: u32, region: RegionId, target_nodes: [u32; 3]) {
         let nodes = target_nodes.map(NodeId).to_vec();
         let request = ControlRequest::MoveRegion { region, nodes };
         self.wait_until(20, |cluster| {
