@@ -202,6 +202,7 @@ impl DirectoryLeader {
             &state.changes,
             input,
             self.audits.awaits_additions(),
+            now < self.start_time + LIVENESS_TIMEOUT,
         );
         let removed_regions = state.view.removals.retained_regions.iter().copied();
         let unused_regions = Vec::from_iter(

@@ -44,6 +44,20 @@ fn removal_is_acknowledged_after_distant_nodes_have_its_view() {
     });
 }
 
+#[test]
+fn new_directory_leader_awaits_a_node_that_has_not_reported() {
+    check_carry_after_removal(|cluster| {
+        let directory_leader = cluster.get_status(0).directory.leader.unwrap().0;
+        cluster.kill_process(directory_leader);
+        cluster.start_node(directory_leader);
+        let region_leader = cluster.wait_for_leader(REGION_0);
+        for node in DIRECTORY_NODES {
+            let delays = &mut cluster.nodes[node as usize].peer_delays;
+            delays.extend([(region_leader, Duration::from_millis(100))]);
+        }
+    });
+}
+
 /// An open bug: commands need no directory, so a leader that cannot reach it relies on its view.
 #[test]
 #[should_panic(expected = "the carry to a removed region was accepted")]
