@@ -24,13 +24,13 @@ impl RegionLeader {
     /// Skips the numbers that a discarded history may have used, and chooses the history ID of this
     /// leader's deliveries. Call it before any other write.
     pub fn continue_history(&mut self, context: HistoryContext) {
-        self.history_id = context.choose_history_id(self.logged.deliveries.history_id);
         if let Some(skip) = NumberSkip::for_new_leader(&self.logged, context) {
             self.append_event(&match self.logged.awaits_renumbering() {
                 true => Event::RenumberTail(skip),
                 false => Event::SkipNumbers(skip),
             });
         }
+        self.history_id = self.logged.choose_history_id(context.random_bits);
     }
 
     /// Returns the number of lossy recoveries before this leader, unless the region is sealed.

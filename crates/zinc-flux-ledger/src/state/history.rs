@@ -18,8 +18,11 @@ const MAX_SKIPPED_RANGE_COUNT: usize = 16;
 const CLOCK_JITTER: u64 = 1 << 20;
 /// The distance, and the width of the random range, of a skip while the wall clock is wrong.
 const FALLBACK_DISTANCE: u64 = 1 << 32;
-/// Makes the random range of a history ID 2 s wide, and keeps the clock's part within 2^63.
-const HISTORY_CLOCK_SHIFT: u32 = 11;
+/// Scales a skipped feed position, which is below 2^53, to a history ID.
+const HISTORY_IDS_PER_POSITION: u64 = 1 << 11;
+/// The greatest increase of the history ID per leader. It equals 8 ms between two skips, so the
+/// leaders after one skip stay below the next.
+const MAX_HISTORY_ID_INCREMENT: u64 = 1 << 24;
 
 /// The last feed position and state version that a region had issued at one log index.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,16 +50,6 @@ impl HistoryContext {
 }
 
 impl HistoryContext {
-    /// Returns an ID above `previous_id`. The random part distinguishes it from the IDs of discarded
-    /// histories, and the wall clock orders it after them.
-    pub(crate) fn choose_history_id(&self, previous_id: u64) -> u64 {
-        let clock_id = match self.unix_time <= HistoryContext::MAX_UNIX_TIME {
-            true => (self.unix_time.as_micros() as u64) << HISTORY_CLOCK_SHIFT,
-            false => 0,
-        };
-        (previous_id.max(clock_id)).saturating_add(1 + self.random_bits % FALLBACK_DISTANCE)
-    }
-
     /// Returns a number above `last_number` that no discarded history has used.
     ///
     /// No counter advances by one per microsecond, so the wall clock exceeds every used number and
@@ -113,6 +106,16 @@ impl RegionState {
     /// Returns the number of lossy recoveries before the latest leader, unless the region is sealed.
     pub fn get_recovery_count(&self) -> u64 {
         self.history.recovery_count
+    }
+
+    /// Returns the history ID of a new leader that has logged its skip, if it needs one. `random_bits`
+    /// distinguish it from the IDs of discarded histories, and the latest skip orders it after them.
+    pub(crate) fn choose_history_id(&self, random_bits: u64) -> u64 {
+        let skipped_id = self.history.skipped_ranges.last().map_or(0, |range| {
+            range.last_sequence.saturating_mul(HISTORY_IDS_PER_POSITION)
+        });
+        (self.deliveries.history_id.max(skipped_id))
+            .saturating_add(1 + random_bits % MAX_HISTORY_ID_INCREMENT)
     }
 
     /// Returns the record that a lossy recovery from this committed state must append to the log. It

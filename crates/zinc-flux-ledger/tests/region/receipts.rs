@@ -242,6 +242,39 @@ fn uncommitted_delivery_arrives_although_its_receipt_has_been_dropped() {
     check_tail_after_successors(32);
 }
 
+/// Discards 100 leaders whose clocks read `discarded_time`, and recovers 10 s after `CONTEXT`.
+fn check_deliveries_after_discarded_leaders(discarded_time: Duration) {
+    for recovery_count in 0..2 {
+        let mut stream = Stream::new(1);
+        for _ in 0..recovery_count {
+            stream.recover_sender(stream.copy_log());
+        }
+        let survivor = stream.copy_log();
+        for _ in 0..100 {
+            stream.context.unix_time = discarded_time;
+            stream.elect_leader(false);
+            stream.send_account();
+            stream.drain_outbox();
+        }
+        stream.context.unix_time = CONTEXT.unix_time + Duration::from_secs(10);
+        stream.recover_sender(survivor);
+        // The leader that skips the numbers creates no delivery.
+        stream.elect_leader(false);
+        stream.send_account();
+        stream.assert_exactly_once("the recovered sender");
+    }
+}
+
+#[test]
+fn new_delivery_arrives_after_a_recovery_that_discards_rapid_failovers() {
+    check_deliveries_after_discarded_leaders(CONTEXT.unix_time);
+}
+
+#[test]
+fn new_delivery_arrives_after_a_recovery_that_discards_leaders_with_wrong_clocks() {
+    check_deliveries_after_discarded_leaders(CONTEXT.unix_time + Duration::from_secs(86_400));
+}
+
 #[test]
 fn late_batch_stays_applied_after_any_number_of_failovers() {
     let mut stream = Stream::new(1);
