@@ -143,12 +143,36 @@ impl HistoryReceipts {
 mod tests {
     use super::*;
     use crate::RegionId;
+    use crate::state::deliveries::Deliveries;
 
     fn build_stream(from_region: usize) -> StreamId {
         StreamId {
             from_region: RegionId(from_region as u32),
             to_region: RegionId(0),
         }
+    }
+
+    #[test]
+    fn settlement_drops_the_oldest_receipts_and_covers_their_deliveries() {
+        let stream_count = MAX_SETTLED_RECEIPT_COUNT + 10;
+        let build_position = |index: usize| DeliveryPosition {
+            history_id: 1,
+            id: DeliveryId {
+                sequence: 1,
+                epoch: index as u64,
+            },
+        };
+        let mut deliveries = Deliveries::default();
+        for index in 0..stream_count {
+            _ = deliveries.write_receipt(build_stream(index), build_position(index), Vec::new());
+        }
+        assert!(deliveries.needs_settlement(stream_count as u64));
+        deliveries.settle_epoch(stream_count as u64);
+        assert!((deliveries.list_receipt_streams()).eq((10..stream_count).map(build_stream)));
+        for index in 0..stream_count {
+            assert!(deliveries.has_applied(build_stream(index), build_position(index)));
+        }
+        assert!(!deliveries.has_applied(build_stream(0), build_position(10)));
     }
 
     /// Each sender has up to 300 leaders. Audits complete only in the second half.
