@@ -14,3 +14,4 @@ group settled dropped it from that list.
 
 **Cost.** One check per second on a starting node, while its list has a group. A group that fails within a second of that exchange still keeps the node unready, because
 the node cannot tell whether it was the replaced one.
+`health::a_node_that_starts_during_a_promotion_is_ready_in_an_immediate_outage_of_that_group` shows that, and is expected to fail.

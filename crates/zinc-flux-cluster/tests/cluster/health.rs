@@ -192,6 +192,26 @@ fn a_restarted_node_becomes_ready_without_the_directory() {
 /// The directory names such a group to every starting node, because the replaced node is unknown.
 #[test]
 fn a_node_that_starts_during_a_promotion_is_ready_in_a_later_outage_of_that_group() {
+    check_readiness_after_promotion(|cluster| {
+        cluster.run_for(Duration::from_secs(10));
+        stop_in_turn(cluster, &[2, 1]);
+    });
+}
+
+/// An open bug: the node cannot tell whether the unfinished promotion replaces it.
+#[test]
+#[should_panic(expected = "not finished replacing this node")]
+fn a_node_that_starts_during_a_promotion_is_ready_in_an_immediate_outage_of_that_group() {
+    check_readiness_after_promotion(|cluster| {
+        cluster.run_for(Duration::from_millis(1200));
+        cluster.kill_process(2);
+        cluster.kill_process(1);
+        cluster.run_for(Duration::from_secs(10));
+    });
+}
+
+/// Starts a node during a promotion, and checks it after `cause_outage`.
+fn check_readiness_after_promotion(cause_outage: fn(&mut TestCluster)) {
     for delay_ms in (0..2000).step_by(250) {
         println!("delay_ms {delay_ms}");
         let mut cluster = start_world(3, 1);
@@ -209,8 +229,7 @@ fn a_node_that_starts_during_a_promotion_is_ready_in_a_later_outage_of_that_grou
         });
         cluster.run_for(Duration::from_millis(delay_ms));
         cluster.start_node(spare_node);
-        cluster.run_for(Duration::from_secs(10));
-        stop_in_turn(&mut cluster, &[2, 1]);
+        cause_outage(&mut cluster);
         let blockers = cluster.list_blockers(spare_node, ControlRequest::CheckReadiness);
         assert!(blockers.is_empty(), "{blockers:?}");
     }
