@@ -358,8 +358,11 @@ impl Run {
             self.finish_removal_round(now, round, removal);
             return None;
         }
-        if round.has_stale_link {
-            let change = TopologyChange::RemoveBorder(pending.borders[0]);
+        // A recorded removal may have deleted the borders during the round.
+        if round.has_stale_link
+            && let Some(&border) = pending.borders.first()
+        {
+            let change = TopologyChange::RemoveBorder(border);
             let borders = pending.borders.clone();
             self.stale_link_removal = Some(PendingChange::new(0, change.into(), borders));
         }
