@@ -15,3 +15,6 @@ that position's scale. Only a recovery or a restore reads the clock, as for feed
 `receipts::new_delivery_arrives_after_a_recovery_that_discards_leaders_with_wrong_clocks`, which fail without the fix.
 
 **Cost.** None in format or protocol. The random part of an ID has 24 bits instead of 32.
+
+**Open,** from reading only, without an attempt or a test. The loss remains if the 32 discarded leaders follow a discarded recovery with a wrong clock. Since this fix, an undetected
+rollback of that many leaders can cause it too.

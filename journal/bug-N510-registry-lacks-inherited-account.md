@@ -19,3 +19,5 @@ The fix relies on the region's report, so it misses a recovery that the director
 |---|---|
 | A region that is sealed again lists no accounts | A blocked or discarded removal would block every lookup and every new ID |
 | The directory asks the region after the inheritance | Every removal would need the region's quorum once more |
+
+That remainder is reasoned. One attempt to show it, with the region's nodes cut off from the directory's, found the account, so it has no test.

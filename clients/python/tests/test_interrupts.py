@@ -100,3 +100,22 @@ owner = Owner()
 def test_a_request_during_finalization_waits_for_no_thread() -> None:
     command = [sys.executable, "-c", FINALIZER_PROGRAM]
     assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "True\n"
+
+
+THREAD_LIST_PROGRAM = """
+import threading
+from zinc_flux._interrupts import call_without_interrupts
+
+call_without_interrupts(threading.current_thread)  # As a log record does.
+print(threading.active_count())
+"""
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=sys.version_info < (3, 13),
+    reason="N550: `threading` retains a dummy for a thread that it did not start",
+)
+def test_a_read_leaves_no_thread_registered() -> None:
+    command = [sys.executable, "-c", THREAD_LIST_PROGRAM]
+    assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "1\n"
