@@ -16,5 +16,5 @@ that position's scale. Only a recovery or a restore reads the clock, as for feed
 
 **Cost.** None in format or protocol. The random part of an ID has 24 bits instead of 32.
 
-**Open,** from reading only, without an attempt or a test. The loss remains if the 32 discarded leaders follow a discarded recovery with a wrong clock. Since this fix, an undetected
-rollback of that many leaders can cause it too.
+**Open,** from reading, without an attempt in code. The loss remains if the 32 discarded leaders follow a discarded recovery with a wrong clock. Since this fix, an undetected
+rollback of that many leaders can cause it too. `receipts::new_delivery_arrives_after_an_undetected_rollback_of_many_leaders` shows that case, and is expected to fail.

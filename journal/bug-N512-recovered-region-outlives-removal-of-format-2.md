@@ -14,3 +14,4 @@ lossy recovery, as it is against one without a leader.
 
 **Cost.** Commands that such a region acknowledges before the directory records its removal are deleted with it, as in the remainder of [N278](bug-N278-removal-delivers-outdated-payload.md).
 As before that fix, the rule also deletes a recovered region that took an inherited ID after a restore by 0.2.0, if the first heir has a discarded step.
+`upgraded_worlds::removal_without_a_seal_record_keeps_the_commands_of_its_recovered_region` shows the first case, and is expected to fail.

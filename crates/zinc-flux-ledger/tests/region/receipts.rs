@@ -275,6 +275,23 @@ fn new_delivery_arrives_after_a_recovery_that_discards_leaders_with_wrong_clocks
     check_deliveries_after_discarded_leaders(CONTEXT.unix_time + Duration::from_secs(86_400));
 }
 
+/// An open bug: the first of the receiver's receipts covers every lower history ID.
+#[test]
+#[should_panic(expected = "the rolled back sender")]
+fn new_delivery_arrives_after_an_undetected_rollback_of_many_leaders() {
+    let mut stream = Stream::new(1);
+    let old_log = stream.copy_log();
+    for _ in 0..100 {
+        stream.elect_leader(false);
+        stream.send_account();
+        stream.drain_outbox();
+    }
+    (stream.sender.state, stream.sent_accounts) = old_log;
+    stream.elect_leader(false);
+    stream.send_account();
+    stream.assert_exactly_once("the rolled back sender");
+}
+
 #[test]
 fn late_batch_stays_applied_after_any_number_of_failovers() {
     let mut stream = Stream::new(1);

@@ -154,6 +154,21 @@ fn delete_seal_records(cluster: &TestCluster, node: u32) {
 
 #[test]
 fn removal_without_a_seal_record_is_recorded_after_the_recovery_of_its_region() {
+    check_removal_without_a_seal_record(|_| 0);
+}
+
+/// An open bug: the region serves until the directory records its removal.
+#[test]
+#[should_panic(expected = "left: (3, 32000000)")]
+fn removal_without_a_seal_record_keeps_the_commands_of_its_recovered_region() {
+    check_removal_without_a_seal_record(|cluster| {
+        cluster.execute_operation(DUNGEON, build_source(ORE, 77));
+        77
+    });
+}
+
+/// `submit_sources` runs before the heir returns, and returns the number of acknowledged units.
+fn check_removal_without_a_seal_record(submit_sources: fn(&mut TestCluster) -> u128) {
     let mut cluster = start_world_with_format(2);
     let lost_nodes = [(); 2].map(|()| cluster.add_node());
     cluster.run_for(Duration::from_secs(2));
@@ -191,6 +206,7 @@ fn removal_without_a_seal_record_is_recorded_after_the_recovery_of_its_region() 
     };
     cluster.execute_control(3, request).unwrap();
     cluster.run_for(Duration::from_secs(5));
+    let acknowledged_units = submit_sources(&mut cluster);
     for node in HEIR_NODES {
         cluster.start_node(node);
     }
@@ -198,7 +214,7 @@ fn removal_without_a_seal_record_is_recorded_after_the_recovery_of_its_region() 
     let result = cluster.run_audit(3, false).result;
     assert_eq!(
         (result.region_count, result.quantities[0].source_total),
-        (3, 2 * REGION_TOTAL),
+        (3, 2 * REGION_TOTAL + acknowledged_units),
         "the removed region serves beside its heir"
     );
 }
