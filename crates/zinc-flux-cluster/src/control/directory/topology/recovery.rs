@@ -564,6 +564,31 @@ mod tests {
         );
     }
 
+    /// A restore of format 2 has reset the recovery count, and left the heir's step above the topology's version.
+    fn check_region_added_after_a_restore(region: Option<(RegionPhase, Progress)>) {
+        let mut directory = build_format_2_directory(1, Progress(REMOVAL, 4, 1), region);
+        directory.0.recovery_count = 0;
+        assert!(
+            !plans_removal(&directory),
+            "the directory removes a serving region"
+        );
+    }
+
+    /// An open bug. These are also the reports of a recovered region that format 2 has removed.
+    #[test]
+    #[should_panic(expected = "the directory removes a serving region")]
+    fn recovered_region_that_format_2_added_after_a_restore_survives_a_recovery() {
+        let progress = Progress(SECOND_ADDITION, 2, RECOVERED_TERM);
+        check_region_added_after_a_restore(Some((RegionPhase::Active, progress)));
+    }
+
+    /// An open bug. These are also the reports of an outdated replica of a removed region.
+    #[test]
+    #[should_panic(expected = "the directory removes a serving region")]
+    fn unreported_region_that_format_2_added_after_a_restore_survives_a_recovery() {
+        check_region_added_after_a_restore(None);
+    }
+
     #[test]
     fn upgrade_completes_no_removal_of_a_region_that_format_2_added_again() {
         for recovery_count in [1, 2] {
