@@ -12,6 +12,7 @@ import pytest
 from test_commands import OPERATIONS, TIMEOUT_S, start_mock_node
 
 import zinc_flux as zf
+from zinc_flux._interrupts import call_without_interrupts
 
 
 def interrupt_call(call: Callable[[], object], event_index: int) -> bool:
@@ -111,11 +112,20 @@ print(threading.active_count())
 """
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=sys.version_info < (3, 13),
-    reason="N550: `threading` retains a dummy for a thread that it did not start",
-)
 def test_a_read_leaves_no_thread_registered() -> None:
     command = [sys.executable, "-c", THREAD_LIST_PROGRAM]
     assert subprocess.check_output(command, text=True, timeout=TIMEOUT_S) == "1\n"
+
+
+def test_the_thread_of_a_read_can_be_joined() -> None:
+    thread = call_without_interrupts(threading.current_thread)
+    thread.join()
+    assert thread not in threading.enumerate()
+
+
+def test_a_read_runs_if_no_second_thread_can_start(monkeypatch: pytest.MonkeyPatch) -> None:
+    def raise_limit_error(_thread: threading.Thread) -> None:
+        raise RuntimeError("can't start new thread")
+
+    monkeypatch.setattr(threading.Thread, "start", raise_limit_error)
+    assert call_without_interrupts(threading.get_ident) != threading.get_ident()

@@ -12,6 +12,7 @@ import functools
 import queue
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
@@ -65,22 +66,46 @@ def create_future() -> Future[Any]:
     return future
 
 
+def _call_on_registered_thread(function: Callable[[], Result]) -> Result:
+    """Calls `function`, which must not raise, on a `Thread`, and waits for that thread to end.
+
+    On a thread that `threading` did not start, `current_thread` registers a dummy that cannot be
+    joined. Each log record calls it, and so does `Thread.join`.
+    """
+    results: queue.SimpleQueue[Result] = queue.SimpleQueue()
+    try:
+        thread = threading.Thread(
+            target=lambda: results.put(function()), name="zinc-flux-request", daemon=True
+        )
+        thread.start()
+    except Exception:  # For example, the process is at its limit of threads.
+        return function()
+    result = results.get()
+    while thread.is_alive():
+        time.sleep(0)
+    return result
+
+
 def call_without_interrupts(function: Callable[[], Result]) -> Result:
     """Calls `function` on a thread that runs no signal handlers. An interrupt ends the wait."""
     # In Python 3.11, a thread that starts during finalization never runs.
     if sys.is_finalizing() or threading.current_thread() is not threading.main_thread():
         return function()
     outcomes: queue.SimpleQueue[tuple[Result] | BaseException] = queue.SimpleQueue()
+    context = contextvars.copy_context()
+
+    def compute_outcome() -> tuple[Result] | BaseException:
+        try:
+            return (context.run(function),)
+        except BaseException as error:
+            return error
 
     def store_outcome() -> None:
-        try:
-            outcomes.put((function(),))
-        except BaseException as error:
-            outcomes.put(error)
+        outcomes.put(_call_on_registered_thread(compute_outcome))
 
     try:
         # `Thread.start` takes a lock that every new thread needs.
-        _thread.start_new_thread(contextvars.copy_context().run, (store_outcome,))
+        _thread.start_new_thread(store_outcome, ())
     except RuntimeError as error:
         if "new thread" not in str(error):
             raise
