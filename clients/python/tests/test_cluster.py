@@ -54,7 +54,15 @@ def client(cluster_path: Path) -> Iterator[zf.Client]:
 
 
 def find_leader_pid(client: zf.Client, cluster_path: Path) -> int:
-    leader = client.list_regions()[0].leader
+    leader = None
+
+    def has_leader() -> bool:
+        """The list may lag, and names no leader during an election."""
+        nonlocal leader
+        leader = client.list_regions()[0].leader
+        return leader is not None
+
+    wait_until(has_leader)
     return int(json.loads(cluster_path.read_bytes())["nodes"][leader]["pid"])
 
 
