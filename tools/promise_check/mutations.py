@@ -90,7 +90,11 @@ def execute_evicted_key(history: History) -> None:
 
 
 def rewrite_feed(history: History) -> None:
-    find_feed_entries(history)[0]["operations"] = []
+    # A notice that was read only once is compared with nothing.
+    for entry in find_feed_entries(history):
+        if all(operation["type"] != "notice" for operation in entry["operations"]):
+            entry["operations"] = []
+            return
 
 
 def return_stale_read(history: History) -> None:
@@ -165,7 +169,7 @@ def lose_traded_entry(history: History) -> None:
 def show_half_of_trade(history: History) -> None:
     accept, ore = find_acceptance(history)["operations"][-1], find_event(history, "setup")["ore"]
     balances = find_event(history, "buyer_lookup", account=accept["account"])["body"]["balances"]
-    balances[ore] = str(int(balances[ore]) + 4 ** int(accept["offer"]))
+    balances[ore] = str(int(balances.get(ore, 0)) + 4 ** int(accept["offer"]))
 
 
 def restore_stale_backup(history: History) -> None:
