@@ -15,4 +15,4 @@ nothing about a client's own earlier attempt, and both clients report an unknown
 
 **Test.** `retransmissions::future_key_is_refused_only_if_no_other_copy_can_run`, `retransmissions::command_after_a_full_record_is_retryable`, and `redelivery`.
 
-**Cost.** `CommandError` has the new variant `Unavailable`. A future key gets 503 if its answer takes over 200 ms.
+**Cost.** `CommandError` has the new variant `Unavailable`. A forwarded future key gets 503 if its answer takes over 200 ms (N630).

@@ -77,6 +77,42 @@ fn future_key_is_refused_only_if_no_other_copy_can_run() {
     }
 }
 
+/// Submits a key that is dated a day ahead to `node`, while each sync exceeds the retransmit timeout.
+fn check_future_key_on_slow_disks(cluster: &mut TestCluster, node: u32) {
+    cluster.execute_operation(REGION_0, mine_ore(1));
+    for peer in &mut cluster.nodes {
+        peer.sync_latency = Duration::from_millis(300);
+    }
+    let future_command = Command {
+        key: CommandKey::new(cluster.get_now().unix.as_millis() as u64 + 86_400_000, 1),
+        ..cluster.build_command(1, mine_ore(1))
+    };
+    // The response waits for the commit of the valid command.
+    let commands = vec![cluster.build_command(2, mine_ore(1)), future_command];
+    let id = submit_batch(cluster, node, commands);
+    let results = wait_for_results(cluster, id);
+    assert!(
+        matches!(results[..], [Ok(_), Err(CommandError::KeyInFuture { .. })]),
+        "{results:?}"
+    );
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.read_player_balance(REGION_0), 2);
+}
+
+#[test]
+fn future_key_is_refused_by_a_slow_local_leader() {
+    check_future_key_on_slow_disks(&mut TestCluster::with_world(1, 1, 1.0), 0);
+}
+
+/// N630: the forwarding node cannot know that the leader has discarded its retransmission.
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn future_key_is_refused_by_a_slow_remote_leader() {
+    let mut cluster = TestCluster::with_world(5, 1, 1.0);
+    let node = find_forwarding_node(&mut cluster);
+    check_future_key_on_slow_disks(&mut cluster, node);
+}
+
 #[test]
 fn command_after_a_full_record_is_retryable() {
     const PARTNER: AccountId = AccountId(43);

@@ -293,7 +293,6 @@ impl Context {
         // A leader also answers `NotLeader` for a record that its successor commits.
         let is_resent = pending.attempt_count > 0;
         pending.attempt_count += 1;
-        pending.outstanding_count += u32::from(target.is_some());
         pending.unanswered_count += 1;
 
         let group = pending.get_group();
@@ -310,7 +309,9 @@ impl Context {
             // A copy of a request in progress would be discarded, and may be large.
             let is_in_progress = self.inbound_requests.is_in_progress(ReplyTo { node, id });
             local_request = (!is_in_progress).then(|| pending.request.clone());
+            pending.outstanding_count += u32::from(local_request.is_some());
         } else if let Some(peer) = target {
+            pending.outstanding_count += 1;
             let is_repeated = pending.unanswered_count > 1;
             let probe = is_repeated
                 .then(|| build_delivery_probe(&pending.request))
