@@ -74,9 +74,14 @@ class ContendingClient:
         if self._rng.random() < 0.3:
             self._session.send_command(self._rng.choice(self._completed_commands[-200:]))
         if self._rng.random() < 0.05:
-            operation = self._workload.build_operation("source", 10**9, credit={"cell": 0})
-            command = self._rng.choice(self._completed_commands[-200:])
-            self._session.send_command(command | {"operations": [operation]}, "key_reuse")
+            self._reuse_key(self._rng.choice(self._completed_commands[-200:]))
+        if len(self._completed_commands) == 1:
+            # On a slow machine, the random attempts are few and may all time out.
+            retry_request(partial(self._reuse_key, self._completed_commands[0]))
+
+    def _reuse_key(self, command: JsonObject) -> Response:
+        operation = self._workload.build_operation("source", 10**9, credit={"cell": 0})
+        return self._session.send_command(command | {"operations": [operation]}, "key_reuse")
 
     def _read_region(self, region: int) -> None:
         quantity = self._workload.quantity
