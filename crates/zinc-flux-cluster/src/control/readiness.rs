@@ -175,6 +175,10 @@ impl Control {
             let (name, other_count) = (describe_group(group), departed_groups.len() - 1);
             format!("{name} and {other_count} other groups have not finished replacing this node")
         }));
+        // The directory answers a new node's report before it has committed the registration.
+        if blockers.is_empty() && !view.members.contains_key(&context.config.node_id) {
+            blockers.push("the directory has not yet registered this node".to_owned());
+        }
         let required = &self.agent.required_groups;
         if blockers.is_empty() && !required.has_all_departures && !required.trusts_stored_view {
             blockers.push(

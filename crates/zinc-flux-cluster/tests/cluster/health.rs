@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use zinc_flux_cluster::NodeId;
 use zinc_flux_cluster::control::{ControlRequest, ControlResponse, GroupOverview, MemberState};
+use zinc_flux_ledger::RegionId;
 
 use crate::harness::TestCluster;
 use crate::operator::start_world;
@@ -177,6 +178,22 @@ fn an_emptied_node_is_not_ready_during_the_exchange_of_voters() {
 }
 
 #[test]
+fn an_added_node_is_ready_only_once_it_is_a_member() {
+    let mut cluster = start_world(3, 1);
+    (cluster.nodes.iter_mut()).for_each(|node| node.sync_latency = Duration::from_millis(200));
+    let node = cluster.add_node();
+    cluster.wait_for(|cluster| {
+        cluster.run_step();
+        is_ready(cluster, node).then_some(())
+    });
+    let request = ControlRequest::MoveRegion {
+        region: RegionId(0),
+        nodes: vec![NodeId(node)],
+    };
+    cluster.execute_control(0, request).unwrap();
+}
+
+#[test]
 fn a_restarted_node_becomes_ready_without_the_directory() {
     let mut cluster = start_world(3, 1);
     let node = cluster.add_node();
@@ -202,16 +219,19 @@ fn a_node_that_starts_during_a_promotion_is_ready_in_a_later_outage_of_that_grou
 #[test]
 #[should_panic(expected = "not finished replacing this node")]
 fn a_node_that_starts_during_a_promotion_is_ready_in_an_immediate_outage_of_that_group() {
-    check_readiness_after_promotion(|cluster| {
-        cluster.run_for(Duration::from_millis(1200));
-        cluster.kill_process(2);
-        cluster.kill_process(1);
-        cluster.run_for(Duration::from_secs(10));
-    });
+    // Whether the longer delay shows it depends on the phase of the node's reports.
+    for outage_delay_ms in [1200, 200] {
+        check_readiness_after_promotion(|cluster| {
+            cluster.run_for(Duration::from_millis(outage_delay_ms));
+            cluster.kill_process(2);
+            cluster.kill_process(1);
+            cluster.run_for(Duration::from_secs(10));
+        });
+    }
 }
 
 /// Starts a node during a promotion, and checks it after `cause_outage`.
-fn check_readiness_after_promotion(cause_outage: fn(&mut TestCluster)) {
+fn check_readiness_after_promotion(cause_outage: impl Fn(&mut TestCluster)) {
     for delay_ms in (0..2000).step_by(250) {
         println!("delay_ms {delay_ms}");
         let mut cluster = start_world(3, 1);
