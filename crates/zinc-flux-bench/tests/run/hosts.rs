@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -11,6 +12,30 @@ use zinc_flux_workload::{Observation, Report};
 use crate::{Bench, create_directory};
 
 const NODE_COUNT: u16 = 4;
+/// The coordinator's port and two ports per node.
+const PORT_COUNT: u16 = 1 + 2 * NODE_COUNT;
+
+/// Returns the first of [`PORT_COUNT`] free ports. No two calls return overlapping ranges, because
+/// the ports of a concurrent test are free until its hosts have started.
+fn allocate_base_port() -> u16 {
+    static BASE_PORTS: LazyLock<Mutex<Vec<u16>>> = LazyLock::new(|| {
+        // Single-host runs choose ports from 16,384 upward.
+        let mut ports = Vec::from_iter((10_000..16_000).step_by(PORT_COUNT.into()));
+        fastrand::shuffle(&mut ports);
+        Mutex::new(ports)
+    });
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    std::iter::from_fn(|| BASE_PORTS.lock().unwrap().pop())
+        .find(|&port| (port..port + PORT_COUNT).all(is_free))
+        .unwrap()
+}
+
+#[test]
+fn port_ranges_of_concurrent_tests_are_disjoint() {
+    let base_ports = std::iter::repeat_with(allocate_base_port).take(200);
+    let ports = BTreeSet::from_iter(base_ports.flat_map(|port| port..port + PORT_COUNT));
+    assert_eq!(ports.len(), 200 * usize::from(PORT_COUNT));
+}
 
 /// One host per node, after the hosts without nodes.
 struct Hosts {
@@ -20,14 +45,8 @@ struct Hosts {
 
 impl Hosts {
     fn new(spare_host_count: u16) -> Self {
-        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        // Single-host runs choose ports from 16,384 upward.
-        let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..16_000));
-        let base_port = candidates
-            .find(|&port| (port..=port + 2 * NODE_COUNT).all(is_free))
-            .unwrap();
         Self {
-            base_port,
+            base_port: allocate_base_port(),
             directories: (0..spare_host_count + NODE_COUNT)
                 .map(|_| create_directory())
                 .collect(),
