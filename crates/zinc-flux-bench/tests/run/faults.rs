@@ -2,15 +2,27 @@
 
 use std::fs;
 
+use tempfile::TempDir;
 use zinc_flux_workload::Report;
 
 use crate::{Bench, create_directory};
 
+/// Creates a directory in memory if the system offers that, so that only injected faults delay a sync.
+///
+/// A slow sync on another node postpones a failover (docs/failure-detection.md), and a report counts
+/// only the failovers during the load.
+fn create_memory_directory() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap_or_else(|_| create_directory())
+}
+
 /// Runs `fault` from 0.5 s, and returns the report and the log of node 1.
 fn run_fault(fault: &str) -> (Report, String) {
-    let directory = create_directory();
+    run_fault_in(&create_directory(), fault)
+}
+
+fn run_fault_in(directory: &TempDir, fault: &str) -> (Report, String) {
     let faults = format!("--set=faults=[{{at_s=0.5, {fault}}}]");
-    let report = Bench::spawn_run(&directory, &[&faults, "--keep-data", "--data-dir=data"])
+    let report = Bench::spawn_run(directory, &[&faults, "--keep-data", "--data-dir=data"])
         .wait_for_exit()
         .expect_report(0);
     assert_eq!(report.faults.len(), 1);
@@ -37,7 +49,7 @@ fn check_failovers(cases: &[(&str, usize)]) {
     std::thread::scope(|scope| {
         for &(fault, expected_start_count) in cases {
             let check_failover = move || {
-                let (report, log) = run_fault(fault);
+                let (report, log) = run_fault_in(&create_memory_directory(), fault);
                 assert!(report.leader_change_pause_ms.sample_count > 0);
                 if fault.contains("partition") || fault.contains("machine_loss") {
                     assert!(report.whole_run.failover_count > 0);
