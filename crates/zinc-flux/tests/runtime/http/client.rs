@@ -157,14 +157,12 @@ async fn a_lost_reply_is_retried_or_reported_as_unknown() {
 async fn a_removed_region_resolves_a_command_whose_reply_was_lost() {
     let mut cluster = HttpCluster::start(1);
     let removal = TopologyChange::RemoveRegion { region: 0, heir: 1 };
-    assert!(
-        cluster
-            .client
-            .change_topology(&removal)
-            .await
-            .unwrap()
-            .is_complete
-    );
+    let progress = cluster.client.change_topology(&removal).await.unwrap();
+    poll_until(async || {
+        let result = cluster.client.await_topology_change(progress.version).await;
+        result.unwrap().is_complete
+    })
+    .await;
     cluster.client_config.routes_to_leaders = false;
     let urls = vec![start_lossy_proxy(cluster.get_http_config().listen_address).await];
     let client = cluster.create_client(|config| config.urls = urls);
