@@ -4,9 +4,11 @@
 //! the log, the peers and the host can open theirs.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener};
+use std::os::fd::AsFd;
+use std::process;
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 /// Every node may connect to a new directory leader at once.
 const LISTEN_BACKLOG: i32 = 4096;
@@ -33,6 +35,32 @@ impl DescriptorBudget {
             http_connection_count: u32::try_from(limit / 2).unwrap_or(u32::MAX),
             handshake_count: (limit / 8).min(MAX_HANDSHAKE_COUNT) as usize,
         })
+    }
+}
+
+/// Frees the port of `socket` when it is dropped. Closing the descriptor would not, while a child
+/// process has a copy of it.
+pub(crate) struct Listener<S: AsFd> {
+    pub socket: S,
+    /// A forked process must not stop the listener of its parent.
+    process_id: u32,
+}
+
+impl<S: AsFd> Listener<S> {
+    pub fn new(socket: S) -> Self {
+        Self {
+            socket,
+            process_id: process::id(),
+        }
+    }
+}
+
+impl<S: AsFd> Drop for Listener<S> {
+    fn drop(&mut self) {
+        if self.process_id == process::id() {
+            // Systems other than Linux may refuse it, and free the port with the last copy.
+            let _ = SockRef::from(&self.socket).shutdown(Shutdown::Both);
+        }
     }
 }
 
@@ -63,6 +91,20 @@ mod tests {
 
     use super::*;
     use crate::ClusterLayout;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn frees_the_port_although_a_child_process_has_its_descriptor() {
+        // No other test uses this IP address, so none can take the port between the two binds.
+        let socket = bind_listener((Ipv4Addr::new(127, 5, 7, 0), 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        // Like a fork, this shares the open file description.
+        let _inherited_socket = socket.try_clone().unwrap();
+        let listener = Listener::new(socket);
+        assert!(bind_listener(address).is_err());
+        drop(listener);
+        bind_listener(address).unwrap();
+    }
 
     #[test]
     fn node_with_a_host_name_accepts_every_address_family_of_its_machine() {

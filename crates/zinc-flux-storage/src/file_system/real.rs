@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
-use std::thread;
+use std::{process, thread};
 
 use super::{FileSystem, WritableFile};
 
@@ -47,6 +47,23 @@ impl RealFileSystem {
     }
 }
 
+/// Unlocks its directory when it is dropped. Closing the descriptor would not, while a child process
+/// has a copy of it.
+struct DirectoryLock {
+    directory: Arc<File>,
+    /// A forked process must not release the lock of its parent.
+    process_id: u32,
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        if self.process_id == process::id() {
+            // After a failure, closing the last copy releases the lock.
+            let _ = self.directory.unlock();
+        }
+    }
+}
+
 /// Creates `directory` and its missing ancestors, and syncs the parent of each.
 fn create_directory(directory: &Path) -> io::Result<()> {
     let Some(parent) = directory.parent().filter(|_| !directory.exists()) else {
@@ -68,7 +85,10 @@ impl FileSystem for RealFileSystem {
         directory.try_lock()?;
         *self.lock.lock().unwrap_or_else(PoisonError::into_inner) =
             (path, Arc::downgrade(&directory));
-        Ok(Box::new(directory))
+        Ok(Box::new(DirectoryLock {
+            directory,
+            process_id: process::id(),
+        }))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -149,5 +169,24 @@ impl WritableFile for RealFile {
             self.needs_sync = false;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn releases_the_lock_although_a_child_process_has_its_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let file_system = RealFileSystem::new(directory.path());
+        let lock = file_system.lock_directory().unwrap();
+        let descriptor = file_system.lock.lock().unwrap().1.upgrade();
+        // Like a fork, this shares the open file description.
+        let _inherited_descriptor = descriptor.unwrap().try_clone().unwrap();
+        let lock_again = || RealFileSystem::new(directory.path()).lock_directory();
+        assert!(lock_again().is_err());
+        drop(lock);
+        lock_again().unwrap();
     }
 }

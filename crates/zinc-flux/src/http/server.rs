@@ -28,6 +28,7 @@ use super::session::{ServerState, Session};
 use super::socket::{SharedSocket, SocketMonitor};
 use super::stream::{ClientSocket, CommandStreams};
 use crate::NodeHandle;
+use crate::listener::Listener;
 
 /// The size of a connection's read and write buffers, and the limit on a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
@@ -71,7 +72,7 @@ impl HttpServer {
             .build()?;
         let listener = {
             let _context = runtime.enter();
-            TcpListener::from_std(listener)?
+            Listener::new(TcpListener::from_std(listener)?)
         };
         let server = Arc::new(ServerState::new(node, &config));
         let streams = Arc::new(CommandStreams::new(
@@ -119,10 +120,10 @@ struct Acceptor {
 }
 
 impl Acceptor {
-    async fn accept_connections(self, listener: TcpListener) {
+    async fn accept_connections(self, listener: Listener<TcpListener>) {
         let connections = ConnectionTable::new(self.server.limits.max_connection_count);
         loop {
-            let (stream, address) = match listener.accept().await {
+            let (stream, address) = match listener.socket.accept().await {
                 Ok(connection) => connection,
                 Err(error) => {
                     // The host may hold more than its share of the descriptors.

@@ -49,7 +49,7 @@ impl Transport {
 
     fn accept_sockets(&mut self, now: Duration) -> io::Result<()> {
         for _ in 0..MAX_ACCEPT_COUNT {
-            match convert_would_block(self.listener.accept()) {
+            match convert_would_block(self.listener.socket.accept()) {
                 Ok(None) => return Ok(()),
                 Ok(Some((socket, address))) => {
                     if self.unauthenticated_tokens.len() >= self.max_unauthenticated_count {
@@ -64,8 +64,11 @@ impl Transport {
             }
         }
         // Registering again queues another event for the waiting connections.
-        self.registry
-            .reregister(&mut self.listener, LISTENER_TOKEN, Interest::READABLE)
+        self.registry.reregister(
+            &mut self.listener.socket,
+            LISTENER_TOKEN,
+            Interest::READABLE,
+        )
     }
 
     /// Closes the oldest unauthenticated connection, and returns whether there was one.

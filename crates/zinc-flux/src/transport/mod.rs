@@ -36,6 +36,7 @@ use self::peer::Peer;
 use self::polling::PolledSockets;
 use crate::certificates::Credentials;
 use crate::environment::generate_seed;
+use crate::listener::Listener;
 use crate::poller::SocketEvent;
 use crate::{IoMetrics, PacketFilter};
 
@@ -66,7 +67,7 @@ pub(crate) struct Transport {
     access_version: LogId,
     registry: Registry,
     polled_sockets: PolledSockets,
-    listener: TcpListener,
+    listener: Listener<TcpListener>,
     /// Tokens are never reused, so a stale event cannot reach a newer connection.
     last_token: Token,
     connections: FxHashMap<Token, Box<Connection>>,
@@ -121,7 +122,7 @@ impl Transport {
             access_version: LogId::default(),
             registry: registry.try_clone()?,
             polled_sockets: PolledSockets::new()?,
-            listener,
+            listener: Listener::new(listener),
             last_token: LISTENER_TOKEN,
             connections: FxHashMap::default(),
             unauthenticated_tokens: BTreeSet::new(),
