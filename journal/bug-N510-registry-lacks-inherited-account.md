@@ -8,16 +8,18 @@ that account, but lookups answered 404, transfers to it were refused, and anothe
 **Cause.** The recovery rebuilt the registry. The rebuild read the recovered region, and the heir before the earlier payload arrived.
 A complete shard ignores the pointer of an account without an entry, and the directory reset the registry only if it had read the recovered contents.
 
-**Fix.** When the heir confirms, the directory also resets the registry if the region has reported a lossy recovery since the request for its payload.
+**Fix.** When the heir confirms, the directory asks the region for its number of lossy recoveries, with a linearizable read. It resets the registry if that has risen since
+the request for the payload, or if no answer arrives within 2 s. Any later recovery begins its rebuild after the inheritance.
 
-**Test.** `outdated_payloads::lookup_finds_an_account_that_the_heir_inherits_after_a_rebuild` fails without the fix.
+A first fix read that number from the region's latest report. If the directory was cut off during the recovery, the rebuild and the inheritance preceded the next report in 4 of 35 simulated runs.
 
-**Cost.** One more rebuild in that case. Between the first rebuild and the inheritance, the account is absent and its ID can be taken; `status` then names the duplicate.
-The fix relies on the region's report, so it misses a recovery that the directory has not heard of when the heir confirms.
+**Tests.** In `outdated_payloads`, `lookup_finds_an_account_that_the_heir_inherits_after_a_rebuild` and `lookup_finds_an_account_that_the_heir_inherits_after_an_unreported_recovery`
+fail without the fix. `removal_completes_if_its_region_stops_after_the_read_of_its_payload` shows that the removal does not need the answer.
+
+**Cost.** One read per removal, and one field in its response. One more rebuild after such a recovery, or if the region loses its quorum after the read of its payload; that removal also takes 2 s longer.
+Between the first rebuild and the inheritance, the account is absent and its ID can be taken; `status` then names the duplicate.
 
 | Alternative | Why it was not built |
 |---|---|
 | A region that is sealed again lists no accounts | A blocked or discarded removal would block every lookup and every new ID |
-| The directory asks the region after the inheritance | Every removal would need the region's quorum once more |
-
-That remainder is reasoned. One attempt to show it, with the region's nodes cut off from the directory's, found the account, so it has no test.
+| A shard rebuilds if it lacks an inherited account | The heir may have closed that account, so a removal without a fault could cause rebuilds |

@@ -349,9 +349,9 @@ pub enum RegionResponse {
         HistoryReceipts,
         bool,
     ),
-    /// The sizes of the region's contents, and the removal that has sealed it.
+    /// The sizes of the region's contents, the removal that has sealed it, and its number of lossy recoveries.
     #[doc(hidden)]
-    Occupancy(Occupancy, Option<Removal>),
+    Occupancy(Occupancy, Option<Removal>, u64),
     /// The region's revision, which differs from that of a `Conditional` request.
     Revision(LogId),
     /// The heir has not inherited the region, and ignores `Inherit` up to this step index.

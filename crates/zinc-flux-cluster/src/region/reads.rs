@@ -105,6 +105,7 @@ pub(super) fn evaluate_read(
             return Ok(RegionResponse::Occupancy(
                 state.measure_occupancy(),
                 state.get_removal(),
+                LogId::count_lossy_recoveries(term),
             ));
         }
         AnyRegionRequest::Peer(request) => {

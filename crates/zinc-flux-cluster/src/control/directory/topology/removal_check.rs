@@ -146,7 +146,7 @@ impl<T> Check<T> {
         let message = match (&mut self.occupancies, result) {
             (
                 Some(occupancies),
-                Ok(Response::Region(RegionResponse::Occupancy(occupancy, removal))),
+                Ok(Response::Region(RegionResponse::Occupancy(occupancy, removal, _))),
             ) => {
                 occupancies.insert(addressee, occupancy);
                 let is_new = |removal: &Removal| !self.previous_removals.contains(removal);

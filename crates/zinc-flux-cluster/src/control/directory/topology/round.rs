@@ -68,6 +68,8 @@ pub(super) struct Round {
     resets_registry: bool,
     /// The lossy recoveries that the removed region had reported before the request for its payload.
     payload_recovery_count: Option<u64>,
+    /// The request for its lossy recoveries, which follows the heir's confirmation.
+    recovery_count_request: Option<RequestId>,
     skipped_accounts: Vec<AccountId>,
     /// The request that takes the payload to the heir.
     inheritance_request: Option<RequestId>,
@@ -520,6 +522,15 @@ impl Round {
             return;
         };
         let result = match result {
+            result if self.recovery_count_request == Some(id) => {
+                // A region that does not answer may have been recovered.
+                self.resets_registry = !matches!(
+                    result,
+                    Ok(Response::Region(RegionResponse::Occupancy(_, _, recovery_count)))
+                        if recovery_count <= self.payload_recovery_count.unwrap_or(0)
+                );
+                self.report_pointers(context, input, region)
+            }
             Ok(Response::Control(ControlResponse::Peer(PeerResponse::Probe(probe)))) => {
                 self.handle_probe(context, input, pending, region, *probe)
             }
@@ -610,7 +621,7 @@ impl Round {
                 return Err("it has released the region for another heir".to_owned());
             }
             // A replacement seals the region again before its heir inherits.
-            (RegionResponse::Occupancy(_, removal), _) => {
+            (RegionResponse::Occupancy(_, removal, _), _) => {
                 self.may_be_replaced =
                     removal.is_some_and(|removal| removal.version != self.position.version);
                 if self.may_be_replaced {
@@ -639,9 +650,11 @@ impl Round {
                 // have found the payload's accounts in neither region.
                 if let (Some(_), Some(removed_region)) =
                     (self.inheritance_request, pending.get_removed_region())
+                    && !self.resets_registry
                 {
-                    self.resets_registry |= count_reported_recoveries(input, removed_region)
-                        > self.payload_recovery_count.or(Some(0));
+                    let request = RegionPeerRequest::ReadOccupancy;
+                    self.recovery_count_request =
+                        Some(self.send_to_region(context, removed_region, request, STEP_TIMEOUT));
                 }
                 self.report_pointers(context, input, region)?;
             }

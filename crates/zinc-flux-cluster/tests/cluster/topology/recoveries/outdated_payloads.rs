@@ -269,6 +269,48 @@ fn lookup_finds_an_account_that_the_heir_inherits_after_a_rebuild() {
     }
 }
 
+/// The directory is cut off during the recovery. Depending on that duration, the rebuild of the registry
+/// and then the inheritance precede the region's next report.
+#[test]
+fn lookup_finds_an_account_that_the_heir_inherits_after_an_unreported_recovery() {
+    let set_directory_partition = |cluster: &mut TestCluster, partition_index| {
+        for node in DIRECTORY_NODES {
+            cluster.nodes[node as usize].partition_index = partition_index;
+        }
+    };
+    for partition_ms in [3750, 5150, 5500, 12850] {
+        let mut cluster = start_world_with_dungeon();
+        cluster.kill_process(REGION_NODES[0]);
+        cluster.execute_operation(DUNGEON, mine_ore(5));
+        kill_heir(&mut cluster);
+        remove_and_lose_seal(&mut cluster);
+        set_directory_partition(&mut cluster, 1);
+        recover_dungeon(&mut cluster, DIRECTORY_NODES.into_iter().chain(HEIR_NODES));
+        start_heir(&mut cluster);
+        cluster.run_for(Duration::from_millis(partition_ms));
+        let heir_state = cluster.get_leader_state(REGION_0);
+        assert!(!heir_state.get_accounts().contains_key(&PLAYER));
+        set_directory_partition(&mut cluster, 0);
+        cluster.run_for(Duration::from_secs(15));
+        let heir_state = cluster.get_leader_state(REGION_0);
+        assert!(heir_state.get_accounts().contains_key(&PLAYER));
+        assert_eq!(cluster.locate_player(), (REGION_0, 5), "{partition_ms}");
+    }
+}
+
+#[test]
+fn removal_completes_if_its_region_stops_after_the_read_of_its_payload() {
+    let mut cluster = start_world_with_dungeon();
+    cluster.kill_process(REGION_NODES[0]);
+    cluster.execute_operation(DUNGEON, mine_ore(5));
+    kill_heir(&mut cluster);
+    remove_and_lose_seal(&mut cluster);
+    start_heir(&mut cluster);
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(cluster.locate_player(), (REGION_0, 5));
+    assert_eq!(cluster.take_backup().len(), 2);
+}
+
 /// An open bug. The reachable nodes equal those of `region_without_a_removal_serves_without_the_directory`.
 #[test]
 #[should_panic(expected = "the sealed region has served")]
