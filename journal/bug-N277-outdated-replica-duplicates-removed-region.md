@@ -21,3 +21,6 @@ inheritances, and assumed that format 3 reuses no ID, which [it can](bug-N390-se
 **Open.** A removal that 0.2.0 executed has no record. If a lossy recovery discards it in a world that has had another one, an outdated replica is listed, and its recovery duplicates the region.
 `outdated_replica_of_a_region_that_format_2_removed_is_deleted` is expected to fail. Format 2 stores neither when a region was added nor when an heir inherited an ID,
 so the reports equal those of a region that 0.2.0 added again, which must not be deleted.
+
+The same holds after the first recovery if a restore may have followed the inheritance, and the replica has executed a step. Deleting it was tried, and was
+[N551](bug-N551-recovery-deletes-region-added-after-restore.md). `removal_of_a_recovered_region_with_a_step_is_recorded_after_a_restore` is expected to fail.

@@ -7,6 +7,7 @@ after 30 s completed it, and lost nothing.
 
 **Cause.** No reachable node has the record of the seal, or the directory stopped before it sent that record. The region therefore serves again.
 
-**Open.** It is a case of N278's remainder, whose proof covers it.
+**Open.** It is a case of N278's remainder, whose proof shows that the region must serve. A directory that seals it again by itself was built there and discarded,
+because the heir may hold the earlier contents, and the commands since the recovery are then deleted. A repeated removal first makes the heir exclude those contents.
 
 **Test.** `outdated_payloads::region_is_sealed_again_if_every_node_with_its_record_is_stopped` is expected to fail.

@@ -12,6 +12,11 @@ lossy recovery, as it is against one without a leader.
 
 **Test.** `upgraded_worlds::removal_without_a_seal_record_is_recorded_after_the_recovery_of_its_region` fails without the fix.
 
-**Cost.** Commands that such a region acknowledges before the directory records its removal are deleted with it, as in the remainder of [N278](bug-N278-removal-delivers-outdated-payload.md).
-As before that fix, the rule also deletes a recovered region that took an inherited ID after a restore by 0.2.0, if the first heir has a discarded step.
-`upgraded_worlds::removal_without_a_seal_record_keeps_the_commands_of_its_recovered_region` shows the first case, and is expected to fail.
+**Cost.** The rule also deleted a region that took an inherited ID after a restore by 0.2.0. The fix of [N551](bug-N551-recovery-deletes-region-added-after-restore.md) limits it.
+
+**Open.** Commands that such a region acknowledges before the directory records its removal are deleted with it.
+`upgraded_worlds::removal_without_a_seal_record_keeps_the_commands_of_its_recovered_region` is expected to fail.
+
+While the heir's nodes are stopped, no running node knows of the removal. They equal those of a world without it, in which the region must serve, so no fix is possible.
+Once it has served, there are two diverged copies. Keeping both was the rule before this fix, and is this bug.
+That proof does not cover an heir that runs while the directory is not yet recovered. `region recover` could ask it; we have not tried that. Recovering the directory first avoids the case.

@@ -14,7 +14,7 @@ omitted the ID too.
 | Has no replica | Every member has listed its replicas, so nothing is deleted |
 | Is sealed | The reporter is its heir, and has reached that removal's last phase |
 | Is unsealed, or has no leader | Its steps precede a [recorded seal](bug-N390-second-recovery-deletes-added-region.md) for that heir |
-| Has no leader, or has had a lossy recovery | Alternatively, the heir has executed a step that the directory lacks, and no earlier recovery can have freed the ID |
+| Has no leader, or has had a lossy recovery | Alternatively, the heir has executed a step that the directory lacks, and no earlier recovery or [restore](bug-N551-recovery-deletes-region-added-after-restore.md) can have freed the ID |
 
 A cut lists every region that reports unsealed. A first fix asked only whether a change followed the latest recovery, so a further recovery deleted the region
 (`further_recovery_deletes_readded_region.py`). A second took a discarded step of the heir as evidence against a region that had had a lossy recovery itself, and deleted that.

@@ -369,7 +369,9 @@ impl Agent {
                         .and_then(|shard| shards.get_status(shard)))
                     .map(Box::new),
                     status: regions.get_status(region).map(|mut status| {
-                        (status.inherited_regions).remove_all(&self.cache.view.removals.regions);
+                        let removed_regions = &self.cache.view.removals.regions;
+                        status.inherited_regions.remove_all(removed_regions);
+                        status.undated_inheritances.remove_all(removed_regions);
                         status
                     }),
                     achieved_tick_hz: None,

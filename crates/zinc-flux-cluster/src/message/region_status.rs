@@ -47,6 +47,8 @@ pub struct RegionStatus {
     pub changed_borders: BTreeMap<RegionId, BorderShape>,
     /// The removed regions that this one has inherited. A report omits those that its view has as removed.
     pub inherited_regions: RegionSet,
+    /// Those of `inherited_regions` whose inheritance may precede a restore.
+    pub undated_inheritances: RegionSet,
     /// The borders that are throttled, halted or blocked.
     pub degraded_links: Vec<DegradedLink>,
     /// Some accounts for which the region has held a transfer, a price or a refund for seconds.

@@ -27,6 +27,7 @@ impl RegionStatus {
             phase: state.get_phase(),
             changed_borders: state.list_changed_borders(),
             inherited_regions: state.list_inherited_regions(),
+            undated_inheritances: state.list_undated_inheritances(),
             step_version: state.get_step_version(),
             step_index: state.get_step_index(),
             heir: state.get_removal().map(|removal| removal.heir),

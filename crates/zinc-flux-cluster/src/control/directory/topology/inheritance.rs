@@ -118,6 +118,8 @@ impl TopologyState {
         let has_unrecorded_removal = has_discarded_step
             && self.recovery_count == 0
             && LogId::count_lossy_recoveries(view.version.term) == 1;
+        // A restore of format 2 has reset the count of recoveries, so the ID may have been used again.
+        let may_precede_restore = heir_status.undated_inheritances.contains(region);
         let replica_version = (self.node_check).find_replica_version(view, observations, region);
         if let Some(report) = observations.get_group_report(get_group_id(region))
             && let Some(status) = &report.status
@@ -135,10 +137,12 @@ impl TopologyState {
                     self.iter_rewound_regions(view).any(|id| id == region)
                         && replica_version == Some(0)
                 }
-                // Only a lossy recovery of the region itself can have discarded its seal.
+                // Only a lossy recovery of the region itself can have discarded its seal. A region
+                // without a step was never added.
                 _ => {
                     precedes_removal(version)
                         || (has_unrecorded_removal
+                            && (version == 0 || !may_precede_restore)
                             && LogId::count_lossy_recoveries(report.term) > 0
                             && has_reached_inheritance(heir_status, version))
                 }
@@ -154,7 +158,7 @@ impl TopologyState {
             return true;
         }
         // An outdated replica would serve again if it were left to `region recover`.
-        has_unrecorded_removal
+        has_unrecorded_removal && !may_precede_restore
     }
 
     /// Tells `auditor` which heirs can hold the regions of the cut that begins now. A later step is

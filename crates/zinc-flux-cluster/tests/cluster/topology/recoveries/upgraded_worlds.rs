@@ -15,6 +15,12 @@ fn start_world_with_format(format_version: u8) -> TestCluster {
         assert_eq!(cluster.add_node(), node);
     }
     cluster.run_for(Duration::from_secs(2));
+    set_world_format(&mut cluster, &[0, 3], format_version);
+    cluster
+}
+
+/// Replaces the last byte of the directory's entry that has created the world, which ends with `expected_suffix`.
+fn set_world_format(cluster: &mut TestCluster, expected_suffix: &[u8], format_version: u8) {
     for node in DIRECTORY_NODES {
         cluster.kill_process(node);
     }
@@ -22,10 +28,10 @@ fn start_world_with_format(format_version: u8) -> TestCluster {
         cluster.edit_disk(node, |wal, mut recovered| {
             let group = GroupId::DIRECTORY.0;
             let log = recovered.groups.remove(&group).unwrap();
-            // That entry holds the world's plan, and ends with no topology and format 3.
+            // That entry holds the world's plan, and ends with its topology, if any, and format 3.
             let entries = log.entries.iter();
             let creation = entries.max_by_key(|entry| entry.data.len()).unwrap();
-            assert!(creation.data.ends_with(&[0, 3]), "{creation:?}");
+            assert!(creation.data.ends_with(expected_suffix), "{creation:?}");
             for entry in &log.entries {
                 let mut data = entry.data.to_vec();
                 if entry == creation {
@@ -38,7 +44,6 @@ fn start_world_with_format(format_version: u8) -> TestCluster {
         cluster.start_node(node);
     }
     cluster.wait_for_full_replication(0, 40);
-    cluster
 }
 
 /// Discards the additions of `HEIR` and `DUNGEON`, and the removal of the latter. `OUTDATED_NODE`
@@ -217,4 +222,117 @@ fn check_removal_without_a_seal_record(submit_sources: fn(&mut TestCluster) -> u
         (3, 2 * REGION_TOTAL + acknowledged_units),
         "the removed region serves beside its heir"
     );
+}
+
+/// The first node survives a recovery of `DUNGEON`.
+const DUNGEON_NODES: [u32; 3] = [6, 7, 8];
+
+/// Restores a backup like format 2, after a lossy recovery has discarded the removal of `DUNGEON` into
+/// `REGION_0`. Then adds `DUNGEON` again, with a source.
+fn start_restored_world_with_reused_id() -> TestCluster {
+    let mut cluster = start_world_with_separate_directory();
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.apply_change(build_removal(DUNGEON, REGION_0));
+    let (states, topology) = (cluster.take_backup(), cluster.get_topology());
+    let topology = WorldTopology {
+        regions: build_cut_topology(&states, &topology).regions,
+        ..WorldTopology::default()
+    };
+    let mut cluster = restore_world(states, topology, 6, 2);
+    for node in DUNGEON_NODES {
+        assert_eq!(cluster.add_node(), node);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    for region in BORDER {
+        cluster.complete_move(0, region, REGION_1_NODES);
+    }
+    set_world_format(&mut cluster, &[3], 2);
+    cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
+    cluster.complete_move(3, DUNGEON, DUNGEON_NODES);
+    cluster.execute_operation(DUNGEON, build_source(ORE, 77));
+    cluster.run_for(Duration::from_secs(1));
+    cluster
+}
+
+/// Wipes two nodes of `DUNGEON`, and recovers it from the third.
+fn recover_dungeon(cluster: &mut TestCluster) {
+    for &node in &DUNGEON_NODES[1..] {
+        cluster.wipe_node(node);
+        cluster.start_node(node);
+    }
+    cluster.run_for(Duration::from_secs(5));
+    let request = ControlRequest::RecoverGroup {
+        group: GroupId(DUNGEON.0),
+        is_dry_run: false,
+        requires_quorum: false,
+        stopped_nodes: Vec::new(),
+        known_nodes: Vec::new(),
+    };
+    cluster.execute_control(3, request).unwrap();
+}
+
+/// Asserts that the first `DUNGEON`, `added_region_count` later regions and the source exist once.
+fn assert_reused_id_is_kept(cluster: &mut TestCluster, added_region_count: u128) {
+    cluster.run_for(Duration::from_secs(10));
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (3, (1 + added_region_count) * REGION_TOTAL + 77),
+        "the recovery has deleted the region"
+    );
+    assert_eq!(result.verdict, AuditVerdict::Balanced, "{result:?}");
+}
+
+#[test]
+fn recovered_region_with_an_id_from_before_a_restore_survives_a_recovery() {
+    let mut cluster = start_restored_world_with_reused_id();
+    recover_dungeon(&mut cluster);
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.apply_change(TopologyChange::CloseBorder(BORDER));
+    });
+    assert_reused_id_is_kept(&mut cluster, 1);
+}
+
+#[test]
+fn silent_region_with_an_id_from_before_a_restore_survives_a_recovery() {
+    // The second case passes the ID on to a later region.
+    for has_second_heir in [false, true] {
+        let mut cluster = start_restored_world_with_reused_id();
+        if has_second_heir {
+            cluster.apply_change(build_addition(vec![build_region(HEIR)], &[]));
+            cluster.complete_move(3, HEIR, REGION_1_NODES);
+        }
+        cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+            cluster.apply_change(match has_second_heir {
+                true => build_removal(REGION_0, HEIR),
+                false => TopologyChange::CloseBorder(BORDER),
+            });
+            for node in DUNGEON_NODES {
+                cluster.kill_process(node);
+            }
+        });
+        cluster.run_for(Duration::from_secs(10));
+        for node in DUNGEON_NODES {
+            cluster.start_node(node);
+        }
+        assert_reused_id_is_kept(&mut cluster, 1 + u128::from(has_second_heir));
+    }
+}
+
+#[test]
+fn discarded_removal_of_a_region_with_an_id_from_before_a_restore_is_recorded() {
+    let mut cluster = start_restored_world_with_reused_id();
+    cluster.recover_without_changes(DIRECTORY_NODES, |cluster| {
+        cluster.kill_process(DUNGEON_NODES[0]);
+        cluster.apply_change(build_removal(DUNGEON, REGION_0));
+        cluster.run_for(Duration::from_secs(2));
+    });
+    cluster.start_node(DUNGEON_NODES[0]);
+    cluster.run_for(Duration::from_secs(10));
+    let result = cluster.run_audit(3, false).result;
+    assert_eq!(
+        (result.region_count, result.quantities[0].source_total),
+        (2, 2 * REGION_TOTAL + 77)
+    );
+    assert_eq!(result.verdict, AuditVerdict::Balanced, "{result:?}");
 }
