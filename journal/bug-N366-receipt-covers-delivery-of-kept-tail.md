@@ -10,8 +10,8 @@ names only the difference of the two deliveries' units (`n366_discarded_receipt_
 settled that epoch, it ignored the delivery even without a receipt.
 
 **Fix.** Each leader logs a history ID before its first delivery, and a receiver keeps one receipt per history. It also keeps 1,024 settled receipts, and
-ignores an epoch only once it has dropped one. A stream has at most 32; the first then covers all earlier histories, so IDs follow the previous ID and the
-latest skip ([N500](bug-N500-history-id-below-discarded-ones.md)). New numbers for the tail would have repeated what the lost replicas did commit, and dropping it would discard acknowledged commands.
+ignores an epoch only once it has dropped one. A stream has at most 32 per generation, and the first then covers that generation's earlier
+histories ([N500](bug-N500-history-id-below-discarded-ones.md)). New numbers for the tail would have repeated what the lost replicas did commit, and dropping it would discard acknowledged commands.
 
 **Test.** `reused_numbers::uncommitted_carry_of_a_survivor_arrives_after_a_discarded_one` and the ledger's `receipts::` and
 `history::a_discarded_receipt_covers_no_delivery_of_the_tail`, which fail without the fix.

@@ -30,7 +30,7 @@ impl RegionLeader {
                 false => Event::SkipNumbers(skip),
             });
         }
-        self.history_id = self.logged.choose_history_id(context.random_bits);
+        self.history_id = self.logged.choose_history_id(context);
     }
 
     /// Returns the number of lossy recoveries before this leader, unless the region is sealed.

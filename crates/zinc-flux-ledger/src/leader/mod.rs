@@ -29,7 +29,7 @@ use crate::exchange::{Acknowledgement, ReceivedTransfers};
 use crate::fields::FieldStore;
 use crate::halo::{HaloEncoder, HaloView};
 use crate::record::{Event, write_event};
-use crate::state::{Link, RegistryFacts, Undo};
+use crate::state::{HistoryId, Link, RegistryFacts, Undo};
 use crate::{
     AccountId, DeferrableRecord, LedgerConfig, LinkId, QuantityId, Refusal, RegionId, RegionState,
     TickRate, WriteError,
@@ -97,7 +97,7 @@ pub struct RegionLeader {
     /// The addressees of newly held messages.
     unrouted_accounts: Vec<AccountId>,
     /// The history of the deliveries that this leader creates.
-    history_id: u64,
+    history_id: HistoryId,
     command_buffers: commands::CommandBuffers,
     /// `None` until the first [`set_time`](Self::set_time).
     clock: Option<key_clock::LeaderClock>,

@@ -130,7 +130,7 @@ fn leader_replica_and_snapshot_agree_after_every_operation_and_refusal() {
         let [(leader, state), (peer_leader, peer_state)] = &mut regions;
         let (from_region, to_region) = (peer_state.id, state.id);
         // As after a failover, the next delivery begins a history.
-        leader.history_id = step / 300;
+        leader.history_id = (step / 300).into();
         leader.set_time(Duration::from_millis(20 * step), 20 * step);
         let stream = StreamId {
             from_region,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Undo;
 use super::message::Message;
-use super::receipts::{DeliveryPosition, HistoryReceipts, UNNAMED_HISTORY_ID};
+use super::receipts::{DeliveryPosition, HistoryId, HistoryReceipts, UNNAMED_HISTORY_ID};
 use super::sizes::measure_parcel;
 use crate::audit::{DeliveryCut, add_totals};
 use crate::codec::{DecodeError, check_field};
@@ -74,7 +74,7 @@ pub(crate) struct Delivery {
     pub id: DeliveryId,
     /// Snapshots, effects and batches store it separately.
     #[serde(skip)]
-    pub history_id: u64,
+    pub history_id: HistoryId,
     /// Whether one command sent it and its predecessor, so that they arrive in one record.
     pub is_continuation: bool,
     pub payload: Payload,
@@ -92,9 +92,9 @@ impl Delivery {
 /// The parts of [`Deliveries`] that its own encoding lacks.
 #[derive(Serialize, Deserialize)]
 pub(super) struct DeliveryHistories {
-    history_id: u64,
+    history_id: HistoryId,
     /// One for each delivery of the outbox, in its order.
-    pending_history_ids: Vec<u64>,
+    pending_history_ids: Vec<HistoryId>,
     receipts: HistoryReceipts,
 }
 
@@ -121,7 +121,7 @@ pub(crate) struct Deliveries {
     pub reconciled_epoch: u64,
     /// The history of the latest delivery that the region has created.
     #[serde(skip)]
-    pub history_id: u64,
+    pub history_id: HistoryId,
     #[serde(skip)]
     pub history_receipts: HistoryReceipts,
 }
@@ -330,7 +330,7 @@ impl Deliveries {
         if position.history_id != UNNAMED_HISTORY_ID {
             let previous = self.history_receipts.record_position(stream, position);
             return Undo::from_closure(move |state| {
-                (state.deliveries.history_receipts).restore_stream(stream, previous);
+                (state.deliveries.history_receipts).restore_stream(stream, position, previous);
                 state.deliveries.count_received_units(Sign::Debit, &units);
             });
         }

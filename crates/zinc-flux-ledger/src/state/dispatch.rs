@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::deliveries::{Delivery, DeliveryId, Payload, StreamId};
 use super::departures::to_pointer_version;
 use super::message::Message;
-use super::receipts::{DeliveryPosition, HistoryReceipts};
+use super::receipts::{DeliveryPosition, HistoryId, HistoryReceipts};
 use super::{RegionState, Undo};
 use crate::sign::Sign;
 use crate::{AccountId, AccountPointer, CutMarker, QuantityId, Refusal, RegionId};
@@ -23,7 +23,7 @@ pub struct DeliveryBatch {
     pub(crate) stream: StreamId,
     /// The receiver must have applied this delivery.
     pub(crate) previous_position: DeliveryPosition,
-    pub(crate) history_id: u64,
+    pub(crate) history_id: HistoryId,
     /// The sender's state version, to which an account's arrival raises the receiver's.
     pub(crate) state_version: u64,
     pub(crate) deliveries: Vec<Delivery>,

@@ -10,7 +10,7 @@ use super::deliveries::{Delivery, Payload, StreamId};
 use super::held_messages::MessageKey;
 use super::message::Message;
 use super::offers::OfferKey;
-use super::{RegionState, Undo};
+use super::{HistoryId, RegionState, Undo};
 use crate::codec::{FORMAT_VERSION, mix_bits};
 use crate::fields::FieldStore;
 use crate::sign::Sign;
@@ -87,10 +87,10 @@ pub(crate) enum Effect {
     /// Moves this many of the account's oldest retained IDs to its ranges of evicted IDs.
     EvictOfferIds(AccountId, usize),
     /// Later deliveries belong to this history.
-    SetHistoryId(u64),
+    SetHistoryId(HistoryId),
     ReceiveHistoryDelivery {
         stream: StreamId,
-        history_id: u64,
+        history_id: HistoryId,
         /// The sender's, when it built the batch.
         state_version: u64,
         delivery: Box<Delivery>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::HistoryId;
 use crate::codec::FORMAT_VERSION;
 use crate::record::{Event, write_event};
 use crate::{ApplicationState, RegionPhase, RegionState, SkippedRange, StateEntry};
@@ -18,10 +19,10 @@ const MAX_SKIPPED_RANGE_COUNT: usize = 16;
 const CLOCK_JITTER: u64 = 1 << 20;
 /// The distance, and the width of the random range, of a skip while the wall clock is wrong.
 const FALLBACK_DISTANCE: u64 = 1 << 32;
-/// Scales a skipped feed position, which is below 2^53, to a history ID.
-const HISTORY_IDS_PER_POSITION: u64 = 1 << 11;
-/// The greatest increase of the history ID per leader. It equals 8 ms between two skips, so the
-/// leaders after one skip stay below the next.
+/// Scales the wall clock, which is at most 2^52, to the lower half of a history ID.
+const HISTORY_IDS_PER_MICROSECOND: u64 = 1 << 11;
+/// The greatest increase of the history ID per leader. It equals 8 ms, so that IDs do not get ahead
+/// of the wall clock.
 const MAX_HISTORY_ID_INCREMENT: u64 = 1 << 24;
 
 /// The last feed position and state version that a region had issued at one log index.
@@ -50,14 +51,18 @@ impl HistoryContext {
 }
 
 impl HistoryContext {
+    /// Returns `None` if the wall clock is beyond [`Self::MAX_UNIX_TIME`].
+    fn get_unix_time_us(&self) -> Option<u64> {
+        (self.unix_time <= Self::MAX_UNIX_TIME).then_some(self.unix_time.as_micros() as u64)
+    }
+
     /// Returns a number above `last_number` that no discarded history has used.
     ///
     /// No counter advances by one per microsecond, so the wall clock exceeds every used number and
     /// orders successive restores. If it is wrong, the random part makes a collision improbable.
     /// Results stay below 2^53, which every JSON parser reads exactly.
     fn choose_number(&self, last_number: u64) -> u64 {
-        let unix_time_us = self.unix_time.as_micros() as u64;
-        if self.unix_time <= HistoryContext::MAX_UNIX_TIME
+        if let Some(unix_time_us) = self.get_unix_time_us()
             && unix_time_us > last_number.saturating_add(1)
         {
             unix_time_us.saturating_add(self.random_bits % CLOCK_JITTER)
@@ -108,14 +113,16 @@ impl RegionState {
         self.history.recovery_count
     }
 
-    /// Returns the history ID of a new leader that has logged its skip, if it needs one. `random_bits`
-    /// distinguish it from the IDs of discarded histories, and the latest skip orders it after them.
-    pub(crate) fn choose_history_id(&self, random_bits: u64) -> u64 {
-        let skipped_id = self.history.skipped_ranges.last().map_or(0, |range| {
-            range.last_sequence.saturating_mul(HISTORY_IDS_PER_POSITION)
-        });
-        (self.deliveries.history_id.max(skipped_id))
-            .saturating_add(1 + random_bits % MAX_HISTORY_ID_INCREMENT)
+    /// Returns the history ID of a new leader that has logged its skip, if it needs one. The latest
+    /// skip names its generation, and random bits distinguish it from discarded histories. The wall
+    /// clock orders it after those that an undetected old disk has discarded.
+    pub(crate) fn choose_history_id(&self, context: HistoryContext) -> HistoryId {
+        let generation =
+            (self.history.skipped_ranges.last()).map_or(0, |range| range.last_sequence);
+        let clock_id = context.get_unix_time_us().unwrap_or(0) * HISTORY_IDS_PER_MICROSECOND;
+        let min_id = (HistoryId::from(generation) << u64::BITS) + HistoryId::from(clock_id);
+        let increment = 1 + context.random_bits % MAX_HISTORY_ID_INCREMENT;
+        (self.deliveries.history_id.max(min_id)).saturating_add(increment.into())
     }
 
     /// Returns the record that a lossy recovery from this committed state must append to the log. It

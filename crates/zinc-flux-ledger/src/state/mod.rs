@@ -67,6 +67,7 @@ pub use merge_payload::MergePayload;
 pub use message::{Message, MessageKind};
 pub use migration::{MigrationError, SettledCut};
 pub use occupancy::Occupancy;
+pub(crate) use receipts::HistoryId;
 pub use receipts::HistoryReceipts;
 pub use reconcile::{ReceiverState, ReconcileError, Reconciliation};
 pub use topology::Removal;

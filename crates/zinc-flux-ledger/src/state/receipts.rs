@@ -2,9 +2,11 @@
 //!
 //! A history is the series of deliveries that one leader creates. A lossy recovery can keep the
 //! deliveries of one leader and discard others with the same sequence numbers, but no history forks.
+//! A generation is the series of histories between two lossy recoveries or restores. Only the
+//! histories of one generation are ordered, because a recovery can discard any other.
 //!
 //! Invariant: an applied delivery stays covered. A receipt is dropped only if `expired_epoch`, or
-//! the first receipt of a truncated stream, covers it.
+//! the first receipt of its truncated generation, covers it.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use super::deliveries::{DeliveryId, StreamId};
 
+/// The generation in the upper 64 bits, and the order within that generation in the lower ones.
+pub(crate) type HistoryId = u128;
+
 /// The history of the deliveries that were created before histories had IDs.
-pub(crate) const UNNAMED_HISTORY_ID: u64 = 0;
-/// Bounds the receipts of one stream, also while no audit completes.
+pub(crate) const UNNAMED_HISTORY_ID: HistoryId = 0;
+/// Bounds the receipts of one generation of a stream, also while no audit completes.
 const MAX_HISTORY_COUNT: usize = 32;
 /// No outbox holds a delivery of a settled epoch, but the survivor of a lossy recovery may.
 const MAX_SETTLED_RECEIPT_COUNT: usize = 1024;
@@ -23,10 +28,17 @@ const MAX_SETTLED_RECEIPT_COUNT: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DeliveryPosition {
     /// Increases from each leader to its successor.
-    pub history_id: u64,
+    pub history_id: HistoryId,
     pub id: DeliveryId,
 }
 
+impl DeliveryPosition {
+    fn get_generation(self) -> u64 {
+        (self.history_id >> u64::BITS) as u64
+    }
+}
+
+/// The receipts of one generation of a stream.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct StreamReceipts {
     /// By ascending history ID, the latest applied sequence number and the greatest applied epoch.
@@ -36,7 +48,7 @@ pub(super) struct StreamReceipts {
 }
 
 impl StreamReceipts {
-    fn find_index(&self, history_id: u64) -> Result<usize, usize> {
+    fn find_index(&self, history_id: HistoryId) -> Result<usize, usize> {
         (self.receipts).binary_search_by_key(&history_id, |receipt| receipt.history_id)
     }
 
@@ -69,7 +81,8 @@ impl StreamReceipts {
 /// A region's receipts for the deliveries whose histories have IDs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistoryReceipts {
-    streams: BTreeMap<StreamId, StreamReceipts>,
+    /// By stream and generation.
+    streams: BTreeMap<(StreamId, u64), StreamReceipts>,
     /// The receipts below this settled epoch have been dropped, so such deliveries count as applied.
     expired_epoch: u64,
 }
@@ -81,14 +94,14 @@ impl HistoryReceipts {
 
     /// Iterates over the stream and the epoch of each receipt.
     pub(super) fn list_epochs(&self) -> impl Iterator<Item = (StreamId, u64)> {
-        self.streams.iter().flat_map(|(&stream, receipts)| {
+        self.streams.iter().flat_map(|(&(stream, _), receipts)| {
             (receipts.receipts.iter()).map(move |receipt| (stream, receipt.id.epoch))
         })
     }
 
     pub(super) fn has_applied(&self, stream: StreamId, position: DeliveryPosition) -> bool {
         position.id.epoch < self.expired_epoch
-            || (self.streams.get(&stream))
+            || (self.streams.get(&(stream, position.get_generation())))
                 .is_some_and(|receipts| receipts.covers_position(position))
     }
 
@@ -98,15 +111,22 @@ impl HistoryReceipts {
         stream: StreamId,
         position: DeliveryPosition,
     ) -> Option<StreamReceipts> {
-        let previous = self.streams.get(&stream).cloned();
-        (self.streams.entry(stream).or_default()).record_position(position);
+        let key = (stream, position.get_generation());
+        let previous = self.streams.get(&key).cloned();
+        (self.streams.entry(key).or_default()).record_position(position);
         previous
     }
 
-    pub(super) fn restore_stream(&mut self, stream: StreamId, previous: Option<StreamReceipts>) {
+    pub(super) fn restore_stream(
+        &mut self,
+        stream: StreamId,
+        position: DeliveryPosition,
+        previous: Option<StreamReceipts>,
+    ) {
+        let key = (stream, position.get_generation());
         match previous {
-            Some(receipts) => self.streams.insert(stream, receipts),
-            None => self.streams.remove(&stream),
+            Some(receipts) => self.streams.insert(key, receipts),
+            None => self.streams.remove(&key),
         };
     }
 
@@ -186,7 +206,7 @@ mod tests {
         for step in 0..20_000 {
             let (index, epoch) = (rng.usize(..STREAM_COUNT), step / 100);
             let (stream, position) = (build_stream(index), &mut positions[index]);
-            position.history_id += u64::from(position.history_id == 0 || rng.bool());
+            position.history_id += HistoryId::from(position.history_id == 0 || rng.bool());
             position.id = DeliveryId {
                 sequence: position.id.sequence + 1,
                 epoch,

@@ -124,6 +124,18 @@ impl Stream {
         assert!(self.list_batches().is_empty(), "the stream is blocked");
     }
 
+    /// Elects `leader_count` leaders, each of which delivers one account. Returns their batches.
+    fn send_from_leaders(&mut self, leader_count: usize) -> Vec<DeliveryBatch> {
+        let mut batches = Vec::new();
+        for _ in 0..leader_count {
+            self.elect_leader(false);
+            self.send_account();
+            batches.extend(self.list_batches());
+            self.drain_outbox();
+        }
+        batches
+    }
+
     /// Returns the settled epoch, which both regions have then logged.
     fn run_audit(&mut self) -> u64 {
         self.epoch += 1;
@@ -275,17 +287,29 @@ fn new_delivery_arrives_after_a_recovery_that_discards_leaders_with_wrong_clocks
     check_deliveries_after_discarded_leaders(CONTEXT.unix_time + Duration::from_secs(86_400));
 }
 
-/// An open bug: the first of the receiver's receipts covers every lower history ID.
 #[test]
-#[should_panic(expected = "the rolled back sender")]
-fn new_delivery_arrives_after_an_undetected_rollback_of_many_leaders() {
+fn new_delivery_arrives_after_a_recovery_that_discards_a_recovery_with_a_wrong_clock() {
+    let mut stream = Stream::new(1);
+    let survivor = stream.copy_log();
+    stream.context.unix_time += Duration::from_secs(86_400);
+    stream.recover_sender(survivor.clone());
+    let late_batches = stream.send_from_leaders(100);
+    stream.context = CONTEXT;
+    stream.recover_sender(survivor);
+    stream.send_from_leaders(100);
+    for batch in late_batches {
+        stream.receive_batch(&batch);
+    }
+    stream.assert_exactly_once("the recovered sender");
+}
+
+/// Rolls back 100 leaders whose clocks were ahead by `clock_error`, without a recovery.
+fn check_delivery_after_undetected_rollback(clock_error: Duration) {
     let mut stream = Stream::new(1);
     let old_log = stream.copy_log();
-    for _ in 0..100 {
-        stream.elect_leader(false);
-        stream.send_account();
-        stream.drain_outbox();
-    }
+    stream.context.unix_time += clock_error;
+    stream.send_from_leaders(100);
+    stream.context.unix_time -= clock_error;
     (stream.sender.state, stream.sent_accounts) = old_log;
     stream.elect_leader(false);
     stream.send_account();
@@ -293,16 +317,45 @@ fn new_delivery_arrives_after_an_undetected_rollback_of_many_leaders() {
 }
 
 #[test]
+fn new_delivery_arrives_after_an_undetected_rollback_of_many_leaders() {
+    check_delivery_after_undetected_rollback(Duration::ZERO);
+}
+
+/// An open bug: the first of the receiver's receipts covers every lower history ID of its generation.
+#[test]
+#[should_panic(expected = "the rolled back sender")]
+fn new_delivery_arrives_after_an_undetected_rollback_of_many_leaders_with_wrong_clocks() {
+    check_delivery_after_undetected_rollback(Duration::from_secs(86_400));
+}
+
+/// Each history has up to 80 leaders with arbitrary clocks, and can be discarded by the next recovery.
+#[test]
+fn new_deliveries_arrive_once_after_random_recoveries_with_wrong_clocks() {
+    for seed in 0..20 {
+        let mut stream = Stream::new(seed);
+        let (mut survivors, mut late_batches) = (vec![stream.copy_log()], Vec::new());
+        for _ in 0..6 {
+            stream.context.unix_time = CONTEXT.unix_time * stream.rng.u32(..4);
+            let survivor = survivors[stream.rng.usize(..survivors.len())].clone();
+            stream.recover_sender(survivor);
+            for _ in 0..2 {
+                stream.context.unix_time = CONTEXT.unix_time * stream.rng.u32(..4);
+                let leader_count = stream.rng.usize(..=40);
+                late_batches.extend(stream.send_from_leaders(leader_count));
+                survivors.push(stream.copy_log());
+            }
+            for batch in &late_batches {
+                stream.receive_batch(batch);
+            }
+            stream.assert_exactly_once(&format!("seed {seed}"));
+        }
+    }
+}
+
+#[test]
 fn late_batch_stays_applied_after_any_number_of_failovers() {
     let mut stream = Stream::new(1);
-    let mut late_batches = Vec::new();
-    for _ in 0..100 {
-        stream.elect_leader(false);
-        stream.send_account();
-        late_batches.extend(stream.list_batches());
-        stream.drain_outbox();
-    }
-    for batch in late_batches {
+    for batch in stream.send_from_leaders(100) {
         stream.receive_batch(&batch);
     }
     stream.assert_exactly_once("the failovers");

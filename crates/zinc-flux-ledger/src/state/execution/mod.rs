@@ -13,7 +13,7 @@ use super::deliveries::{Delivery, Payload};
 use super::effect::{Effect, Imbalance};
 use super::offers::OfferKey;
 use super::sizes::{measure_entry, measure_parcel};
-use super::{DeliveryBatch, RegionState, Undo};
+use super::{DeliveryBatch, HistoryId, RegionState, Undo};
 use crate::codec::write_value;
 use crate::fields::FieldStore;
 use crate::limits::{
@@ -49,7 +49,7 @@ pub(crate) struct LeaderParts<'a> {
     /// Receives the addressee of each message that is held.
     pub unrouted_accounts: &'a mut Vec<AccountId>,
     /// The history of the deliveries that this leader creates.
-    pub history_id: u64,
+    pub history_id: HistoryId,
     pub unix_time_ms: u64,
     /// The earliest time that may be correct.
     pub earliest_time_ms: u64,
