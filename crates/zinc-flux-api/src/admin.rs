@@ -90,6 +90,10 @@ pub struct RecoveryRequest {
     /// nodes were down may hold later commits.
     #[serde(default)]
     pub known_nodes: Vec<u32>,
+    /// The `term` of the caller's latest recovery of this group. If the reachable logs precede that
+    /// recovery, another one needs `accept_data_loss`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_term: Option<u64>,
 }
 
 /// The options of a reconciliation.
@@ -113,6 +117,9 @@ pub struct RecoveryReport {
     pub risks: Vec<String>,
     /// Whether the group was restarted; false for a dry run.
     pub is_applied: bool,
+    /// The term in which the group continues, for the `known_term` of its next recovery; 0 for a dry run.
+    #[serde(default)]
+    pub term: u64,
     /// As `?revision=`, it limits a recovery to the state that this report describes.
     #[serde(default)]
     pub revision: String,

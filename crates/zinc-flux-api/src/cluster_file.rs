@@ -2,6 +2,7 @@
 //!
 //! Invariant: the file holds a token, so it is written atomically and only its owner can read it.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -17,6 +18,9 @@ pub struct ClusterFile {
     pub ca_certificate: Option<String>,
     /// The nodes.
     pub nodes: Vec<ClusterNode>,
+    /// By the group's name in `region recover`, the `term` of its latest recovery with this file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub recovery_terms: BTreeMap<String, u64>,
 }
 
 /// One node in a [`ClusterFile`].

@@ -1,9 +1,11 @@
-//! The restart commands and process IDs in `cluster.json`.
+//! The restart commands, process IDs and recovery terms in `cluster.json`.
 //!
-//! Invariant: `up` and the nodes change the file only under [`lock_cluster_file`], so concurrent
-//! restarts lose no process ID.
+//! Invariant: `up`, `region recover` and the nodes change the file only under [`lock_cluster_file`],
+//! so concurrent changes lose no process ID or term.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -40,6 +42,33 @@ pub fn lock_cluster_file(directory: &Path) -> Result<File> {
     let lock = File::open(directory.join("config"))?;
     lock.lock()?;
     Ok(lock)
+}
+
+/// Returns the recovery terms that a previous `up` left in `directory`, if its file is readable.
+pub fn load_recovery_terms(directory: &Path) -> BTreeMap<String, u64> {
+    let files = [STARTING_FILE_NAME, CLUSTER_FILE_NAME]
+        .into_iter()
+        .filter_map(|name| ClusterFile::load(directory.join(name)).ok());
+    files.flat_map(|file| file.recovery_terms).collect()
+}
+
+/// Adds `terms` to the cluster file at `path`, which keeps its owner and mode.
+pub fn record_recovery_terms(path: &Path, terms: BTreeMap<String, u64>) -> Result<()> {
+    if terms.is_empty() {
+        return Ok(());
+    }
+    let path = path.canonicalize()?;
+    let directory = path.parent().context("the path has no directory")?;
+    // A copy of the file may have no `config` beside it.
+    let _lock = lock_cluster_file(directory)
+        .or_else(|_| File::open(directory).and_then(|lock| lock.lock().map(|()| lock)))?;
+    let (metadata, mut file) = (path.metadata()?, ClusterFile::load(&path)?);
+    file.recovery_terms.extend(terms);
+    file.save(&path)?;
+    // A caller that may not assign the file to its previous owner becomes the owner.
+    _ = chown(&path, Some(metadata.uid()), Some(metadata.gid()));
+    fs::set_permissions(&path, metadata.permissions())?;
+    Ok(File::open(directory)?.sync_all()?)
 }
 
 /// Sets the `pid` of `node_id` to this process, if `config_path` is in a cluster that `up` created.

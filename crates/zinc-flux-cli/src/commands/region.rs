@@ -42,9 +42,7 @@ pub async fn run_region_command(
             client.resume_region(region).await?;
             print_line(format!("Region {region} may tick."))
         }
-        RegionCommand::Recover(arguments) => {
-            recover_group(&client, &connection.load_cluster_file()?, arguments).await
-        }
+        RegionCommand::Recover(arguments) => recover_group(&client, &connection, arguments).await,
     }
 }
 

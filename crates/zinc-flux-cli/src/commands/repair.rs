@@ -1,15 +1,17 @@
 //! `region recover` and `link reconcile`.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future, stream};
 use zinc_flux::SettledCut;
-use zinc_flux_api::{ClusterFile, ClusterStatus, LostOffer, RecoveryReport, RecoveryRequest};
+use zinc_flux_api::{ClusterStatus, LostOffer, RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError, NodeReachability};
 
 use super::export::download_backup;
 use crate::arguments::{Connected, Connection, Group, LinkCommand, RecoverArguments};
+use crate::cluster_file::record_recovery_terms;
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
@@ -18,9 +20,10 @@ const DRY_RUN_NOTICE: &str = "Dry run: nothing was changed.";
 
 pub async fn recover_group(
     client: &Client,
-    cluster_file: &ClusterFile,
+    connection: &Connection,
     arguments: RecoverArguments,
 ) -> Result<()> {
+    let cluster_file = connection.load_cluster_file()?;
     let (group, is_dry_run) = (arguments.group, arguments.dry_run);
     let is_single_group = !matches!(group, Group::All);
     ensure!(
@@ -32,6 +35,7 @@ pub async fn recover_group(
         accept_data_loss: arguments.accept_data_loss || (is_dry_run && is_single_group),
         stopped_nodes: arguments.stopped_nodes,
         known_nodes: cluster_file.nodes.iter().map(|node| node.id).collect(),
+        known_term: None,
     };
     // This also directs the following requests to a node that is not isolated.
     let status = client.get_status().await?;
@@ -42,13 +46,80 @@ pub async fn recover_group(
         (client.probe_url(&node.http_url).await == NodeReachability::Stopped).then_some(node.id)
     });
     (request.stopped_nodes).extend(future::join_all(probes).await.into_iter().flatten());
-    match group {
-        Group::All => return recover_leaderless_groups(client, &status, request).await,
-        Group::Directory => print_recovery(&client.recover_directory(request).await?)?,
-        Group::Shard(shard) => print_recovery(&client.recover_shard(shard, request).await?)?,
-        Group::Region(region) => print_recovery(&client.recover_region(region, request).await?)?,
+    let recovery = Recovery {
+        client,
+        request,
+        known_terms: cluster_file.recovery_terms,
+        new_terms: Mutex::default(),
+    };
+    let result = recovery.recover_groups(group, &status).await;
+    let new_terms = recovery.new_terms.into_inner()?;
+    if let Err(error) = record_recovery_terms(&connection.cluster, new_terms) {
+        eprintln!(
+            "warning: cannot add recovery_terms to {}, so a later recovery may not detect this one: {error:#}",
+            connection.cluster.display()
+        );
     }
-    print_completion(is_dry_run)
+    result
+}
+
+/// The requests of one `region recover`. Terms are by the group's name on the command line.
+struct Recovery<'a> {
+    client: &'a Client,
+    request: RecoveryRequest,
+    known_terms: BTreeMap<String, u64>,
+    new_terms: Mutex<BTreeMap<String, u64>>,
+}
+
+impl Recovery<'_> {
+    async fn recover_groups(&self, group: Group, status: &ClusterStatus) -> Result<()> {
+        print_recovery(&match group {
+            Group::All => return recover_leaderless_groups(self, status).await,
+            Group::Directory => self.recover_directory().await?,
+            Group::Shard(shard) => self.recover_shard(shard).await?,
+            Group::Region(region) => self.recover_region(region).await?,
+        })?;
+        print_completion(self.request.dry_run)
+    }
+
+    async fn recover_directory(&self) -> Result<RecoveryReport, ClientError> {
+        let send_request = |request| self.client.recover_directory(request);
+        self.request_recovery("directory".into(), send_request)
+            .await
+    }
+
+    async fn recover_shard(&self, shard: u32) -> Result<RecoveryReport, ClientError> {
+        let send_request = |request| self.client.recover_shard(shard, request);
+        self.request_recovery(format!("registry-{shard}"), send_request)
+            .await
+    }
+
+    async fn recover_region(&self, region: u32) -> Result<RecoveryReport, ClientError> {
+        let send_request = |request| self.client.recover_region(region, request);
+        self.request_recovery(region.to_string(), send_request)
+            .await
+    }
+
+    /// Sends the request with the known term of `group_name`, and retains the term of its report.
+    async fn request_recovery<F: Future<Output = Result<RecoveryReport, ClientError>>>(
+        &self,
+        group_name: String,
+        send_request: impl FnOnce(RecoveryRequest) -> F,
+    ) -> Result<RecoveryReport, ClientError> {
+        let request = RecoveryRequest {
+            known_term: self.known_terms.get(&group_name).copied(),
+            ..self.request.clone()
+        };
+        let report = send_request(request).await?;
+        if report.term > 0 {
+            let mut terms = self
+                .new_terms
+                .lock()
+                .expect("no holder of new_terms panics");
+            terms.insert(group_name, report.term);
+        }
+        Ok(report)
+    }
 }
 
 fn print_completion(is_dry_run: bool) -> Result<()> {
@@ -61,11 +132,7 @@ fn print_completion(is_dry_run: bool) -> Result<()> {
 
 /// Prints one line per recovered group, and per cause of failures.
 /// A failure does not prevent the recovery of the other groups.
-async fn recover_leaderless_groups(
-    client: &Client,
-    status: &ClusterStatus,
-    request: RecoveryRequest,
-) -> Result<()> {
+async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStatus) -> Result<()> {
     let mut groups = status
         .regions
         .iter()
@@ -90,19 +157,11 @@ async fn recover_leaderless_groups(
         }
     };
     if status.directory.leader.is_none() {
-        print_result(
-            "the directory",
-            client.recover_directory(request.clone()).await,
-        )?;
+        print_result("the directory", recovery.recover_directory().await)?;
     }
     let shards = (status.registry.iter()).filter(|shard| shard.group.leader.is_none());
     let mut results = stream::iter(shards)
-        .map(async |shard| {
-            (
-                shard.id,
-                client.recover_shard(shard.id, request.clone()).await,
-            )
-        })
+        .map(async |shard| (shard.id, recovery.recover_shard(shard.id).await))
         .buffered(CONCURRENT_REQUEST_COUNT);
     while let Some((shard, result)) = results.next().await {
         print_result(&format!("registry shard {shard}"), result)?;
@@ -112,12 +171,7 @@ async fn recover_leaderless_groups(
         .iter()
         .filter(|region| region.group.leader.is_none());
     let mut results = stream::iter(regions)
-        .map(async |region| {
-            (
-                region.id,
-                client.recover_region(region.id, request.clone()).await,
-            )
-        })
+        .map(async |region| (region.id, recovery.recover_region(region.id).await))
         .buffered(CONCURRENT_REQUEST_COUNT);
     while let Some((region, result)) = results.next().await {
         print_result(&format!("region {region}"), result)?;
@@ -130,7 +184,7 @@ async fn recover_leaderless_groups(
         let message = format!("{failure_count} groups were not recovered; see `zinc-flux status`");
         return Err(Failure::Incomplete(message).into());
     }
-    print_completion(request.dry_run)
+    print_completion(recovery.request.dry_run)
 }
 
 fn print_recovery(report: &RecoveryReport) -> Result<()> {

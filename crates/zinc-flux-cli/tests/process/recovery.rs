@@ -143,6 +143,59 @@ fn recovers_a_region_with_the_greatest_id() {
 }
 
 #[test]
+fn cluster_file_reveals_a_recovery_that_no_reachable_disk_shows() {
+    let mut cluster = Cluster::start("world.toml --nodes 3");
+    wait_until("nodes 0 and 1 vote", || {
+        let output = cluster.workspace.try_command("node check-restart 2");
+        output.status.success()
+    });
+    cluster.stop_nodes(&[2], Signal::KILL);
+    wait_until("the directory has demoted node 2", || {
+        cluster.workspace.run_json_command("status")["directory"]["demoted_replica"] == 2
+    });
+    cluster.stop_nodes(&[1], Signal::KILL);
+    let assert_recovery = |cluster: &Cluster, options: &str, expected_text: &str| {
+        wait_until(expected_text, || {
+            let command = format!("region recover directory {options}");
+            let output = cluster.workspace.try_command(&command);
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+                .contains(expected_text)
+        })
+    };
+    assert_recovery(
+        &cluster,
+        "--accept-data-loss --dry-run",
+        "nothing was changed",
+    );
+    assert!(cluster.read_cluster_file()["recovery_terms"].is_null());
+    assert_recovery(&cluster, "--accept-data-loss", "The recovery is complete");
+    cluster.stop_nodes(&[0], Signal::KILL);
+    let terms = cluster.read_cluster_file()["recovery_terms"].take();
+    assert!(terms["directory"].is_u64(), "{terms}");
+
+    // Node 1 is one of the two voters of the replaced history. Each restart rewrites the file.
+    cluster.restart_nodes(&[1, 2]);
+    assert_recovery(&cluster, "", "needs --accept-data-loss");
+    assert_eq!(cluster.read_cluster_file()["recovery_terms"], terms);
+}
+
+#[test]
+fn up_keeps_the_recovery_terms_of_the_cluster_file() {
+    let mut cluster = Cluster::start("world.toml --nodes 1");
+    cluster.stop_supervisor(Signal::TERM);
+    let (mut file, terms) = (cluster.read_cluster_file(), json!({ "4": 1025 }));
+    file["recovery_terms"] = terms.clone();
+    let path = cluster.workspace.get_path("zinc-flux-data/cluster.json");
+    let old_text = file.to_string();
+    fs::write(&path, &old_text).unwrap();
+    cluster.spawn_supervisor("world.toml --nodes 1");
+    wait_until("up has replaced the file", || {
+        fs::read_to_string(&path).is_ok_and(|text| text != old_text)
+    });
+    assert_eq!(cluster.read_cluster_file()["recovery_terms"], terms);
+}
+
+#[test]
 fn rolling_restart_beside_a_lost_node_needs_no_recovery_even_with_an_old_disk() {
     let mut cluster = Cluster::start("world.toml --nodes 3");
     let players = Players::start(&cluster.connect_api());

@@ -205,11 +205,22 @@ impl Control {
         use AnyControlRequest::{Peer, Public};
         let (expected_revision, request) = match request {
             Public(ControlRequest::Conditional(revision, request))
-                if matches!(*request, ControlRequest::RecoverGroup { .. }) =>
+                if matches!(
+                    *request,
+                    ControlRequest::RecoverGroup { .. } | ControlRequest::WithKnownTerm(..)
+                ) =>
             {
                 (Some(revision), Public(*request))
             }
             request => (None, request),
+        };
+        let (known_term, request) = match request {
+            Public(ControlRequest::WithKnownTerm(term, request))
+                if matches!(*request, ControlRequest::RecoverGroup { .. }) =>
+            {
+                (term, Public(*request))
+            }
+            request => (0, request),
         };
         let outcome = match request {
             Public(ControlRequest::BeginWorld(plan)) => self.begin_world(
@@ -256,6 +267,7 @@ impl Control {
                     requires_quorum,
                     stopped_nodes,
                     known_nodes,
+                    known_term,
                     expected_revision,
                 };
                 self.begin_recovery(context, reply_to, options)

@@ -27,6 +27,8 @@ pub(super) struct RecoveryOptions {
     pub requires_quorum: bool,
     pub stopped_nodes: Vec<NodeId>,
     pub known_nodes: Vec<NodeId>,
+    /// The term that the caller's latest recovery of the group returned, or 0.
+    pub known_term: u64,
     /// The last entry that the kept replica must have.
     pub expected_revision: Option<LogId>,
 }

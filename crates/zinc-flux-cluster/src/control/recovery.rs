@@ -127,7 +127,7 @@ impl Control {
         &mut self,
         context: &mut Context,
         reply_to: ReplyTo,
-        report: RecoveryReport,
+        mut report: RecoveryReport,
         remaining_steps: VecDeque<RecoveryStep>,
         broadcast: &BroadcastResult,
     ) -> Outcome {
@@ -137,6 +137,10 @@ impl Control {
         if !broadcast.silent_nodes.is_empty() {
             return Err(build_unreachable_error(broadcast));
         }
+        // Only the last step is answered with probes.
+        let replicas = (broadcast.iter_probes()).filter_map(|(_, probe)| probe.replica.as_ref());
+        let terms = replicas.map(|replica| replica.last_log_id.term);
+        report.term = terms.max().unwrap_or(0);
         self.begin_recovery_step(context, reply_to, report, remaining_steps)
     }
 
@@ -244,7 +248,7 @@ fn plan_recovery(
 ) -> Result<RecoveryPlan, ControlError> {
     let group = options.group;
     let name = describe_group(group);
-    let survey = Survey::new(view, broadcast);
+    let survey = Survey::new(view, broadcast, options.known_term);
     if let Some(survey) = &survey
         && (survey.survivor.replica.quorums).can_elect_on(&survey.active_nodes)
     {
@@ -304,6 +308,7 @@ fn plan_recovery(
         unreachable_nodes: lost_nodes.clone(),
         risks,
         is_applied: false,
+        term: 0,
     };
     // With a possible loss, even a quorum restarts, so that it outranks the discarded history.
     let mut steps = VecDeque::new();

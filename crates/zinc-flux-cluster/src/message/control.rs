@@ -132,6 +132,9 @@ pub enum ControlRequest {
     /// Executes `ChangeTopology` or `RefuseTopologyChange`, and detects the use of its key for
     /// another change by this checksum of its source, which also exists if that cannot be decoded.
     WithChecksum(u32, Box<ControlRequest>),
+    /// Executes `RecoverGroup` for a caller whose latest recovery of that group returned this
+    /// `term`. A log that precedes it may lack commits, although no reachable node knows of them.
+    WithKnownTerm(u64, Box<ControlRequest>),
 }
 
 /// Anything that the control plane serves.
@@ -191,7 +194,9 @@ impl ControlRequest {
     /// Returns how long a caller should wait for the response.
     pub fn get_timeout(&self) -> Duration {
         match self {
-            Self::Conditional(_, request) | Self::WithChecksum(_, request) => request.get_timeout(),
+            Self::Conditional(_, request)
+            | Self::WithChecksum(_, request)
+            | Self::WithKnownTerm(_, request) => request.get_timeout(),
             Self::Audit { .. }
             | Self::ReconcileDeliveries
             | Self::BeginWorld(_)
@@ -300,4 +305,6 @@ pub struct RecoveryReport {
     pub risks: Vec<String>,
     /// Whether the group was restarted; false for a dry run.
     pub is_applied: bool,
+    /// The term of the kept log's last entry after the recovery; 0 for a dry run.
+    pub term: u64,
 }

@@ -330,6 +330,7 @@ pub fn build_cluster_file(token: &str, configs: &[NodeConfig]) -> Result<Cluster
         token: token.to_owned(),
         ca_certificate: (https_files.map(|tls| read_text_file(&tls.ca_file))).transpose()?,
         nodes: nodes.collect(),
+        recovery_terms: Default::default(),
     })
 }
 

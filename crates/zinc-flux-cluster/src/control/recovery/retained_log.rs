@@ -99,6 +99,7 @@ pub(super) fn plan_retained_restart(
             risks: list_risks(view, group, last_log_id, &lost_nodes),
             unreachable_nodes: lost_nodes,
             is_applied: false,
+            term: 0,
         },
         last_log_id,
         steps,

@@ -3,7 +3,8 @@
 //! An earlier recovery needs only one replica and any second node, so the other replicas need not
 //! know of it. Invariant: `unverified_nodes` is empty only if a voter has run since it read all
 //! other voters and no silent node can have been restarted since, or if the nodes that are silent,
-//! emptied or have lost their voter are on one machine.
+//! emptied or have lost their voter are on one machine. An old disk can hide a recovery from both
+//! conditions, so neither suffices if the caller knows of one that the survivor's log lacks.
 
 use std::collections::BTreeSet;
 
@@ -52,8 +53,13 @@ fn count_machines(view: &ClusterView, nodes: &BTreeSet<NodeId>) -> usize {
 }
 
 impl<'a> Survey<'a> {
-    /// Returns `None` if no node has answered with a replica.
-    pub fn new(view: &ClusterView, broadcast: &'a BroadcastResult) -> Option<Self> {
+    /// Returns `None` if no node has answered with a replica. `known_term` is that of the caller's
+    /// latest recovery of the group, or 0.
+    pub fn new(
+        view: &ClusterView,
+        broadcast: &'a BroadcastResult,
+        known_term: u64,
+    ) -> Option<Self> {
         let replicas = Vec::from_iter(broadcast.iter_probes().filter_map(|(node, probe)| {
             Some(ReachableReplica {
                 node,
@@ -112,6 +118,10 @@ impl<'a> Survey<'a> {
             survey.may_have_missed_restart() && !broadcast.silent_nodes.is_empty();
         if survey.active_nodes.is_empty() || may_hide_restart {
             survey.unverified_nodes = nodes;
+        }
+        if (survey.survivor.replica.last_log_id).precedes_recovery(known_term) {
+            let nodes = broadcast.silent_nodes.iter().chain(&survey.lost_nodes);
+            survey.unverified_nodes.extend(nodes);
         }
         Some(survey)
     }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use zinc_flux_cluster::control::{ControlRequest, GroupState, TokenRecord};
-use zinc_flux_cluster::{GroupId, NodeId, RegionRequest, Request};
+use zinc_flux_cluster::{GroupId, LogId, NodeId, RegionRequest, Request};
 use zinc_flux_storage::SimulatedFileSystem;
 
 use super::operator::{
-    REGION_GROUP, assert_needs_accepted_loss, assert_one_history, build_recovery, read_balance,
-    recover_all, start_funded_world, stop_in_turn, swap_nodes,
+    REGION_GROUP, RecoveryTerms, assert_needs_accepted_loss, assert_one_history, build_recovery,
+    read_balance, recover_all, start_funded_world, stop_in_turn, swap_nodes,
 };
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, mine_ore};
@@ -105,7 +105,96 @@ fn a_node_that_joins_a_recovered_directory_needs_no_accepted_loss() {
     assert_eq!(read_balance(&mut cluster, 1), Some(1));
 }
 
-/// The survey equals that after a power loss which destroys node 0 and damages no other disk.
+/// The ways in which the only partner of a recovery on node 0 loses its trace of that recovery.
+#[derive(Clone, Copy, Debug)]
+enum PartnerFault {
+    OldSpareDisk,
+    OldDemotedReplica,
+    EmptiedNewNode,
+}
+
+/// Commits a command after a recovery on node 0, applies `fault`, and runs every node but node 0.
+fn hide_recovery(fault: PartnerFault, terms: &mut RecoveryTerms) -> TestCluster {
+    let (node_count, partner) = match fault {
+        PartnerFault::OldSpareDisk => (4, 3),
+        PartnerFault::OldDemotedReplica => (3, 2),
+        PartnerFault::EmptiedNewNode => (3, 3),
+    };
+    let mut cluster = start_funded_world(node_count);
+    stop_in_turn(&mut cluster, &[2, 1]);
+    let old_disk = (cluster.nodes.get(partner as usize)).map(|node| node.disk.capture_image());
+    terms.recover_all(&mut cluster, 0, false).unwrap();
+    match fault {
+        PartnerFault::OldSpareDisk => {}
+        PartnerFault::OldDemotedReplica => cluster.start_node(partner),
+        PartnerFault::EmptiedNewNode => _ = cluster.add_node(),
+    }
+    cluster.run_for(Duration::from_secs(20));
+    cluster.execute_operation(REGION_0, mine_ore(10));
+    cluster.wipe_node(partner);
+    if let Some(old_disk) = old_disk {
+        cluster.nodes[partner as usize].disk = SimulatedFileSystem::from_image(old_disk);
+    }
+    swap_nodes(&mut cluster, &[0], &Vec::from_iter(1..=partner));
+    cluster
+}
+
+const PARTNER_FAULTS: [PartnerFault; 3] = [
+    PartnerFault::OldSpareDisk,
+    PartnerFault::OldDemotedReplica,
+    PartnerFault::EmptiedNewNode,
+];
+
+#[test]
+fn no_fault_of_a_partner_hides_a_recovery_from_a_caller_that_knows_its_term() {
+    for fault in PARTNER_FAULTS {
+        println!("{fault:?}");
+        let mut terms = RecoveryTerms::default();
+        let mut cluster = hide_recovery(fault, &mut terms);
+        assert_needs_accepted_loss(terms.recover_all(&mut cluster, 1, false));
+        swap_nodes(&mut cluster, &[], &[0]);
+        // A group that has a quorum refuses.
+        drop(terms.recover_all(&mut cluster, 0, false));
+        assert_one_history(&mut cluster, 11);
+    }
+}
+
+#[test]
+fn an_accepted_loss_replaces_a_known_recovery_and_its_term() {
+    for fault in PARTNER_FAULTS {
+        println!("{fault:?}");
+        let mut terms = RecoveryTerms::default();
+        let mut cluster = hide_recovery(fault, &mut terms);
+        terms.recover_all(&mut cluster, 1, true).unwrap();
+        let replication = cluster.get_core(1).get_replication();
+        let term = replication
+            .get_group_status(REGION_GROUP)
+            .unwrap()
+            .route
+            .term;
+        assert_eq!(LogId::count_lossy_recoveries(term), 1);
+        cluster.wipe_node(0);
+        cluster.start_node(0);
+        cluster.execute_operation(REGION_0, mine_ore(100));
+        assert_one_history(&mut cluster, 101);
+    }
+}
+
+#[test]
+fn successive_recoveries_with_known_terms_need_no_accepted_loss() {
+    let (mut cluster, mut terms) = (start_funded_world(3), RecoveryTerms::default());
+    for survivor in 0..3 {
+        let lost_nodes = [(survivor + 2) % 3, (survivor + 1) % 3];
+        stop_in_turn(&mut cluster, &lost_nodes);
+        terms.recover_all(&mut cluster, survivor, false).unwrap();
+        swap_nodes(&mut cluster, &[], &lost_nodes);
+        cluster.execute_operation(REGION_0, mine_ore(10));
+        assert_one_history(&mut cluster, 11 + 10 * u64::from(survivor));
+    }
+}
+
+/// The caller does not know the first recovery's term. The survey equals that after a power loss which
+/// destroys node 0 and damages no other disk.
 #[test]
 #[should_panic(expected = "the recovery has discarded a command")]
 fn a_partner_with_an_old_disk_does_not_hide_an_earlier_recovery() {

@@ -1,9 +1,10 @@
 //! An operator who declares stopped nodes truthfully, and a player who checks one balance.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use zinc_flux_cluster::control::ControlRequest;
+use zinc_flux_cluster::control::{ControlRequest, ControlResponse};
 use zinc_flux_cluster::{
     GroupId, NodeId, RegionRequest, RegionResponse, Request, RequestError, Response, ShardId,
 };
@@ -53,19 +54,46 @@ pub fn build_recovery(cluster: &TestCluster, group: GroupId, accepts_loss: bool)
     }
 }
 
-/// Recovers every group concurrently through `node`, and returns the region's result.
+/// The `recovery_terms` of one copy of the cluster file.
+#[derive(Default)]
+pub struct RecoveryTerms(BTreeMap<GroupId, u64>);
+
+impl RecoveryTerms {
+    /// Recovers every group concurrently through `node`, and returns the region's result.
+    pub fn recover_all(
+        &mut self,
+        cluster: &mut TestCluster,
+        node: u32,
+        accepts_loss: bool,
+    ) -> Result<(), RequestError> {
+        let shards = [0, 1].map(|shard| ShardId(shard).find_group().unwrap());
+        let ids = [GroupId::DIRECTORY, shards[0], shards[1], REGION_GROUP].map(|group| {
+            let mut request = build_recovery(cluster, group, accepts_loss);
+            if let Some(&term) = self.0.get(&group) {
+                request = ControlRequest::WithKnownTerm(term, request.into());
+            }
+            (
+                group,
+                cluster.submit_request(node, Request::Control(request)),
+            )
+        });
+        let [.., result] = ids.map(|(group, id)| {
+            let response = expect_variant!(cluster.wait_for_response(id)?, Response::Control);
+            let report = expect_variant!(response, ControlResponse::Recovery);
+            self.0.insert(group, report.term);
+            Ok(())
+        });
+        result
+    }
+}
+
+/// Like [`RecoveryTerms::recover_all`], for a caller that knows of no earlier recovery.
 pub fn recover_all(
     cluster: &mut TestCluster,
     node: u32,
     accepts_loss: bool,
 ) -> Result<(), RequestError> {
-    let shards = [0, 1].map(|shard| ShardId(shard).find_group().unwrap());
-    let ids = [GroupId::DIRECTORY, shards[0], shards[1], REGION_GROUP].map(|group| {
-        let request = build_recovery(cluster, group, accepts_loss);
-        cluster.submit_request(node, Request::Control(request))
-    });
-    let [.., result] = ids.map(|id| cluster.wait_for_response(id).map(drop));
-    result
+    RecoveryTerms::default().recover_all(cluster, node, accepts_loss)
 }
 
 #[track_caller]

@@ -5,15 +5,20 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, Response};
+use zinc_flux_cluster::{RegionRequest, RegionResponse, Request, RequestError, Response};
 use zinc_flux_storage::SimulatedFileSystem;
 
-use super::operator::{assert_one_history, read_balance, recover_all, start_funded_world};
+use super::operator::{
+    RecoveryTerms, assert_one_history, read_balance, recover_all, start_funded_world,
+};
 use crate::harness::TestCluster;
 use crate::player::{REGION_0, mine_ore};
 
 const ROUND_COUNT: u32 = 8;
 const MAX_NODE_COUNT: usize = 5;
+
+/// Recovers every group through a node, without an accepted loss.
+type RecoverGroups<'a> = dyn FnMut(&mut TestCluster, u32) -> Result<(), RequestError> + 'a;
 
 /// The player's deposits. Each amount is a distinct bit, so a balance names the applied ones.
 struct Deposits {
@@ -49,7 +54,11 @@ fn run_for_random_time(cluster: &mut TestCluster, random: &mut Rng) {
 }
 
 /// Starts every node, and asserts that recoveries without a loss restore one history.
-fn heal_cluster(cluster: &mut TestCluster, deposits: &mut Deposits) {
+fn heal_cluster(
+    cluster: &mut TestCluster,
+    deposits: &mut Deposits,
+    recover_groups: &mut RecoverGroups,
+) {
     let (nodes, running_nodes) = (
         0..cluster.nodes.len() as u32,
         cluster.list_reachable_nodes(),
@@ -60,7 +69,7 @@ fn heal_cluster(cluster: &mut TestCluster, deposits: &mut Deposits) {
     for node in nodes {
         cluster.run_for(Duration::from_secs(2));
         // A group that has a quorum refuses.
-        drop(recover_all(cluster, node, false));
+        drop(recover_groups(cluster, node));
     }
     cluster.wait_for_ticks(30);
     let balance = cluster.wait_for(|cluster| deposits.check_balance(cluster, 0));
@@ -68,7 +77,7 @@ fn heal_cluster(cluster: &mut TestCluster, deposits: &mut Deposits) {
 }
 
 /// Returns how often the region was recovered during the faults.
-fn run_schedule(seed: u64) -> u32 {
+fn run_schedule(seed: u64, recover_groups: &mut RecoverGroups) -> u32 {
     let mut random = Rng::with_seed(seed);
     let mut cluster = start_funded_world(random.u32(3..=4));
     let mut deposits = Deposits {
@@ -96,7 +105,7 @@ fn run_schedule(seed: u64) -> u32 {
         }
         run_for_random_time(&mut cluster, &mut random);
         let node = started_nodes[0];
-        let result = recover_all(&mut cluster, node, false);
+        let result = recover_groups(&mut cluster, node);
         println!("round {round}, nodes {started_nodes:?}: {result:?}");
         recovery_count += u32::from(result.is_ok());
         run_for_random_time(&mut cluster, &mut random);
@@ -106,7 +115,7 @@ fn run_schedule(seed: u64) -> u32 {
         }
     }
     cluster.loss_fraction = 0.0;
-    heal_cluster(&mut cluster, &mut deposits);
+    heal_cluster(&mut cluster, &mut deposits, recover_groups);
 
     let (node, old_disk) = random.choice(old_disks).unwrap();
     deposits.send_deposit(&mut cluster, node, 2 << ROUND_COUNT);
@@ -120,8 +129,8 @@ fn run_schedule(seed: u64) -> u32 {
     recovery_count
 }
 
-#[test]
-fn recoveries_during_faults_lose_no_acknowledged_command() {
+/// Runs `run_schedule` for each seed, and asserts that the schedules contain a recovery.
+fn run_seeds(run_schedule: fn(u64) -> u32) {
     let range = std::env::var("ZINC_FLUX_SEEDS").unwrap_or("0..24".into());
     let (start, end) = range.split_once("..").expect("expected START..END");
     let run_seed = |seed| {
@@ -132,4 +141,20 @@ fn recoveries_during_faults_lose_no_acknowledged_command() {
         .map(run_seed)
         .sum();
     assert!(recovery_count > 0, "recovery_count is 0");
+}
+
+#[test]
+fn recoveries_during_faults_lose_no_acknowledged_command() {
+    run_seeds(|seed| run_schedule(seed, &mut |cluster, node| recover_all(cluster, node, false)));
+}
+
+/// A known term must not block the recovery of a cluster whose nodes all run.
+#[test]
+fn recoveries_with_known_terms_restore_one_history() {
+    run_seeds(|seed| {
+        let mut terms = RecoveryTerms::default();
+        run_schedule(seed, &mut |cluster, node| {
+            terms.recover_all(cluster, node, false)
+        })
+    });
 }

@@ -212,6 +212,10 @@ async fn recover_group(
         stopped_nodes: body.stopped_nodes.into_iter().map(NodeId).collect(),
         known_nodes: body.known_nodes.into_iter().map(NodeId).collect(),
     };
+    let request = match body.known_term {
+        Some(term) => ControlRequest::WithKnownTerm(term, request.into()),
+        None => request,
+    };
     let response = query
         .send_control_repair(session, request, body.dry_run)
         .await?;
@@ -231,6 +235,7 @@ async fn recover_group(
         unreachable_nodes: encode_nodes(&report.unreachable_nodes),
         risks: report.risks,
         is_applied: report.is_applied,
+        term: report.term,
     }))
 }
 
