@@ -22,7 +22,11 @@ keys to 128 MiB, and reads of the last 10 s may take half of that. Beyond the ot
 | Refuse further large reads | A program whose results average over 16 KiB would be refused permanently, at any rate |
 | Answer 410, as now | The command still executes only once |
 
-Returning the current value instead would be a wrong answer.
+Returning the current value instead would be a wrong answer. No encoding avoids the choice: 128 MiB cannot distinguish all sets of 1 GiB of values.
+
+**A failed attempt.** A prototype retained them all. The expected-failure test then got its original result. After 4,096 commands that each wrote and read
+four values of just under 64 KiB, a region with 256 KiB of state had a snapshot of 1,070,130,388 bytes, which took 2.2 s to encode on a loaded machine.
+That is 3.6 MB below the 1 GiB that a restore accepts per region, so a region with any more contents would have backups that cannot be restored. We discarded it.
 
 **Test.** `large_reads_evict_none_of_the_last_keys_with_a_small_result` and `the_last_keys_outlast_a_burst_that_exceeds_the_limit_within_one_date`.
 `a_large_read_among_the_last_keys_is_retained_after_its_entry_changes` and `the_last_keys_retain_distinct_read_values_up_to_the_limit_and_then_release_them`
