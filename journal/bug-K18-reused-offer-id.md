@@ -10,9 +10,9 @@
 [up to 1,024 exact ranges](bug-N290-recent-offer-id-reused.md). Those expired after 10 minutes at first, and now never do, so a seller that counts its
 offers can reuse no ID, and any other none of its first 1,088. Reuse gets `offer_exists`, so a
 caller that reuses IDs learns it at its first attempt. The IDs travel with the account. Three appended effects write them, and `Offers` has a third
-encoding beside the two of format 2.
+encoding beside the two of format 2. An export dropped them at first, and now has them in two optional fields of the `account` record.
 
-**What remains.** An ID can recur once the account has dropped it beyond 1,024 ranges, after a closure, or after an export.
+**What remains.** An ID can recur once the account has dropped it beyond 1,024 ranges, or after a closure.
 
 No fix with bounded state keeps the released programs working. Suppose that the world has at most b bits. There are more than 2^b sets of n random
 64-bit IDs once n is about b / 32 (for b up to 2^37, and at a greater n beyond), so two sets A and B of settled IDs leave the same state. Take an ID x that is only in A, and let the seller offer x
@@ -21,8 +21,8 @@ and the buyer accept x.
 - After B, x is new. The manual permits this program, so both commands must succeed.
 - After A, the same two commands are a reuse and a late acceptance. The state and the requests are equal, so both succeed again.
 
-The argument holds wherever the IDs are stored, and for any summary of them. It does not exclude unbounded state, and it says nothing about
-IDs that compress, or about an export, which could hold the retained IDs. For arbitrary IDs, these options remain:
+The argument holds wherever the IDs are stored, and for any summary of them. It also covers closures, with n accounts that each settle one
+offer and close. It does not exclude unbounded state, and it says nothing about IDs that compress. For arbitrary IDs, these options remain:
 
 | Option | Why not |
 |---|---|
@@ -38,7 +38,9 @@ permits, it refused 2,271 of 5,000, from the 1,165th on. Such a shop would fail 
 
 **Test.** `the_id_of_a_settled_offer_is_refused_in_any_region_after_a_failover` and `an_unused_id_is_never_refused_and_the_last_ids_always_are`.
 `an_id_is_refused_after_any_time_and_any_number_of_offers` now passes, and `a_sparse_id_is_refused_after_any_time_and_any_number_of_offers` is expected to fail.
+The process test `imported_world_refuses_the_ids_of_settled_offers` covers the export.
 Two tests expected a reuse to succeed after 10 minutes, and now expect its refusal. The C test `test_trade` reused an ID, against the manual; its cancelled offer now has its own.
 
 **Cost.** Each retained ID adds up to 16 bytes to snapshots and carries, and does not count against the region's state bytes. A seller with sparse IDs keeps up to
 20 KiB of them permanently. Old IDs are evicted only by the account's next offer. Speed is unmeasured.
+An export with such IDs is refused by the import of 0.2.0.

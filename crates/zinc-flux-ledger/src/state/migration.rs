@@ -156,13 +156,11 @@ impl<'a> SettledCut<'a> {
             .accounts
             .range((region, AccountId(0))..=(region, AccountId(u64::MAX)));
         let accounts = accounts.map(|(&(_, id), &account)| {
-            (
-                id,
-                Account {
-                    offers: Default::default(),
-                    ..account.clone()
-                },
-            )
+            let mut account = account.clone();
+            account
+                .offers
+                .update_maps(|maps| (maps.received, maps.made) = Default::default());
+            (id, account)
         });
         Ok(RegionContents {
             columns: columns.collect::<Result<_, _>>()?,

@@ -10,10 +10,10 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::OfferId;
 use crate::limits::{
     MAX_EVICTED_OFFER_RANGE_COUNT, MIN_SETTLED_OFFER_COUNT, SETTLED_OFFER_RETENTION_MS,
 };
+use crate::{OfferId, Offers};
 
 /// An ID and the Unix time of its settlement.
 type SettledOffer = (OfferId, u64);
@@ -173,6 +173,26 @@ impl SettledOfferIds {
     pub fn merge_ids(&mut self, other: &Self) {
         (other.queue.iter()).for_each(|&offer| _ = self.push_id(offer));
         (self.evicted_ids).extend(other.evicted_ids.iter().cloned());
+    }
+}
+
+impl Offers {
+    /// Returns no offer, and the IDs that [`list_settled_ids`](Self::list_settled_ids) and
+    /// [`list_evicted_ranges`](Self::list_evicted_ranges) have listed. `ranges` count only with one of `ids`.
+    pub fn from_settled_ids(ids: Vec<(OfferId, u64)>, ranges: Vec<RangeInclusive<u64>>) -> Self {
+        let mut offers = Self::default();
+        offers.update_maps(|maps| maps.settled_ids = (ids, StoredEvictions::Ranges(ranges)).into());
+        offers
+    }
+
+    /// Iterates over the last settled IDs, each with the Unix time of its settlement in milliseconds.
+    pub fn list_settled_ids(&self) -> impl Iterator<Item = (OfferId, u64)> {
+        self.get_settled_ids().queue.iter().copied()
+    }
+
+    /// Iterates over the retained ranges of earlier settled IDs.
+    pub fn list_evicted_ranges(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.get_settled_ids().evicted_ids.iter().cloned()
     }
 }
 
