@@ -14,8 +14,9 @@ use zinc_flux_replication::{LogId, MAX_PACKET_BYTES, NodeId};
 
 use super::error::ConnectionError;
 
-/// The wire format versions that this build can read and write.
-pub(super) const WIRE_VERSIONS: RangeInclusive<u32> = 3..=3;
+/// The wire format versions that this build can read and write. Any change of a peer message
+/// or of a replicated record needs a new version.
+pub(super) const WIRE_VERSIONS: RangeInclusive<u32> = 4..=4;
 pub(super) const HEADER_BYTES: usize = 4;
 
 const MAX_CONTROL_BYTES: usize = 1024;

@@ -310,8 +310,16 @@ fn requires_overlapping_wire_versions() {
     network.endpoints[1].transport.hello.versions = 1..=1;
     network.check_refusal();
     let mut network = Network::new();
-    network.endpoints[1].transport.hello.versions = 1..=3;
+    network.endpoints[1].transport.hello.versions = 1..=*WIRE_VERSIONS.start();
     network.deliver_packet(1, 0, b"accepted");
+}
+
+/// Builds of 0.3.0 with wire version 3 have other messages and cannot apply every record.
+#[test]
+fn refuses_wire_version_3() {
+    let mut network = Network::new();
+    network.endpoints[1].transport.hello.versions = 3..=3;
+    network.check_refusal();
 }
 
 #[test]
