@@ -25,6 +25,7 @@ use super::operation::{BroadcastPurpose, BroadcastResult, RecoveryOptions, Recov
 use super::placement::Topology;
 use super::protocol::{Outcome, describe_group, format_nodes};
 use super::replica::summarize_replica;
+use super::restart_check::describe_groups;
 use crate::context::Context;
 use crate::local_regions::LocalRegions;
 use crate::message::peer::{PeerRequest, PeerResponse};
@@ -300,7 +301,7 @@ fn plan_recovery(
         )]
     } else {
         let nodes = BTreeSet::from_iter(lost_nodes.iter().chain(unverified_nodes).copied());
-        list_risks(view, group, last_log_id, &Vec::from_iter(nodes))
+        list_risks(view, broadcast, group, last_log_id, &Vec::from_iter(nodes))
     };
     let report = RecoveryReport {
         survivor: survivor.node,
@@ -433,8 +434,58 @@ fn choose_new_nodes(
     Topology::new(&view.members).extend_set(nodes, candidates.filter(is_usable))
 }
 
+/// Returns what the operator must do with the disks of `lost_nodes`, and what that costs other groups.
+fn list_disk_risks(
+    view: &ClusterView,
+    broadcast: &BroadcastResult,
+    group: GroupId,
+    lost_nodes: &[NodeId],
+) -> Vec<String> {
+    let (cleared_nodes, holder_nodes): (Vec<NodeId>, Vec<_>) =
+        lost_nodes.iter().partition(|&&node| {
+            (broadcast.iter_probes()).any(|(other, probe)| other == node && probe.replica.is_none())
+        });
+    let mut risks = Vec::new();
+    if !cleared_nodes.is_empty() {
+        risks.push(format!(
+            "Nodes {} answer without a replica of {}. Keep their present data directories, and never start them from earlier ones.",
+            format_nodes(&cleared_nodes),
+            describe_group(group)
+        ));
+    }
+    if !holder_nodes.is_empty() {
+        risks.push(format!(
+            "Nodes {} would run the discarded history again. Empty their data directories before they return.",
+            format_nodes(&holder_nodes)
+        ));
+    }
+    let (mut destroyed_groups, mut blocked_groups) = (Vec::new(), Vec::new());
+    for (other, nodes) in view.iter_groups().filter(|&(other, _)| other != group) {
+        let lost_count = (nodes.iter().filter(|node| lost_nodes.contains(node))).count();
+        if 2 * lost_count > nodes.len() && nodes.iter().any(|node| holder_nodes.contains(node)) {
+            match lost_count == nodes.len() {
+                true => destroyed_groups.push(other),
+                false => blocked_groups.push(other),
+            }
+        }
+    }
+    for (groups, share, consequence) in [
+        (destroyed_groups, "every replica", "need a backup"),
+        (blocked_groups, "a majority of the replicas", "lose commits"),
+    ] {
+        if !groups.is_empty() {
+            risks.push(format!(
+                "That can destroy {share} of {}, which may then {consequence}. Do not recover while one of those data directories is intact; start its node.",
+                describe_groups(groups)
+            ));
+        }
+    }
+    risks
+}
+
 fn list_risks(
     view: &ClusterView,
+    broadcast: &BroadcastResult,
     group: GroupId,
     last_log_id: LogId,
     lost_nodes: &[NodeId],
@@ -448,15 +499,11 @@ fn list_risks(
     } else {
         "changes to tokens, quantities and membership"
     };
-    let mut risks = vec![
-        format!(
-            "Entries after index {} that only nodes {nodes} hold are discarded; they may contain {contents}.",
-            last_log_id.index
-        ),
-        format!(
-            "Nodes {nodes} would run the discarded history again. Empty their data directories before they return."
-        ),
-    ];
+    let mut risks = vec![format!(
+        "Entries after index {} that only nodes {nodes} hold are discarded; they may contain {contents}.",
+        last_log_id.index
+    )];
+    risks.extend(list_disk_risks(view, broadcast, group, lost_nodes));
     risks.extend(region.into_iter().flat_map(|region| &region.neighbors).map(|neighbor| {
         format!("The border with region {neighbor} halts if that region has used a discarded entry; `zinc-flux link reconcile` resumes it.")
     }));

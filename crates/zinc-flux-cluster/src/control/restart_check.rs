@@ -105,7 +105,7 @@ fn find_effect(
     })
 }
 
-fn describe_groups(groups: Vec<GroupId>) -> String {
+pub(super) fn describe_groups(groups: Vec<GroupId>) -> String {
     let (regions, others): (Vec<_>, Vec<_>) =
         (groups.into_iter()).partition(|&group| is_region_group(group));
     let mut names: Vec<_> = others.into_iter().map(describe_group).collect();

@@ -130,3 +130,30 @@ fn restarts_regions_and_the_directory_from_one_replica() {
     // The recovered directory has taken one audit by itself.
     assert_eq!(cluster.run_audit(3, false).result.epoch, first_epoch + 3);
 }
+
+#[test]
+fn risks_name_the_groups_that_emptying_the_silent_nodes_would_destroy() {
+    let mut cluster = start_world(6, 3);
+    for (id, nodes) in [(0, [0, 1, 2]), (1, [3, 4, 5]), (2, [0, 3, 4])] {
+        let (region, nodes) = (RegionId(id), nodes.map(NodeId).to_vec());
+        (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    }
+    cluster.run_for(Duration::from_secs(10));
+    (0..6).for_each(|node| cluster.kill_process(node));
+    [1, 2].into_iter().for_each(|node| cluster.wipe_node(node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(3));
+    let risks = recover_group(&mut cluster, 0, GroupId(0), true).risks;
+    for expected_parts in [
+        ["Nodes [1, 2] answer without", "Keep their present data"],
+        ["Nodes [3, 4, 5] would run", "Empty their data"],
+        ["every replica of", "regions [1]"],
+        ["a majority of the replicas of", "regions [2]"],
+    ] {
+        let has_parts = |risk: &String| expected_parts.iter().all(|part| risk.contains(part));
+        assert!(
+            risks.iter().any(has_parts),
+            "{expected_parts:?}: {risks:#?}"
+        );
+    }
+}

@@ -96,7 +96,7 @@ pub(super) fn plan_retained_restart(
         report: RecoveryReport {
             survivor: node,
             replicas: log_ids,
-            risks: list_risks(view, group, last_log_id, &lost_nodes),
+            risks: list_risks(view, broadcast, group, last_log_id, &lost_nodes),
             unreachable_nodes: lost_nodes,
             is_applied: false,
             term: 0,
