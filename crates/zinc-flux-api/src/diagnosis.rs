@@ -66,10 +66,7 @@ impl ClusterStatus {
         problems.extend(self.iter_start_problems());
         problems.extend(self.iter_clock_problems());
         problems.extend(self.iter_group_problems());
-        if self.directory.state == GroupState::Serving {
-            let causes = self.directory.blocked_cause.iter();
-            problems.extend(causes.map(|cause| ClusterProblem::new(Severity::Warning, cause)));
-        }
+        problems.extend(self.iter_serving_problems());
         problems.extend(
             self.iter_link_problems()
                 .chain(self.iter_delivery_problems()),
@@ -189,41 +186,26 @@ impl ClusterStatus {
 
     fn iter_group_problems(&self) -> impl Iterator<Item = ClusterProblem> {
         let mut problems = BTreeMap::new();
-        let mut add_group =
-            |group: &GroupStatus,
-             is_overloaded: bool,
-             add_subject: &dyn Fn(&mut ClusterProblem)| {
-                let is_degraded = group.leader.is_some() && group.is_under_replicated();
-                let own_cause = group.blocked_cause.as_deref();
-                let causes = [
-                    summarize_state(group).map(|text| (get_severity(group.state), text, own_cause)),
-                    is_overloaded.then_some((Severity::Warning, OVERLOAD_MESSAGE, None)),
-                    is_degraded.then_some((Severity::Warning, describe_degradation(group), None)),
-                ];
-                for (severity, summary, own_cause) in causes.into_iter().flatten() {
-                    let problem = (problems.entry((severity, summary)))
-                        .and_modify(|problem: &mut ClusterProblem| {
-                            summary.clone_into(&mut problem.message)
-                        })
-                        .or_insert_with(|| {
-                            ClusterProblem::new(severity, own_cause.unwrap_or(summary))
-                        });
-                    add_subject(problem);
-                }
-            };
-        add_group(&self.directory, false, &|problem| {
-            problem.groups.push("directory".to_owned())
-        });
-        for shard in &self.registry {
-            add_group(&shard.group, false, &|problem| {
-                problem.groups.push(format!("registry-{}", shard.id))
-            });
-        }
-        for region in &self.regions {
-            add_group(&region.group, region.is_overloaded, &|problem| {
-                problem.regions.push(region.id)
-            });
-        }
+        let add_group = |group: &GroupStatus,
+                         is_overloaded: bool,
+                         add_subject: &dyn Fn(&mut ClusterProblem)| {
+            let is_degraded = group.leader.is_some() && group.is_under_replicated();
+            let own_cause = group.blocked_cause.as_deref();
+            let causes = [
+                summarize_state(group).map(|text| (get_severity(group.state), text, own_cause)),
+                is_overloaded.then_some((Severity::Warning, OVERLOAD_MESSAGE, None)),
+                is_degraded.then_some((Severity::Warning, describe_degradation(group), None)),
+            ];
+            for (severity, summary, own_cause) in causes.into_iter().flatten() {
+                let problem = (problems.entry((severity, summary)))
+                    .and_modify(|problem: &mut ClusterProblem| {
+                        summary.clone_into(&mut problem.message)
+                    })
+                    .or_insert_with(|| ClusterProblem::new(severity, own_cause.unwrap_or(summary)));
+                add_subject(problem);
+            }
+        };
+        self.visit_groups(add_group);
         problems.into_values().map(|mut problem| {
             let first_region = problem.regions.first().map(u32::to_string);
             if let Some(subject) = first_region.as_ref().or(problem.groups.first()) {
@@ -231,6 +213,38 @@ impl ClusterStatus {
             }
             problem
         })
+    }
+
+    /// Lists what groups wait for although they serve.
+    fn iter_serving_problems(&self) -> impl Iterator<Item = ClusterProblem> {
+        let mut problems = BTreeMap::new();
+        self.visit_groups(|group, _, add_subject| {
+            if let (GroupState::Serving, Some(cause)) = (group.state, &group.blocked_cause) {
+                let build_problem = || ClusterProblem::new(Severity::Warning, cause);
+                add_subject(problems.entry(cause.clone()).or_insert_with(build_problem));
+            }
+        });
+        problems.into_values()
+    }
+
+    /// Calls `visit` with each group, whether it is overloaded, and a function that adds it to a problem.
+    fn visit_groups(
+        &self,
+        mut visit: impl FnMut(&GroupStatus, bool, &dyn Fn(&mut ClusterProblem)),
+    ) {
+        visit(&self.directory, false, &|problem| {
+            problem.groups.push("directory".to_owned())
+        });
+        for shard in &self.registry {
+            visit(&shard.group, false, &|problem| {
+                problem.groups.push(format!("registry-{}", shard.id))
+            });
+        }
+        for region in &self.regions {
+            visit(&region.group, region.is_overloaded, &|problem| {
+                problem.regions.push(region.id)
+            });
+        }
     }
 
     fn iter_delivery_problems(&self) -> impl Iterator<Item = ClusterProblem> {

@@ -170,8 +170,8 @@ pub struct GroupStatus {
     pub target_replicas: Vec<u32>,
     /// The number of voting replicas that are live and have caught up.
     pub healthy_replica_count: u8,
-    /// Why `state` is not `serving`, and the command that releases the group. For a serving directory,
-    /// why it refuses backups after a lossy recovery.
+    /// Why `state` is not `serving`, and the command that releases the group. For a serving group, an
+    /// overdue move, or why the directory refuses backups after a lossy recovery.
     pub blocked_cause: Option<String>,
 }
 

@@ -136,7 +136,8 @@ pub struct GroupOverview {
     pub target_nodes: ReplicaNodes,
     /// The number of voting replicas that are live and have caught up.
     pub healthy_replica_count: u8,
-    /// Why `state` is not `Serving`, and the command that releases the group.
+    /// Why `state` is not `Serving`, and the command that releases the group. For a serving group,
+    /// what else it waits for.
     pub blocked_cause: Option<String>,
 }
 

@@ -14,9 +14,11 @@ use super::region_meter::RegionMeter;
 use super::shards::plan_shard_moves;
 use super::slow_nodes::SlowNodes;
 use crate::control::observations::{LIVENESS_TIMEOUT, Observations};
-use crate::control::placement::{Availability, Planner, REPLICA_COUNT, RegionLoad, Topology};
+use crate::control::placement::{
+    Availability, Planner, REPLICA_COUNT, RegionLoad, Topology, is_same_node_set,
+};
 use crate::message::peer::Directive;
-use crate::message::{ClusterView, MemberState, ReplicaNodes};
+use crate::message::{ClusterView, GroupOverview, GroupState, MemberState, ReplicaNodes};
 use crate::request::compute_backoff;
 
 /// The silence after which a node's replicas are replaced. An ordinary restart is shorter.
@@ -175,6 +177,22 @@ impl Scheduler {
         };
         changes.extend(plan_shard_moves(view, observations, needs_move, is_movable));
         changes
+    }
+
+    /// Returns why `group` is listed as a problem, if it serves and its move is older than [`MOVE_COOLDOWN`].
+    pub fn describe_overdue_move(
+        &self,
+        now: Duration,
+        group: GroupId,
+        overview: &GroupOverview,
+    ) -> Option<String> {
+        let is_overdue = overview.state == GroupState::Serving
+            && !is_same_node_set(&overview.replica_nodes, &overview.target_nodes)
+            && !self.change_times.contains_key(&group)
+            && now >= self.observation_start_time + MOVE_COOLDOWN;
+        is_overdue.then(|| format!(
+            "a move has not finished within {MOVE_COOLDOWN:?}; unless a large state is being copied, connect the leader to the target_replicas of `zinc-flux status --json`, or drain the one that it cannot reach"
+        ))
     }
 
     /// Returns whether `group` is healthy on `nodes`, and has not moved recently.

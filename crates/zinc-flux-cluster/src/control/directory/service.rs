@@ -396,6 +396,17 @@ impl DirectoryLeader {
         };
         let cause = &mut status.directory.blocked_cause;
         *cause = (cause.take()).or_else(|| state.changes.describe_node_check(view, observations));
+        let shards = (view.iter_shards().zip(&mut status.shards))
+            .map(|((id, _), shard)| (id.get_group(), &mut shard.group));
+        let groups = (status.regions.iter_mut())
+            .map(|region| (GroupId(region.id.0), &mut region.group))
+            .chain(shards)
+            .chain([(GroupId::DIRECTORY, &mut status.directory)]);
+        for (group, overview) in groups {
+            overview.blocked_cause = (overview.blocked_cause.take()).or_else(|| {
+                (self.scheduler).describe_overdue_move(observations.now, group, overview)
+            });
+        }
         for region in &mut status.regions {
             let borders = state
                 .changes

@@ -55,3 +55,49 @@ fn a_region_is_reachable_while_its_move_to_three_other_nodes_stalls() {
     let core = cluster.get_core(observer);
     assert_eq!(core.get_leader_hint(GroupId(0)), Some(targets[0]));
 }
+
+/// Starts a move of region 0 from nodes 3, 4 and 5 to nodes 3, 4 and 6. Those three cannot reach node 6.
+fn start_blocked_move() -> TestCluster {
+    let mut cluster = start_world(3, 1);
+    (3..7).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    cluster.nodes[6].blocked_peers = vec![3, 4, 5];
+    for nodes in [[3, 4, 5], [3, 4, 6]] {
+        let (region, nodes) = (REGION_0, nodes.map(NodeId).to_vec());
+        (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+        cluster.run_for(Duration::from_secs(5));
+    }
+    let status = cluster.get_status(0);
+    assert_eq!(
+        status.regions[0].group.replica_nodes[..],
+        [3, 4, 5].map(NodeId)
+    );
+    cluster
+}
+
+#[test]
+fn status_names_a_move_that_has_not_finished_within_30_s() {
+    let mut cluster = start_blocked_move();
+    let get_cause =
+        |cluster: &mut TestCluster| cluster.get_status(0).regions[0].group.blocked_cause.clone();
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(get_cause(&mut cluster), None);
+    cluster.run_for(Duration::from_secs(10));
+    assert!(get_cause(&mut cluster).is_some_and(|cause| cause.contains("target_replicas")));
+    cluster.nodes[6].blocked_peers.clear();
+    cluster.wait_until(10, |cluster| get_cause(cluster).is_none());
+}
+
+/// An open bug: the directory keeps a target that reports to it, although the leader cannot reach it.
+#[test]
+#[should_panic(expected = "the dead voter is not replaced")]
+fn a_dead_voter_is_replaced_although_its_successor_is_unreachable() {
+    let mut cluster = start_blocked_move();
+    cluster.kill_process(5);
+    cluster.run_for(Duration::from_secs(60));
+    let status = cluster.get_status(0);
+    assert!(
+        !status.regions[0].group.replica_nodes.contains(&NodeId(5)),
+        "the dead voter is not replaced"
+    );
+}
