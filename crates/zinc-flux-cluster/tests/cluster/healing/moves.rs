@@ -101,3 +101,19 @@ fn a_dead_voter_is_replaced_although_its_successor_is_unreachable() {
         "the dead voter is not replaced"
     );
 }
+
+/// An open bug: only a readiness check drops a group that has left the node.
+#[test]
+#[should_panic(expected = "have not finished replacing this node")]
+fn a_later_outage_of_a_moved_region_leaves_its_former_nodes_ready() {
+    let mut cluster = start_world(3, 1);
+    let nodes = Vec::from_iter((0..3).map(|_| NodeId(cluster.add_node())));
+    cluster.run_for(Duration::from_secs(2));
+    let region = REGION_0;
+    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+    cluster.run_for(Duration::from_secs(10));
+    (3..6).for_each(|node| cluster.kill_process(node));
+    cluster.run_for(Duration::from_secs(3));
+    let blockers = cluster.list_blockers(0, ControlRequest::CheckReadiness);
+    assert!(blockers.is_empty(), "{blockers:?}");
+}
