@@ -14,4 +14,4 @@ leader was executing the directive that had answered that report.
 **Test.** `removed_nodes_hold_no_region_that_has_begun_to_move_to_them` failed without the fix.
 
 **Cost.** A drain ends no earlier than 2 to 3 s after a move to the node or a failover of the directory.
-No format changes. By the code, a change would be missed if it stayed queued for those 2 s, behind about 60 others, while every response of the directory was lost.
+No format changes. A change that stayed queued for longer was missed until [N584](bug-N584-node-removal-ignores-queued-move.md).

@@ -324,6 +324,7 @@ impl Agent {
             let removed_regions = &self.cache.view.removals.regions;
             report.seal_records = context.seal_records.list_unremoved(removed_regions);
         }
+        let queued_nodes = self.executor.collect_queued_nodes();
         for group in groups {
             let replica = summarize_replica(context, group);
             report.replica_count += u32::from(replica.is_some() && is_region_group(group));
@@ -362,7 +363,9 @@ impl Agent {
                     term: replica.term,
                     voter_nodes: replica.voter_nodes,
                     is_reconfiguring: replica.is_reconfiguring,
-                    incoming_nodes: replica.incoming_nodes,
+                    incoming_nodes: (replica.incoming_nodes.into_iter())
+                        .chain(queued_nodes.get(&group).into_iter().flatten().copied())
+                        .collect(),
                     reaches_all_voters: replica.reaches_all_voters,
                     unhealthy_nodes: replica.unhealthy_nodes,
                     shard_status: (ShardId::from_group(group)

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use zinc_flux_ledger::RegionId;
 use zinc_flux_replication::GroupId;
 
@@ -41,6 +42,11 @@ impl DirectiveExecutor {
         (self.next_poll_time.into_iter())
             .chain(self.handovers.get_next_timeout())
             .min()
+    }
+
+    /// Returns the nodes of each change that has not started.
+    pub fn collect_queued_nodes(&self) -> FxHashMap<GroupId, ReplicaNodes> {
+        self.queued_changes.iter().cloned().collect()
     }
 
     /// Queues the handovers and replaces the queue of membership changes.

@@ -1,7 +1,7 @@
 //! Nodes that are removed while an addition or a move replicates regions to them.
 
 use zinc_flux_cluster::control::MemberState;
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{GroupId, NodeId};
 
 use super::*;
 
@@ -101,4 +101,49 @@ fn a_move_that_cannot_finish_delays_no_other_removal_after_a_failover_of_the_dir
         ),
         "{response:?}"
     );
+}
+
+/// The leader's other moves cannot finish, so each occupies its queue until a timeout.
+#[test]
+fn removed_nodes_hold_no_region_whose_move_is_queued() {
+    const REGION_COUNT: u32 = 320;
+    let mut cluster = TestCluster::with_world(3, REGION_COUNT, 0.01);
+    (3..9).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    let submit_move = |cluster: &mut TestCluster, id, nodes: [u32; 3]| {
+        let (region, nodes) = (RegionId(id), nodes.map(NodeId).to_vec());
+        let request = ControlRequest::MoveRegion { region, nodes };
+        cluster.submit_request(0, Request::Control(request));
+    };
+    (0..REGION_COUNT).for_each(|id| submit_move(&mut cluster, id, [3, 4, 5]));
+    cluster.run_for(Duration::from_secs(15));
+    cluster.nodes[6].blocked_peers = vec![3];
+    (1..REGION_COUNT).for_each(|id| submit_move(&mut cluster, id, [3, 4, 6]));
+    cluster.run_for(Duration::from_secs(2));
+    submit_move(&mut cluster, 0, [3, 7, 8]);
+    cluster.run_for(Duration::from_millis(150));
+    // Reports still reach the directory, but no response leaves it.
+    for node in &mut cluster.nodes[..3] {
+        node.peer_delays = (3..9).map(|peer| (peer, Duration::from_secs(60))).collect();
+    }
+    submit_move(&mut cluster, 0, [3, 4, 5]);
+    let mut is_removed = false;
+    for _ in 0..60 {
+        cluster.run_for(Duration::from_millis(250));
+        let request = ControlRequest::SetMemberState {
+            node: NodeId(7),
+            state: MemberState::Removed,
+        };
+        is_removed |= matches!(
+            cluster.execute_control(0, request),
+            Ok(ControlResponse::Member {
+                state: MemberState::Removed,
+                ..
+            })
+        );
+    }
+    let replication = cluster.get_core(3).get_replication();
+    let voters = replication.get_route(GroupId(0)).unwrap().voters;
+    assert!(voters.contains(&NodeId(7)), "the queued move did not start");
+    assert!(!is_removed, "node 7 was removed before it became a voter");
 }
