@@ -154,6 +154,12 @@ impl PendingChange {
         region_ids
     }
 
+    /// Returns whether the change may also wait for a region that executes none of its steps. A removal
+    /// waits for the receivers of its deliveries, and a new account for the previous holder of its ID.
+    pub fn may_await_other_regions(&self) -> bool {
+        self.get_removed_region().is_some() || self.find_account_batch(0).is_some()
+    }
+
     /// Returns the steps that start a round of `phase`.
     pub fn list_steps(&self, phase: Phase) -> Vec<(RegionId, StepAction)> {
         match (phase, &*self.change) {

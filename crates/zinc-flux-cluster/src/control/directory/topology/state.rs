@@ -53,8 +53,8 @@ pub(in super::super) enum TopologyCommand {
     /// Raises the topology's version to at least this one.
     SkipVersions(u64),
     Recover(DiscardedChanges),
-    /// Accepts a removal instead of the one whose heir has excluded the inheritance at `position`.
-    ReplaceRemoval {
+    /// Like `ReplaceRemoval` without `check_replacement_order`. Only early logs of format 3 contain it.
+    UncheckedReplaceRemoval {
         position: StepPosition,
         key: u128,
         change: Arc<TopologyChange>,
@@ -70,6 +70,12 @@ pub(in super::super) enum TopologyCommand {
     /// Moves the inheritance at this position behind the step index up to which its heir has excluded
     /// it, unless a replacement was accepted first.
     SkipInheritanceAttempts(StepPosition, u32),
+    /// Accepts a removal instead of the one whose heir has excluded the inheritance at `position`.
+    ReplaceRemoval {
+        position: StepPosition,
+        key: u128,
+        change: Arc<TopologyChange>,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -242,6 +248,14 @@ impl TopologyState {
                 position,
                 key,
                 change,
+            } => {
+                self.check_replacement_order(position.version, &change)?;
+                self.replace_removal(view, log_id, position, key, change)?
+            }
+            TopologyCommand::UncheckedReplaceRemoval {
+                position,
+                key,
+                change,
             } => self.replace_removal(view, log_id, position, key, change)?,
             TopologyCommand::RenewInheritance(position) => {
                 self.skip_inheritance_attempts(position, position.step_index)
@@ -321,6 +335,35 @@ impl TopologyState {
             1
         };
         self.pending_changes.insert(topology.version, pending);
+    }
+
+    /// Refuses a `replacement` of the pending removal with `replaced_version` that would run after a
+    /// change which may wait for the sealed region. Neither of the two would complete.
+    fn check_replacement_order(
+        &self,
+        replaced_version: u64,
+        replacement: &TopologyChange,
+    ) -> Result<(), ControlError> {
+        let TopologyChange::RemoveRegion { region, heir } = *replacement else {
+            return Ok(());
+        };
+        if !self.pending_changes.contains_key(&replaced_version) {
+            return Ok(());
+        }
+        let mut awaited_regions = BTreeSet::from([heir]);
+        for (&version, pending) in self.pending_changes.iter().rev() {
+            let regions = pending.collect_regions();
+            if version == replaced_version || regions.is_disjoint(&awaited_regions) {
+                continue;
+            }
+            if pending.may_await_other_regions() {
+                return Err(ControlError::Conflict(format!(
+                    "heir {heir} waits for topology change {version}, which may wait for region {region}; choose another heir, or repeat the removal after that change"
+                )));
+            }
+            awaited_regions.extend(regions);
+        }
+        Ok(())
     }
 
     fn replace_removal(
