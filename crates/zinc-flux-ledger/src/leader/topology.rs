@@ -13,7 +13,7 @@ use crate::halo::HaloEncoder;
 use crate::record::Event;
 use crate::sign::Sign;
 use crate::state::{TopologyEvent, raise_versions};
-use crate::world::{DEFAULT_ESCROW_BOUND, RegionSet};
+use crate::world::RegionSet;
 use crate::{
     Account, AccountId, ClaimStatus, Command, CommandError, CommandReply, CutMarker, FrozenFeeds,
     HistoryReceipts, LinkDefinition, LinkExchange, MergePayload, QuantityDefinition, QuantityId,
@@ -149,13 +149,16 @@ impl RegionLeader {
         );
         let event = match step.action {
             StepAction::AddLinks { mut links, .. } => {
+                // The region may have added further quantities since the step was sent.
+                let registry = self.logged.list_registry().into_iter().enumerate();
+                let bounds = Vec::from_iter(registry.map(|(index, (_, own_bound))| {
+                    (step.registry.get(index)).map_or(own_bound, |&(_, bound)| bound)
+                }));
                 for link in &mut links {
                     if self.logged.find_link(link.peer).is_some() {
                         return Err(StepError::StaleLink(link.peer));
                     }
-                    link.bounds = step.registry.iter().map(|&(_, bound)| bound).collect();
-                    link.bounds
-                        .resize(self.logged.quantities.len(), DEFAULT_ESCROW_BOUND);
+                    link.bounds = bounds.clone();
                 }
                 let new_links = self.logged.build_links(position.version, &links)?;
                 self.links.extend(new_links.iter().map(LeaderLink::new));

@@ -13,6 +13,7 @@ mod harness;
 mod history;
 mod keys;
 mod lanes;
+mod link_bounds;
 mod links;
 mod migration;
 mod offer_ids;
