@@ -5,15 +5,7 @@ use std::fs;
 use tempfile::TempDir;
 use zinc_flux_workload::Report;
 
-use crate::{Bench, create_directory};
-
-/// Creates a directory in memory if the system offers that, so that only injected faults delay a sync.
-///
-/// A slow sync on another node postpones a failover (docs/failure-detection.md), and a report counts
-/// only the failovers during the load.
-fn create_memory_directory() -> TempDir {
-    tempfile::tempdir_in("/dev/shm").unwrap_or_else(|_| create_directory())
-}
+use crate::{Bench, create_directory, create_memory_directory};
 
 /// Runs `fault` from 0.5 s, and returns the report and the log of node 1.
 fn run_fault(fault: &str) -> (Report, String) {

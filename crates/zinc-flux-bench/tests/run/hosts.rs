@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use zinc_flux_workload::history::RegionEvent;
 use zinc_flux_workload::{Observation, Report};
 
-use crate::{Bench, create_directory};
+use crate::{Bench, create_directory, create_memory_directory};
 
 const NODE_COUNT: u16 = 4;
 /// The coordinator's port and two ports per node.
@@ -45,6 +45,10 @@ struct Hosts {
 
 impl Hosts {
     fn new(spare_host_count: u16) -> Self {
+        Self::with_directories(spare_host_count, create_directory)
+    }
+
+    fn with_directories(spare_host_count: u16, create_directory: fn() -> TempDir) -> Self {
         Self {
             base_port: allocate_base_port(),
             directories: (0..spare_host_count + NODE_COUNT)
@@ -100,7 +104,7 @@ fn every_host_writes_the_merged_report() {
 #[test]
 fn run_survives_the_restart_of_a_host() {
     const ARGUMENTS: &[&str] = &["--set=run.duration_s=6"];
-    let hosts = Hosts::new(1);
+    let hosts = Hosts::with_directories(1, create_memory_directory);
     let mut benches = vec![hosts.spawn_host(0, &[ARGUMENTS, &["--history=history"]].concat())];
     benches.extend((1..hosts.directories.len()).map(|index| hosts.spawn_host(index, ARGUMENTS)));
     benches[0].wait_until_started();

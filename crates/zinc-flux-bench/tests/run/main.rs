@@ -103,6 +103,13 @@ fn create_directory() -> TempDir {
     tempfile::tempdir().unwrap()
 }
 
+/// Creates a directory in memory if the system offers that, so that only injected faults delay a sync.
+///
+/// Slow syncs postpone a failover (docs/failure-detection.md), possibly until after the fault or the load.
+fn create_memory_directory() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap_or_else(|_| create_directory())
+}
+
 fn run_workload(arguments: &[&str]) -> Outcome {
     Bench::spawn_run(&create_directory(), arguments).wait_for_exit()
 }
