@@ -97,7 +97,12 @@ impl Context {
         request: AnyRequest,
         timeout: Duration,
     ) -> RequestId {
-        let awaits_commit = matches!(destination, Destination::Leader(_))
+        // The directory answers this from memory, and its timeout starts the fallback.
+        let is_status = matches!(
+            request,
+            AnyRequest::Control(AnyControlRequest::Peer(PeerRequest::GetStatus))
+        );
+        let awaits_commit = (matches!(destination, Destination::Leader(_)) && !is_status)
             || matches!(request, AnyRequest::Locator(_));
         let commit_allowance = self.get_commit_allowance() * u32::from(awaits_commit);
         let requests = &mut self.outbound_requests;

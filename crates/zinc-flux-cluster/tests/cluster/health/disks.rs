@@ -217,3 +217,17 @@ fn a_move_to_a_hung_disk_is_refused() {
     cluster.execute_control(0, build_move(&[3])).unwrap();
     cluster.wait_until(20, |cluster| cluster.find_leader(REGION_0) == Some(3));
 }
+
+#[test]
+fn a_slow_disk_does_not_delay_the_status_without_the_directory() {
+    let mut cluster = start_settled_world(3, true);
+    cluster.nodes[2].sync_latency = Duration::from_millis(900);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.kill_process(0);
+    cluster.kill_process(1);
+    cluster.run_for(Duration::from_secs(10));
+    let start_time = cluster.time;
+    assert!(cluster.get_status(2).is_partial);
+    // Clients ask another node after 2.5 s.
+    assert!(cluster.time - start_time < Duration::from_millis(2500));
+}
