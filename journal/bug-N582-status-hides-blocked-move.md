@@ -7,6 +7,7 @@
 **Cause.** A serving group with three healthy voters had no diagnosis.
 
 **Fix.** The directory's leader gives such a group a `blocked_cause` once its voters have differed from its placement for 30 s, and `status` lists it as a warning.
+A first version counted from the latest placement command, which `region move` repeats while it waits.
 
 **Test.** `status_names_a_move_that_has_not_finished_within_30_s` failed without the fix.
 

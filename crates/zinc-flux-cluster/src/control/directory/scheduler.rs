@@ -60,6 +60,8 @@ pub(super) struct Scheduler {
     max_fast_region_count: u32,
     meters: FxHashMap<RegionId, RegionMeter>,
     change_times: FxHashMap<GroupId, Duration>,
+    /// Since when each group's voters have differed from its placement. A repeated request resets `change_times`.
+    mismatch_times: FxHashMap<GroupId, Duration>,
     /// When each planned packing move may begin.
     move_start_times: FxHashMap<GroupId, Duration>,
     transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
@@ -78,6 +80,7 @@ impl Scheduler {
             max_fast_region_count,
             meters: FxHashMap::default(),
             change_times: FxHashMap::default(),
+            mismatch_times: FxHashMap::default(),
             move_start_times: FxHashMap::default(),
             transfer_backoffs: FxHashMap::default(),
             slow_nodes: SlowNodes::new(),
@@ -123,6 +126,7 @@ impl Scheduler {
         self.transfer_backoffs
             .retain(|_, backoff| now < backoff.next_time + MAX_TRANSFER_BACKOFF);
         self.incoming_nodes.drop_deleted_groups(view);
+        (self.mismatch_times).retain(|&group, _| view.find_group_nodes(group).is_some());
         if !view.is_running() || view.directory_nodes.len() < REPLICA_COUNT {
             return Vec::new();
         }
@@ -188,8 +192,7 @@ impl Scheduler {
     ) -> Option<String> {
         let is_overdue = overview.state == GroupState::Serving
             && !is_same_node_set(&overview.replica_nodes, &overview.target_nodes)
-            && !self.change_times.contains_key(&group)
-            && now >= self.observation_start_time + MOVE_COOLDOWN;
+            && (self.mismatch_times.get(&group)).is_some_and(|&time| now >= time + MOVE_COOLDOWN);
         is_overdue.then(|| format!(
             "a move has not finished within {MOVE_COOLDOWN:?}; unless a large state is being copied, connect the leader to the target_replicas of `zinc-flux status --json`, or drain the one that it cannot reach"
         ))
@@ -276,6 +279,12 @@ impl Scheduler {
         let directive = self.choose_directive(view, observations, group);
         let report = observations.get_group_report(group)?;
         (self.incoming_nodes).record_report(observations.now, view, report, directive.as_ref());
+        let target_nodes = view.find_group_nodes(group);
+        if target_nodes.is_none_or(|nodes| is_same_node_set(&report.voter_nodes, nodes)) {
+            self.mismatch_times.remove(&group);
+        } else {
+            self.mismatch_times.entry(group).or_insert(observations.now);
+        }
         directive
     }
 

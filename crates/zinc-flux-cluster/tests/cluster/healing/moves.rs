@@ -82,6 +82,9 @@ fn status_names_a_move_that_has_not_finished_within_30_s() {
         |cluster: &mut TestCluster| cluster.get_status(0).regions[0].group.blocked_cause.clone();
     cluster.run_for(Duration::from_secs(20));
     assert_eq!(get_cause(&mut cluster), None);
+    // `region move` polls by repeating its request.
+    let (region, nodes) = (REGION_0, [3, 4, 6].map(NodeId).to_vec());
+    (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
     cluster.run_for(Duration::from_secs(10));
     assert!(get_cause(&mut cluster).is_some_and(|cause| cause.contains("target_replicas")));
     cluster.nodes[6].blocked_peers.clear();
