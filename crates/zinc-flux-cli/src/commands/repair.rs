@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future, stream};
 use zinc_flux::SettledCut;
+use zinc_flux::cluster::control::NO_RECOVERY_NEEDED;
 use zinc_flux_api::{ClusterStatus, LostOffer, RecoveryReport, RecoveryRequest};
 use zinc_flux_client::{Client, ClientError, NodeReachability};
 
@@ -143,8 +144,16 @@ async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStat
         return print_line("Every group has a leader; nothing was changed.");
     }
     let mut failed_groups = BTreeMap::<_, Vec<_>>::new();
+    let mut has_report = false;
     let mut print_result = |name: &str, result: Result<RecoveryReport, ClientError>| match result {
-        Ok(report) => print_line(format!("{name}: {}", report.risks.join(" "))),
+        Ok(report) => {
+            has_report = true;
+            print_line(format!("{name}: {}", report.risks.join(" ")))
+        }
+        // `status` has no leader for a group during a handover or an election.
+        Err(ClientError::Problem(problem)) if problem.detail.ends_with(NO_RECOVERY_NEEDED) => {
+            Ok(())
+        }
         Err(error) => {
             let cause = error
                 .to_string()
@@ -183,6 +192,9 @@ async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStat
     if failure_count > 0 {
         let message = format!("{failure_count} groups were not recovered; see `zinc-flux status`");
         return Err(Failure::Incomplete(message).into());
+    }
+    if !has_report {
+        return print_line("Every group has a quorum; nothing was changed.");
     }
     print_completion(recovery.request.dry_run)
 }

@@ -10,6 +10,7 @@ mod input_errors;
 mod interruptions;
 mod lifecycle;
 mod operations;
+mod outdated_status;
 mod partitions;
 mod players;
 mod recovery;

@@ -55,6 +55,7 @@ use disk_check::{SyncWaiters, finish_disk_check};
 use operation::{BroadcastPurpose, BroadcastResult, Continuation, Operations};
 use protocol::send_outcome;
 use readiness::ReadinessChecks;
+pub use recovery::NO_RECOVERY_NEEDED;
 use view_refresh::ViewRefresher;
 
 /// One node's part of the control plane.

@@ -33,6 +33,9 @@ use crate::message::{
     ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes, ShardId,
     is_region_group,
 };
+
+/// The end of the message that refuses the recovery of a group with a quorum.
+pub const NO_RECOVERY_NEEDED: &str = "has a quorum and needs no recovery";
 use crate::request::ReplyTo;
 
 /// Generous, because a recovery discards the entries of every node that misses it.
@@ -254,7 +257,7 @@ fn plan_recovery(
         && (survey.survivor.replica.quorums).can_elect_on(&survey.active_nodes)
     {
         return Err(ControlError::Conflict(format!(
-            "{name} has a quorum and needs no recovery"
+            "{name} {NO_RECOVERY_NEEDED}"
         )));
     }
     if let Some(log) = find_retained_log(broadcast) {
