@@ -9,8 +9,9 @@ report, although every correctness field was zero. With stalls of the disk, so d
 nodes: the time to suspect a leader grows to eight syncs, and one sync of 250 ms postpones the handover from a stalled disk by 2 s
 ([failure detection](../docs/failure-detection.md)). All 18 tests of the binary share one disk.
 
-**Fix.** These four tests keep their data in `/dev/shm`, so that only the injected faults delay a sync. Their faults, times and assertions are unchanged.
+**Fix.** These four tests keep their data in `/dev/shm`, so that only the injected faults delay a sync. Their faults, times and assertions are unchanged, but their syncs are faster.
+The power loss stays on the disk ([N640](bug-N640-failover-tests-fill-shared-memory.md)).
 
 **Test.** The same tests. At a load average of 200 to 600 on 32 cores, one of the first three failed in 31 of 52 runs on the disk, and in 5 of 47 in memory.
 
-**Cost.** They no longer use a real disk, as the binary's other tests do. They still need a machine that is not overloaded.
+**Cost.** Except for the power loss, they no longer use a real disk, as the binary's other tests do. They still need a machine that is not overloaded.

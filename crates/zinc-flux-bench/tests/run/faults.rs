@@ -41,7 +41,12 @@ fn check_failovers(cases: &[(&str, usize)]) {
     std::thread::scope(|scope| {
         for &(fault, expected_start_count) in cases {
             let check_failover = move || {
-                let (report, log) = run_fault_in(&create_memory_directory(), fault);
+                // A power loss discards the writes that await a sync, so it needs real syncs.
+                let (report, log) = if fault.contains("power_loss") {
+                    run_fault(fault)
+                } else {
+                    run_fault_in(&create_memory_directory(), fault)
+                };
                 assert!(report.leader_change_pause_ms.sample_count > 0);
                 if fault.contains("partition") || fault.contains("machine_loss") {
                     assert!(report.whole_run.failover_count > 0);

@@ -107,7 +107,14 @@ fn create_directory() -> TempDir {
 ///
 /// Slow syncs postpone a failover (docs/failure-detection.md), possibly until after the fault or the load.
 fn create_memory_directory() -> TempDir {
-    tempfile::tempdir_in("/dev/shm").unwrap_or_else(|_| create_directory())
+    // The concurrent tests need about 200 MiB, and a container has 64 MiB by default.
+    const MIN_FREE_BYTES: u64 = 1 << 30;
+    const PATH: &str = "/dev/shm";
+    rustix::fs::statvfs(PATH)
+        .ok()
+        .filter(|usage| usage.f_bavail * usage.f_frsize >= MIN_FREE_BYTES)
+        .and_then(|_| tempfile::tempdir_in(PATH).ok())
+        .unwrap_or_else(create_directory)
 }
 
 fn run_workload(arguments: &[&str]) -> Outcome {
