@@ -77,6 +77,8 @@ pub(super) enum ShardCommand {
         reset_id: LogId,
         accounts: Vec<AccountId>,
     },
+    /// Like `Reset(None)`, unless this is the latest reset.
+    ResetIfChanged(Option<LogId>),
 }
 
 impl ShardState {
@@ -142,7 +144,10 @@ impl ShardState {
             {
                 self.entries.remove(&account);
             }
-            ShardCommand::Reset(_) | ShardCommand::Rebuild(..) => self.discard_entries(id),
+            ShardCommand::ResetIfChanged(reset_id) if reset_id == self.reset_id => {}
+            ShardCommand::Reset(_)
+            | ShardCommand::Rebuild(..)
+            | ShardCommand::ResetIfChanged(_) => self.discard_entries(id),
             ShardCommand::Initialize => {
                 self.trailer.is_initialized = true;
                 self.discard_entries(id);

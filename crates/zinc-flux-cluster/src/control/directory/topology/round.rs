@@ -63,9 +63,11 @@ pub(super) struct Round {
     sequences: BTreeMap<[RegionId; 2], LinkSequences>,
     /// What the account registry is told once the heir has the accounts.
     pointers: Vec<(AccountId, AccountPointer)>,
-    /// Whether the registry is rebuilt instead, because the heir may hold the accounts from before
-    /// the region's lossy recovery.
-    resets_registry: bool,
+    /// The request that rebuilds the registry instead, because the heir may hold the accounts from
+    /// before the region's lossy recovery.
+    registry_reset: Option<ShardRequest>,
+    /// The latest reset of each shard that was complete before the request for the payload.
+    payload_reset_ids: BTreeMap<ShardId, LogId>,
     /// The lossy recoveries that the removed region had reported before the request for its payload.
     payload_recovery_count: Option<u64>,
     /// The request for its lossy recoveries, which follows the heir's confirmation.
@@ -160,6 +162,7 @@ impl Round {
             }
             (Some(Phase::Inherit), &TopologyChange::RemoveRegion { region, .. }) => {
                 self.payload_recovery_count = count_reported_recoveries(input, region);
+                self.payload_reset_ids = list_complete_resets(input);
                 self.send_to_region(
                     context,
                     region,
@@ -523,12 +526,15 @@ impl Round {
         };
         let result = match result {
             result if self.recovery_count_request == Some(id) => {
-                // A region that does not answer may have been recovered.
-                self.resets_registry = !matches!(
-                    result,
-                    Ok(Response::Region(RegionResponse::Occupancy(_, _, recovery_count)))
-                        if recovery_count <= self.payload_recovery_count.unwrap_or(0)
-                );
+                self.registry_reset = match result {
+                    Ok(Response::Region(RegionResponse::Occupancy(_, _, recovery_count))) => {
+                        (recovery_count > self.payload_recovery_count.unwrap_or(0))
+                            .then_some(ShardRequest::Reset(None))
+                    }
+                    // The region may have been recovered, but only a rebuild can have missed its
+                    // accounts. A needless one would wait for every other region that is down.
+                    _ => Some(ShardRequest::ResetIfChanged(self.payload_reset_ids.clone())),
+                };
                 self.report_pointers(context, input, region)
             }
             Ok(Response::Control(ControlResponse::Peer(PeerResponse::Probe(probe)))) => {
@@ -602,7 +608,7 @@ impl Round {
                 RegionResponse::MergePayload(payload, regions, feeds, receipts, is_recovered),
                 &TopologyChange::RemoveRegion { heir, .. },
             ) => {
-                self.resets_registry = is_recovered;
+                self.registry_reset = is_recovered.then_some(ShardRequest::Reset(None));
                 self.pointers = payload.list_pointers(heir).collect();
                 let action = StepAction::Inherit(payload, regions, feeds, receipts);
                 self.inheritance_request = Some(self.send_step(context, input, heir, action));
@@ -650,7 +656,7 @@ impl Round {
                 // have found the payload's accounts in neither region.
                 if let (Some(_), Some(removed_region)) =
                     (self.inheritance_request, pending.get_removed_region())
-                    && !self.resets_registry
+                    && self.registry_reset.is_none()
                 {
                     let request = RegionPeerRequest::ReadOccupancy;
                     self.recovery_count_request =
@@ -669,9 +675,9 @@ impl Round {
         input: RoundInput,
         heir: RegionId,
     ) -> Result<(), String> {
-        if std::mem::take(&mut self.resets_registry) {
+        if let Some(reset) = self.registry_reset.take() {
             self.pointers.clear();
-            let request = AnyRequest::Locator(LocatorRequest::Broadcast(ShardRequest::Reset(None)));
+            let request = AnyRequest::Locator(LocatorRequest::Broadcast(reset));
             let id = context.send_request(Destination::Local, request, REPORT_TIMEOUT);
             self.pending_requests.insert(id, heir);
         }
@@ -750,6 +756,16 @@ impl Round {
 fn count_reported_recoveries(input: RoundInput, region: RegionId) -> Option<u64> {
     let report = input.observations.get_group_report(get_group_id(region))?;
     Some(LogId::count_lossy_recoveries(report.term))
+}
+
+/// Returns the latest reset of each shard that has reported the end of its rebuild.
+fn list_complete_resets(input: RoundInput) -> BTreeMap<ShardId, LogId> {
+    let resets = input.view.iter_shards().filter_map(|(shard, _)| {
+        let report = input.observations.get_group_report(shard.get_group())?;
+        let status = report.shard_status.as_ref()?;
+        Some((shard, status.reset_id.filter(|_| status.is_complete)?))
+    });
+    resets.collect()
 }
 
 /// Returns a node whose replica of `region` holds its activation.

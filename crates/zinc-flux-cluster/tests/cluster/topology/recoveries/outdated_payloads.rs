@@ -311,6 +311,44 @@ fn removal_completes_if_its_region_stops_after_the_read_of_its_payload() {
     assert_eq!(cluster.take_backup().len(), 2);
 }
 
+#[test]
+fn lookup_needs_no_other_region_if_a_removed_region_stops_before_its_inheritance() {
+    let mut cluster = start_world_with_dungeon();
+    cluster.complete_move(0, REGION_1, REGION_NODES);
+    cluster.execute_operation(DUNGEON, mine_ore(5));
+    kill_heir(&mut cluster);
+    let id = cluster.begin_change(build_removal(DUNGEON, REGION_0));
+    cluster.wait_for_progress(id);
+    cluster.run_for(Duration::from_secs(2));
+    for node in REGION_NODES {
+        cluster.kill_process(node);
+    }
+    start_heir(&mut cluster);
+    cluster.run_for(Duration::from_secs(15));
+    assert_eq!(cluster.locate_player(), (REGION_0, 5));
+}
+
+/// Like `lookup_finds_an_account_that_the_heir_inherits_after_a_rebuild`, but the region stops once
+/// the rebuild has read it.
+#[test]
+fn lookup_finds_an_inherited_account_if_its_recovered_region_stops() {
+    for downtime_ms in [1000, 1300, 1600, 1900] {
+        let mut cluster = start_world_with_dungeon();
+        cluster.kill_process(REGION_NODES[0]);
+        cluster.execute_operation(DUNGEON, mine_ore(5));
+        kill_heir(&mut cluster);
+        remove_and_lose_seal(&mut cluster);
+        recover_dungeon(&mut cluster, HEIR_NODES);
+        cluster.run_for(Duration::from_millis(downtime_ms));
+        for node in REGION_NODES {
+            cluster.kill_process(node);
+        }
+        start_heir(&mut cluster);
+        cluster.run_for(Duration::from_secs(15));
+        assert_eq!(cluster.locate_player(), (REGION_0, 5), "{downtime_ms}");
+    }
+}
+
 /// An open bug. The reachable nodes equal those of `region_without_a_removal_serves_without_the_directory`.
 #[test]
 #[should_panic(expected = "the sealed region has served")]
