@@ -16,4 +16,4 @@ would then ignore the steps of the earlier version.
 **Test.** `topology::heirs::replacement_is_refused_behind_a_removal_that_waits_for_its_region`.
 
 **Cost.** A new log entry variant of format 3; the earlier one replays as before. Some replacements that would have completed get 409, and need another
-heir or a later attempt.
+heir or a later attempt. If a removal is queued behind the blocked one, that can exclude every region, so the error suggests a new one.

@@ -358,7 +358,7 @@ impl TopologyState {
             }
             if pending.may_await_other_regions() {
                 return Err(ControlError::Conflict(format!(
-                    "heir {heir} waits for topology change {version}, which may wait for region {region}; choose another heir, or repeat the removal after that change"
+                    "heir {heir} waits for topology change {version}, which may wait for region {region}; choose another heir, such as a new region without borders"
                 )));
             }
             awaited_regions.extend(regions);
