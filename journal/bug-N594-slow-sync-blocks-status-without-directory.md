@@ -12,3 +12,7 @@ which exceeded the caller's 5 s. A node without a quorum rarely syncs, so the me
 **Test.** `health::disks::a_slow_disk_does_not_delay_the_status_without_the_directory`, which fails without the fix.
 
 **Cost.** While slow disks prolong an election of the directory beyond 1 s, `status` comes from the nodes' reports instead of waiting.
+
+**In the dashboard.** The same bug failed "follows a cluster over HTTPS as its nodes die and return" once: the page said "No node answers" beside one live node.
+A status that takes 3.5 to 4.5 s ends between the page's timeout and its next request, every time. With the fix reverted, writes delayed by 450 ms while
+the majority dies gave that failure in one of two runs, and a status of 4.2 s in the other. With the fix, delays of 450 to 1,000 ms gave none.
