@@ -83,7 +83,7 @@ testInEachBrowser(
       await page.select("#overlay", "escrow");
       await assertNothingIsKnown(dashboard);
       assert.equal((await dashboard.listTexts("#problems li")).length, 2);
-      await page.locator("#run-audit").click();
+      await dashboard.clickButton("#run-audit");
       await dashboard.waitForText("#error", /Cannot run an audit/);
       await dashboard.saveScreenshot("minority");
 
@@ -113,7 +113,7 @@ testInEachBrowser("shows overload, throttled links and amounts", async (browserN
       await dashboard.waitForText("#health .warning", /overloaded/);
       await dashboard.waitForText("#nodes .warning", /^overloaded$/);
       await dashboard.waitForText("#regions tr:nth-child(2)", /^120[\d,.]+ of 10000 Hz/);
-      await page.locator("#regions tr:nth-child(2) button").click();
+      await dashboard.clickButton("#regions tr:nth-child(2) button");
       await dashboard.waitForText(
         "#region-details",
         /^Region 12 .* of 10000 Hz.*gold: 0.5 kg per cell, 512 kg in all/,
@@ -122,7 +122,7 @@ testInEachBrowser("shows overload, throttled links and amounts", async (browserN
 
       await page.focus("#map");
       await page.keyboard.press("Escape");
-      await page.locator("#problems button::-p-text(→)").click();
+      await dashboard.clickButton("#problems button", "→");
       await dashboard.waitForText(
         "#region-details .warning",
         /^Link to \d+: outflow of .* escrow bound/,
@@ -156,7 +156,7 @@ testInEachBrowser("follows changes of the topology", async (browserName, cluster
       await cluster.runCommand("region remove 0 --into 1");
       await cluster.runCommand("border close 1 900");
       await page.locator("#region-id").fill("1");
-      await page.locator("#region-details button::-p-text(closed)").click();
+      await dashboard.clickButton("#region-details button", "closed");
       await dashboard.waitForText(
         "#region-details",
         /^Region 900 .*neighbors 1 \(closed\).*gold: 3 kg per cell, 12 kg in all/,

@@ -102,6 +102,30 @@ export class DashboardPage {
     );
   }
 
+  /**
+   * Clicks the first button that matches `selector` and contains `text`, once it is enabled and
+   * passes a hit test. Both steps run in one task of the page, because any refresh can move or
+   * replace the button, and mouse events at coordinates from an earlier task would then miss it.
+   * @param {string} selector
+   */
+  clickButton(selector, text = "") {
+    /** @type {(selector: string, text: string) => boolean} */
+    const tryClick = (selector, text) => {
+      const elements = [...document.querySelectorAll(selector)];
+      const button = elements.find((element) => element.textContent?.includes(text));
+      if (!(button instanceof HTMLButtonElement) || button.disabled) return false;
+      button.scrollIntoView({ block: "center" });
+      const { x, y, width, height } = button.getBoundingClientRect();
+      if (document.elementFromPoint(x + width / 2, y + height / 2) !== button) return false;
+      button.click();
+      return true;
+    };
+    return waitUntil(
+      () => this.page.evaluate(tryClick, selector, text),
+      async () => `${selector} matches no clickable button that contains "${text}"`,
+    );
+  }
+
   /** Waits until cells of many colors cover most of the map. */
   waitForCells() {
     return waitUntil(() =>
@@ -120,7 +144,7 @@ export class DashboardPage {
   async runAudit() {
     const listCells = () => this.listTexts("#audits tr:nth-child(2) td");
     const [previousEpoch] = await listCells();
-    await this.page.locator("#run-audit").click();
+    await this.clickButton("#run-audit");
     await waitUntil(async () => (await listCells())[0] !== previousEpoch);
     return (await listCells()).slice(2);
   }
