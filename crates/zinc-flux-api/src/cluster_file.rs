@@ -18,7 +18,8 @@ pub struct ClusterFile {
     pub ca_certificate: Option<String>,
     /// The nodes.
     pub nodes: Vec<ClusterNode>,
-    /// By the group's name in `region recover`, the `term` of its latest recovery with this file.
+    /// The `term` of each group's latest recovery with this file, by `WORLD_ID/GROUP`, where `GROUP`
+    /// is the argument of `region recover`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub recovery_terms: BTreeMap<String, u64>,
 }

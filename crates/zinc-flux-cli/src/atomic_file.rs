@@ -1,9 +1,10 @@
 //! Output files.
 //!
-//! Invariant: a file appears complete, synced and with mode 0600, or its path is left unchanged.
+//! Invariant: a file appears complete, synced and by default with mode 0600, or its path is left unchanged.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -43,6 +44,20 @@ impl AtomicFile {
             .with_context(|| format_write_error(&self.path))
     }
 
+    pub fn write_json(&mut self, value: &impl Serialize) -> Result<()> {
+        self.write_bytes(&serde_json::to_vec_pretty(value)?)?;
+        self.write_bytes(b"\n")
+    }
+
+    /// Sets the mode of `metadata`, and its group and owner as far as this process may assign them.
+    pub fn copy_permissions(&self, metadata: &Metadata) -> Result<()> {
+        let file = self.writer.get_ref().as_file();
+        _ = fchown(file, None, Some(metadata.gid()));
+        _ = fchown(file, Some(metadata.uid()), None);
+        (file.set_permissions(metadata.permissions()))
+            .with_context(|| format_write_error(&self.path))
+    }
+
     pub fn commit_file(self) -> Result<()> {
         let persist_file = || {
             let file = self.writer.into_inner()?;
@@ -56,8 +71,7 @@ impl AtomicFile {
 
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     let mut file = AtomicFile::create(path)?;
-    file.write_bytes(&serde_json::to_vec_pretty(value)?)?;
-    file.write_bytes(b"\n")?;
+    file.write_json(value)?;
     file.commit_file()
 }
 

@@ -1,7 +1,6 @@
 //! `region recover` and `link reconcile`.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, future, stream};
@@ -12,7 +11,7 @@ use zinc_flux_client::{Client, ClientError, NodeReachability};
 
 use super::export::download_backup;
 use crate::arguments::{Connected, Connection, Group, LinkCommand, RecoverArguments};
-use crate::cluster_file::record_recovery_terms;
+use crate::cluster_file::RecoveryTerms;
 use crate::connection::CONCURRENT_REQUEST_COUNT;
 use crate::failure::Failure;
 use crate::output::{format_list, print_line, print_table};
@@ -50,26 +49,16 @@ pub async fn recover_group(
     let recovery = Recovery {
         client,
         request,
-        known_terms: cluster_file.recovery_terms,
-        new_terms: Mutex::default(),
+        terms: RecoveryTerms::new(&connection.cluster, cluster_file, &status.world_id),
     };
-    let result = recovery.recover_groups(group, &status).await;
-    let new_terms = recovery.new_terms.into_inner()?;
-    if let Err(error) = record_recovery_terms(&connection.cluster, new_terms) {
-        eprintln!(
-            "warning: cannot add recovery_terms to {}, so a later recovery may not detect this one: {error:#}",
-            connection.cluster.display()
-        );
-    }
-    result
+    recovery.recover_groups(group, &status).await
 }
 
-/// The requests of one `region recover`. Terms are by the group's name on the command line.
+/// The requests of one `region recover`.
 struct Recovery<'a> {
     client: &'a Client,
     request: RecoveryRequest,
-    known_terms: BTreeMap<String, u64>,
-    new_terms: Mutex<BTreeMap<String, u64>>,
+    terms: RecoveryTerms,
 }
 
 impl Recovery<'_> {
@@ -101,23 +90,19 @@ impl Recovery<'_> {
             .await
     }
 
-    /// Sends the request with the known term of `group_name`, and retains the term of its report.
+    /// Sends the request with the known term of `group_name`, and records the term of its report.
     async fn request_recovery<F: Future<Output = Result<RecoveryReport, ClientError>>>(
         &self,
         group_name: String,
         send_request: impl FnOnce(RecoveryRequest) -> F,
     ) -> Result<RecoveryReport, ClientError> {
         let request = RecoveryRequest {
-            known_term: self.known_terms.get(&group_name).copied(),
+            known_term: self.terms.get_known_term(&group_name),
             ..self.request.clone()
         };
         let report = send_request(request).await?;
         if report.term > 0 {
-            let mut terms = self
-                .new_terms
-                .lock()
-                .expect("no holder of new_terms panics");
-            terms.insert(group_name, report.term);
+            self.terms.record_term(&group_name, report.term).await;
         }
         Ok(report)
     }

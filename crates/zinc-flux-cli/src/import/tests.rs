@@ -188,6 +188,17 @@ fn invalid_offers_transfers_and_versions_are_refused() {
 }
 
 #[test]
+fn addition_refuses_settled_offer_ids() {
+    let lines = r#"{"region": {"id": 9, "cell_count": 1, "tick_hz": 1}}
+        {"account": {"id": 1, "region": 9, "settled_offers": [[7, 0]]}}"#;
+    let error = read_addition(lines.as_bytes(), Vec::new()).unwrap_err();
+    assert_eq!(
+        format!("{error:#}"),
+        "line 2: account.settled_offers: only a new world can import it"
+    );
+}
+
+#[test]
 fn link_bound_has_the_range_that_a_tick_may_set() {
     let read_bound = |bound: u64| {
         let bounds = format!(r#"[[2, 0]], "escrow_bounds": [{{"water": {bound}}}, {{}}]"#);

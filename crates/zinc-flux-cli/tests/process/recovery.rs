@@ -1,7 +1,11 @@
 //! Process and disk faults under player load.
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -142,9 +146,11 @@ fn recovers_a_region_with_the_greatest_id() {
     });
 }
 
-#[test]
-fn cluster_file_reveals_a_recovery_that_no_reachable_disk_shows() {
+/// Kills node 2 of three and then node 1. Also returns the directory's key in `recovery_terms`.
+fn start_cluster_without_quorum() -> (Cluster, String) {
     let mut cluster = Cluster::start("world.toml --nodes 3");
+    let status = cluster.workspace.run_json_command("status");
+    let key = format!("{}/directory", status["world_id"].as_str().unwrap());
     wait_until("nodes 0 and 1 vote", || {
         let output = cluster.workspace.try_command("node check-restart 2");
         output.status.success()
@@ -154,6 +160,37 @@ fn cluster_file_reveals_a_recovery_that_no_reachable_disk_shows() {
         cluster.workspace.run_json_command("status")["directory"]["demoted_replica"] == 2
     });
     cluster.stop_nodes(&[1], Signal::KILL);
+    (cluster, key)
+}
+
+#[test]
+fn cluster_file_has_the_term_before_the_recovery_is_printed() {
+    let (cluster, key) = start_cluster_without_quorum();
+    // The command blocks at its first line, because nothing reads this full socket.
+    let (_reader, mut output) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while output.write(&[0; 4096]).is_ok() {}
+    output.set_nonblocking(false).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_zinc-flux"));
+    command
+        .args("region recover directory --accept-data-loss --cluster".split(' '))
+        .arg(cluster.workspace.get_path("zinc-flux-data/cluster.json"))
+        .stdout(OwnedFd::from(output));
+    let mut child = command.spawn().unwrap();
+    wait_until("the cluster file has the term", || {
+        // A refused command prints only to standard error.
+        if child.try_wait().unwrap().is_some() {
+            child = command.spawn().unwrap();
+        }
+        cluster.read_cluster_file()["recovery_terms"][&key].is_u64()
+    });
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
+fn cluster_file_reveals_a_recovery_that_no_reachable_disk_shows() {
+    let (mut cluster, key) = start_cluster_without_quorum();
     let assert_recovery = |cluster: &Cluster, options: &str, expected_text: &str| {
         wait_until(expected_text, || {
             let command = format!("region recover directory {options}");
@@ -171,7 +208,7 @@ fn cluster_file_reveals_a_recovery_that_no_reachable_disk_shows() {
     assert_recovery(&cluster, "--accept-data-loss", "The recovery is complete");
     cluster.stop_nodes(&[0], Signal::KILL);
     let terms = cluster.read_cluster_file()["recovery_terms"].take();
-    assert!(terms["directory"].is_u64(), "{terms}");
+    assert!(terms[&key].is_u64(), "{terms}");
 
     // Node 1 is one of the two voters of the replaced history. Each restart rewrites the file.
     cluster.restart_nodes(&[1, 2]);
