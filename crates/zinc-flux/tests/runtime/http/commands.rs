@@ -115,10 +115,6 @@ async fn never_executes_an_expired_or_future_key() {
         cluster.post_command(generate_command_key(), put).await.0,
         200
     );
-    for _ in 0..=MAX_OUTCOME_BYTES / MAX_STATE_VALUE_BYTES {
-        let get = parse_operations([json!({"type": "get", "key": "map"})]);
-        cluster.client.execute_operations(0, get).await.unwrap();
-    }
     // The last `MIN_KEY_COUNT` keys never expire.
     for _ in 0..2 * MIN_KEY_COUNT / 1024 {
         let operations = json!([{"type": "require_account", "account": "42"}]);
@@ -127,6 +123,11 @@ async fn never_executes_an_expired_or_future_key() {
         let body = json!({"commands": Vec::from_iter((0..1024).map(build_command))});
         let request = cluster.build_request(Method::POST, "/v1/commands");
         assert_eq!(fetch_json(request.body(body.to_string())).await.0, 200);
+    }
+    // The reads come last, or the table could shrink by dropping their values while it must retain `key`.
+    for _ in 0..=MAX_OUTCOME_BYTES / MAX_STATE_VALUE_BYTES {
+        let get = parse_operations([json!({"type": "get", "key": "map"})]);
+        cluster.client.execute_operations(0, get).await.unwrap();
     }
     while cluster.post_command(key, mine.clone()).await.0 == 200 {
         assert!(start_time.elapsed() < TIMEOUT, "the key is still retained");
