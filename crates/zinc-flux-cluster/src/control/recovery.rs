@@ -33,11 +33,10 @@ use crate::message::{
     ClusterView, ControlError, ControlResponse, MemberState, RecoveryReport, ReplicaNodes, ShardId,
     is_region_group,
 };
+use crate::request::ReplyTo;
 
 /// The end of the message that refuses the recovery of a group with a quorum.
 pub const NO_RECOVERY_NEEDED: &str = "has a quorum and needs no recovery";
-use crate::request::ReplyTo;
-
 /// Generous, because a recovery discards the entries of every node that misses it.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the nodes that a request names, each of which gets a probe.
@@ -458,15 +457,21 @@ fn list_disk_risks(
     }
     if !holder_nodes.is_empty() {
         risks.push(format!(
-            "Nodes {} would run the discarded history again. Empty their data directories before they return.",
+            "Nodes {} would run the discarded history again. Empty their data directories before they return, which also deletes their replicas of other groups.",
             format_nodes(&holder_nodes)
         ));
     }
     let (mut destroyed_groups, mut blocked_groups) = (Vec::new(), Vec::new());
     for (other, nodes) in view.iter_groups().filter(|&(other, _)| other != group) {
-        let lost_count = (nodes.iter().filter(|node| lost_nodes.contains(node))).count();
-        if 2 * lost_count > nodes.len() && nodes.iter().any(|node| holder_nodes.contains(node)) {
-            match lost_count == nodes.len() {
+        // The replicas of a moving group may still be on its earlier nodes.
+        let count_candidates = |listed_nodes: &[NodeId]| {
+            (view.iter_candidate_nodes(other))
+                .filter(|node| listed_nodes.contains(node))
+                .count()
+        };
+        let lost_count = count_candidates(lost_nodes);
+        if 2 * lost_count > nodes.len() && count_candidates(&holder_nodes) > 0 {
+            match lost_count >= nodes.len() {
                 true => destroyed_groups.push(other),
                 false => blocked_groups.push(other),
             }

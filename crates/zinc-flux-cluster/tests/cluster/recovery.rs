@@ -157,3 +157,23 @@ fn risks_name_the_groups_that_emptying_the_silent_nodes_would_destroy() {
         );
     }
 }
+
+#[test]
+fn risks_name_a_group_whose_move_from_the_silent_nodes_is_pending() {
+    let mut cluster = start_world(3, 2);
+    (3..9).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(Duration::from_secs(2));
+    let move_region = |cluster: &mut TestCluster, id, nodes: [u32; 3]| {
+        let (region, nodes) = (RegionId(id), nodes.map(NodeId).to_vec());
+        (cluster.execute_control(0, ControlRequest::MoveRegion { region, nodes })).unwrap();
+        cluster.run_for(Duration::from_secs(5));
+    };
+    move_region(&mut cluster, 0, [3, 4, 5]);
+    move_region(&mut cluster, 1, [6, 7, 8]);
+    (3..9).for_each(|node| cluster.kill_process(node));
+    cluster.start_node(3);
+    move_region(&mut cluster, 1, [0, 1, 2]);
+    let risks = recover_group(&mut cluster, 0, GroupId(0), true).risks;
+    let names_region = |risk: &String| risk.contains("every replica of regions [1]");
+    assert!(risks.iter().any(names_region), "{risks:#?}");
+}
