@@ -11,4 +11,6 @@ The command recognizes it by a shared constant, because a new problem code would
 
 **Test.** `outdated_status::recovery_of_all_groups_skips_one_that_has_a_quorum`. The test that failed is unchanged.
 
-**Cost.** None.
+During continuous moves, the command failed 176 of 1,370 times before the fix, and 0 of 1,767 after it.
+
+**Cost.** The command also exits with 0 if a group's replicas all answer but cannot reach each other. It then refers to `status`, which lists that group.

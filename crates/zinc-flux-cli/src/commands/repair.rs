@@ -179,7 +179,9 @@ async fn recover_leaderless_groups(recovery: &Recovery<'_>, status: &ClusterStat
         return Err(Failure::Incomplete(message).into());
     }
     if !has_report {
-        return print_line("Every group has a quorum; nothing was changed.");
+        return print_line(
+            "Each group without a leader has a quorum, so nothing was changed. If one elects none, connect its replicas; see `zinc-flux status`.",
+        );
     }
     print_completion(recovery.request.dry_run)
 }
