@@ -12,3 +12,5 @@ Buttons therefore get a DOM click instead of mouse events; the map still gets mo
 
 **Test.** The five clicks on buttons in `dashboard/test` use it. In a separate experiment, on a button that moved by 32 px each second,
 the locator missed 4 of 150 clicks in Firefox, and `clickButton` none.
+
+**Cost.** None in the product.
