@@ -33,4 +33,5 @@ With a further running node on another machine, the first recovery has a third r
 **Cost.** A restart from one log needs `--accept-data-loss` if its voter has restarted, and two machines are silent or just emptied. The peer protocol gains a
 directive and two fields. An emptied node stores one more value.
 With a known term, the flag is also needed if the first recovery's survivor is lost before it had a partner, because an old disk of any node could hide one.
+Two scripts of L2 therefore get a refusal of their second recovery. They pass with a cluster file without the terms, and with `--accept-data-loss`.
 The HTTP API gains two optional fields, and `region recover` writes the cluster file.
