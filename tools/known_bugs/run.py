@@ -1,4 +1,4 @@
-"""Runs the expected-failure scripts of the README's known issues.
+"""Runs the expected-failure scripts of the known issues.
 
 A script exits with 1 if its bug shows, with 0 if it does not, and with 2 if its setup fails.
 The scripts depend on timing, so only `--strict` turns an outcome into a failure.
@@ -29,14 +29,14 @@ OUTCOME_BY_EXIT_CODE = {100: "XPASS", 101: "XFAIL"}
 
 
 def find_scripts() -> dict[Path, str]:
-    """Returns each script's bug ID, which must be among the README's known issues."""
-    readme = (REPOSITORY / "README.md").read_text()
+    """Returns each script's bug ID, which must be among the known issues."""
+    known_issues = (REPOSITORY / "docs/known-issues.md").read_text()
     bug_ids = {}
     for path in sorted(SCRIPT_DIRECTORY.glob("*/*.py")):
         if match := re.match(r"([a-z]\d+)_", path.name):
             bug_id = bug_ids[path] = match[1].upper()
-            if not re.search(rf"\b{bug_id}\b", readme):
-                sys.exit(f"README.md does not list {bug_id}, the bug of {path}")
+            if not re.search(rf"\b{bug_id}\b", known_issues):
+                sys.exit(f"docs/known-issues.md does not list {bug_id}, the bug of {path}")
     return bug_ids
 
 

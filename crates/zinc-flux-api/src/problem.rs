@@ -24,9 +24,16 @@ pub struct Problem {
     /// The region to which the account was carried, or the heir of a removed region.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to_region: Option<u32>,
+    /// With `not_admitted`, the time to wait before the next attempt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
 }
 
 impl Problem {
+    /// The `code` of an attempt that an overloaded region refused with status 429, and did not execute.
+    /// An earlier attempt with the same key may have been executed.
+    pub const NOT_ADMITTED: &str = "not_admitted";
+
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_retryable(&self) -> bool {
         matches!(self.status, 408 | 429 | 502..=504)

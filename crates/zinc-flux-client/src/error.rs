@@ -52,6 +52,13 @@ impl ClientError {
         self.as_problem().map(|problem| problem.status)
     }
 
+    /// Returns whether overload kept the request from being executed: every attempt got
+    /// `not_admitted`, or the client refused to queue it.
+    pub fn is_shed(&self) -> bool {
+        matches!(self, Self::QueueFull)
+            || (self.as_problem()).is_some_and(|problem| problem.code == Problem::NOT_ADMITTED)
+    }
+
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Transport { .. })

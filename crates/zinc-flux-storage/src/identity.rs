@@ -9,7 +9,7 @@ use crate::file_system::{AlignedBuffer, measure_sector_bytes};
 use crate::{FileSystem, IoError, OpenError, StorageConfig};
 
 /// Version of the on-disk format. Opening a directory of an earlier version upgrades it.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 pub(crate) const IDENTITY_FILE: &str = "zinc-flux.identity";
 pub(crate) const TEMPORARY_IDENTITY_FILE: &str = "zinc-flux.identity.tmp";

@@ -16,6 +16,7 @@ class Problem(BaseModel):
     detail: str
     operation_index: int | None = None
     to_region: int | None = None
+    retry_after_ms: int | None = None
 
 
 class OperationOutput(BaseModel):

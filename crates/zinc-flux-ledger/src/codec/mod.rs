@@ -31,7 +31,7 @@ pub enum DecodeError {
 }
 
 /// The first byte of every record, frame and snapshot.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 
 /// Returns an error that names `field` and `value` unless `is_valid`.
 #[inline]

@@ -28,6 +28,7 @@ impl ApiError {
             detail: detail.to_string(),
             operation_index: None,
             to_region: None,
+            retry_after_ms: None,
         }))
     }
 

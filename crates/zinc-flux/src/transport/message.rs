@@ -16,7 +16,7 @@ use super::error::ConnectionError;
 
 /// The wire format versions that this build can read and write. Any change of a peer message
 /// or of a replicated record needs a new version.
-pub(super) const WIRE_VERSIONS: RangeInclusive<u32> = 4..=4;
+pub(super) const WIRE_VERSIONS: RangeInclusive<u32> = 5..=5;
 pub(super) const HEADER_BYTES: usize = 4;
 
 const MAX_CONTROL_BYTES: usize = 1024;

@@ -314,11 +314,11 @@ fn requires_overlapping_wire_versions() {
     network.deliver_packet(1, 0, b"accepted");
 }
 
-/// Builds of 0.3.0 with wire version 3 have other messages and cannot apply every record.
+/// Release 0.3.0 has other messages and cannot apply every record.
 #[test]
-fn refuses_wire_version_3() {
+fn refuses_wire_version_4() {
     let mut network = Network::new();
-    network.endpoints[1].transport.hello.versions = 3..=3;
+    network.endpoints[1].transport.hello.versions = 3..=4;
     network.check_refusal();
 }
 

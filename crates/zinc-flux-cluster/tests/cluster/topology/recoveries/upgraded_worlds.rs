@@ -15,7 +15,7 @@ fn start_world_with_format(format_version: u8) -> TestCluster {
         assert_eq!(cluster.add_node(), node);
     }
     cluster.run_for(Duration::from_secs(2));
-    set_world_format(&mut cluster, &[0, 3], format_version);
+    set_world_format(&mut cluster, &[0, 4], format_version);
     cluster
 }
 
@@ -28,7 +28,7 @@ fn set_world_format(cluster: &mut TestCluster, expected_suffix: &[u8], format_ve
         cluster.edit_disk(node, |wal, mut recovered| {
             let group = GroupId::DIRECTORY.0;
             let log = recovered.groups.remove(&group).unwrap();
-            // That entry holds the world's plan, and ends with its topology, if any, and format 3.
+            // That entry holds the world's plan, and ends with its topology, if any, and its format.
             let entries = log.entries.iter();
             let creation = entries.max_by_key(|entry| entry.data.len()).unwrap();
             assert!(creation.data.ends_with(expected_suffix), "{creation:?}");
@@ -246,7 +246,7 @@ fn start_restored_world_with_reused_id() -> TestCluster {
     for region in BORDER {
         cluster.complete_move(0, region, REGION_1_NODES);
     }
-    set_world_format(&mut cluster, &[3], 2);
+    set_world_format(&mut cluster, &[4], 2);
     cluster.apply_change(build_addition(vec![build_region(DUNGEON)], &[]));
     cluster.complete_move(3, DUNGEON, DUNGEON_NODES);
     cluster.execute_operation(DUNGEON, build_source(ORE, 77));
