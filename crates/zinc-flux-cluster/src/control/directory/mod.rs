@@ -6,6 +6,9 @@
 //! commit to one disk, so it only registers nodes and repairs the placement.
 
 mod audit;
+mod balancing;
+mod directives;
+mod healing;
 mod incoming_nodes;
 mod leader;
 mod quantities;

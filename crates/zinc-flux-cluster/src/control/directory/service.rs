@@ -151,7 +151,9 @@ impl DirectoryLeader {
             Public(ControlRequest::Audit { retains_state }) => {
                 view.require_running()?;
                 if retains_state {
-                    self.scheduler.pause_balancing(context.now.monotonic);
+                    self.scheduler
+                        .balancer
+                        .pause_balancing(context.now.monotonic);
                     self.audits
                         .enqueue_retaining_caller(context.now.monotonic, reply_to);
                 } else {
@@ -404,7 +406,7 @@ impl DirectoryLeader {
             .chain([(GroupId::DIRECTORY, &mut status.directory)]);
         for (group, overview) in groups {
             overview.blocked_cause = (overview.blocked_cause.take()).or_else(|| {
-                (self.scheduler).describe_overdue_move(observations.now, group, overview)
+                (self.scheduler.directives).describe_overdue_move(observations.now, group, overview)
             });
         }
         for region in &mut status.regions {
@@ -525,7 +527,11 @@ impl DirectoryLeader {
         let may_be_running = is_live || self.observations.now < self.start_time + LIVENESS_TIMEOUT;
         let groups = view.iter_groups().filter(|&(group, target_nodes)| {
             target_nodes.contains(&node)
-                || (self.scheduler.incoming_nodes).may_add_node(group, node, may_be_running)
+                || (self.scheduler.directives.incoming_nodes).may_add_node(
+                    group,
+                    node,
+                    may_be_running,
+                )
                 || self
                     .observations
                     .get_group_report(group)

@@ -11,6 +11,7 @@ mod initial;
 mod packing;
 mod planner;
 mod racks;
+mod repair;
 #[cfg(test)]
 mod tests;
 mod tiling;

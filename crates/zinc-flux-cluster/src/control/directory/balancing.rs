@@ -1,0 +1,177 @@
+//! Decides when regions move for their load: off slow nodes, into packed sets and between leaders.
+//!
+//! Invariant: balancing moves only healthy groups that have not moved recently.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_ledger::RegionId;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::healing::find_repairing_leader;
+use super::region_meter::RegionMeter;
+use super::slow_nodes::SlowNodes;
+use crate::control::observations::Observations;
+use crate::control::placement::{Planner, RegionLoad};
+use crate::message::{ClusterView, ReplicaNodes};
+
+/// The time after a placement change during which balancing leaves the region alone.
+const MOVE_COOLDOWN: Duration = Duration::from_secs(30);
+/// The time for which balancing moves no region after the cut of an export or a backup.
+const MIN_DOWNLOAD_PAUSE: Duration = Duration::from_secs(30);
+const DOWNLOAD_PAUSE_PER_REGION: Duration = Duration::from_millis(20);
+/// The time for which balancing waits after a node returns, so that snapshots do not compete with
+/// the catch-up of its links and replicas.
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(5);
+/// Packing empties no replica set while more than one group in this many is moving or has failed over.
+const REGIONS_PER_UNSETTLED_GROUP: usize = 50;
+/// The time before a packing move starts, in which other nodes learn where the region will be.
+const PACKING_MOVE_DELAY: Duration = Duration::from_secs(3);
+/// The time between the starts of two packing moves to one node.
+const PACKING_MOVE_INTERVAL: Duration = Duration::from_millis(333);
+/// The time from the start of a move until the tick latency of its target no longer shows it.
+const MOVE_SETTLING_TIME: Duration = Duration::from_secs(6);
+
+pub(super) struct Balancer {
+    is_paused_for_download: bool,
+    download_end_time: Duration,
+    live_node_count: usize,
+    catch_up_end_time: Duration,
+    pub max_fast_region_count: u32,
+    meters: FxHashMap<RegionId, RegionMeter>,
+    change_times: FxHashMap<GroupId, Duration>,
+    /// When each planned packing move may begin.
+    move_start_times: FxHashMap<GroupId, Duration>,
+    slow_nodes: SlowNodes,
+}
+
+impl Balancer {
+    pub fn new(now: Duration, max_fast_region_count: u32) -> Self {
+        Self {
+            is_paused_for_download: false,
+            download_end_time: now,
+            live_node_count: usize::MAX,
+            catch_up_end_time: now,
+            max_fast_region_count,
+            meters: FxHashMap::default(),
+            change_times: FxHashMap::default(),
+            move_start_times: FxHashMap::default(),
+            slow_nodes: SlowNodes::new(),
+        }
+    }
+
+    /// A new replica lacks the retained cuts, so a move would fail their download. A pause is never
+    /// extended, so that frequent exports cannot prevent balancing.
+    pub fn pause_balancing(&mut self, now: Duration) {
+        if !std::mem::replace(&mut self.is_paused_for_download, true) {
+            let pause =
+                MIN_DOWNLOAD_PAUSE.max(DOWNLOAD_PAUSE_PER_REGION * self.meters.len() as u32);
+            self.download_end_time = now + pause;
+        }
+    }
+
+    pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {
+        self.change_times.insert(group, now);
+    }
+
+    /// Returns whether the move of `group` is planned, and must not begin yet.
+    pub fn is_move_delayed(&self, now: Duration, group: GroupId) -> bool {
+        (self.move_start_times.get(&group)).is_some_and(|&time| now < time)
+    }
+
+    /// Expires the timers of earlier rounds, and returns whether this round may balance.
+    pub fn begin_round(&mut self, view: &ClusterView, observations: &Observations) -> bool {
+        let now = observations.now;
+        self.change_times
+            .retain(|_, time| now < *time + MOVE_COOLDOWN);
+        self.move_start_times.retain(|_, time| now < *time);
+        self.is_paused_for_download &= now < self.download_end_time;
+        if view.is_running() {
+            let live_node_count = observations.count_live_members(view);
+            if std::mem::replace(&mut self.live_node_count, live_node_count) < live_node_count {
+                self.catch_up_end_time = now + CATCH_UP_PAUSE;
+            }
+        }
+        !self.is_paused_for_download && now >= self.catch_up_end_time
+    }
+
+    /// Adds this round's moves to `planner`.
+    pub fn plan_moves(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        planner: &mut Planner,
+    ) {
+        let now = observations.now;
+        let is_moving = |&(group, nodes): &(GroupId, &ReplicaNodes)| {
+            self.change_times.contains_key(&group) && !observations.is_settled_on(group, nodes)
+        };
+        let max_move_count = (4 + view.members.len() / 32)
+            .saturating_sub(view.iter_groups().filter(is_moving).count());
+        let move_count = (self.slow_nodes).plan_moves(view, observations, planner, max_move_count);
+        let mut max_move_count = max_move_count - move_count;
+        let is_directory_movable =
+            self.is_movable(observations, GroupId::DIRECTORY, &view.directory_nodes);
+        max_move_count -= planner.plan_rack_repairs(is_directory_movable, max_move_count);
+        let unsettled_count = (view.iter_groups())
+            .filter(|&(group, nodes)| !observations.is_settled_on(group, nodes))
+            .count();
+        let is_stable = now >= self.slow_nodes.resume_time
+            && unsettled_count <= 1 + view.regions.len() / REGIONS_PER_UNSETTLED_GROUP;
+        self.stagger_moves(now, planner.plan_packing(max_move_count, is_stable));
+        planner.plan_moves(max_move_count);
+    }
+
+    /// Returns whether `group` is healthy on `nodes`, and has not moved recently.
+    pub fn is_movable(
+        &self,
+        observations: &Observations,
+        group: GroupId,
+        nodes: &[NodeId],
+    ) -> bool {
+        !self.change_times.contains_key(&group)
+            && observations.is_placed_on(group, nodes)
+            && (nodes.iter()).all(|&node| observations.is_healthy(group, node))
+    }
+
+    /// Spreads `moves` over time, because a node that receives many snapshots at once misses ticks.
+    fn stagger_moves(&mut self, now: Duration, moves: Vec<(GroupId, NodeId)>) {
+        let first_time = now + PACKING_MOVE_DELAY;
+        let mut next_times = FxHashMap::default();
+        for (group, target) in moves {
+            let time = next_times.entry(target).or_insert(first_time);
+            self.move_start_times.insert(group, *time);
+            if *time > first_time + 2 * PACKING_MOVE_INTERVAL {
+                let resume_time = &mut self.slow_nodes.resume_time;
+                *resume_time = (*time + MOVE_SETTLING_TIME).max(*resume_time);
+            }
+            *time += PACKING_MOVE_INTERVAL;
+        }
+    }
+
+    pub fn update_region_loads(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+    ) -> Vec<RegionLoad> {
+        self.meters.retain(|id, _| view.regions.contains_key(id));
+        let loads = view.regions.iter().map(|(&id, region)| {
+            let group = GroupId(id.0);
+            let is_movable = !region.is_pinned
+                && self.is_movable(observations, group, &region.nodes)
+                && observations.is_settled_on(group, &region.nodes);
+            let meter = self.meters.entry(id).or_default();
+            if let Some(status) = observations.get_region_status(group) {
+                meter.record_status(observations.now, status);
+            }
+            RegionLoad {
+                leader: find_repairing_leader(view, observations, group),
+                tick_load: meter.tick_load,
+                demand: meter.demand,
+                is_measured: meter.is_measured(),
+                is_movable,
+            }
+        });
+        loads.collect()
+    }
+}

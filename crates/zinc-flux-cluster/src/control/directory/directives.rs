@@ -1,0 +1,162 @@
+//! Moves each group towards its placement step by step.
+//!
+//! Invariant: every step is derived from the committed placement and the latest report, so a lost
+//! directive or a new leader at either end only repeats a step.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zinc_flux_replication::{GroupId, NodeId};
+
+use super::healing::accepts_leadership;
+use super::incoming_nodes::IncomingNodes;
+use crate::control::observations::Observations;
+use crate::control::placement::{REPLICA_COUNT, Topology, is_same_node_set};
+use crate::message::peer::Directive;
+use crate::message::{ClusterView, GroupOverview, GroupState, ReplicaNodes};
+use crate::request::compute_backoff;
+
+/// The age at which `status` lists an unfinished move.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time for which a region stays with the leader that a failover gave it.
+const FAILBACK_DELAY: Duration = Duration::from_secs(5);
+const MIN_TRANSFER_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_TRANSFER_BACKOFF: Duration = Duration::from_secs(60);
+
+/// Spaces out the transfers of one group's leadership, because its target may keep giving it up.
+struct TransferBackoff {
+    next_time: Duration,
+    attempt_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct DirectivePlanner {
+    /// Since when each group's voters have differed from its placement.
+    mismatch_times: FxHashMap<GroupId, Duration>,
+    transfer_backoffs: FxHashMap<GroupId, TransferBackoff>,
+    pub incoming_nodes: IncomingNodes,
+}
+
+impl DirectivePlanner {
+    pub fn handle_placement_change(&mut self, now: Duration, group: GroupId) {
+        self.transfer_backoffs.insert(
+            group,
+            TransferBackoff {
+                next_time: now,
+                attempt_count: 0,
+            },
+        );
+    }
+
+    pub fn drop_expired_state(&mut self, now: Duration, view: &ClusterView) {
+        self.transfer_backoffs
+            .retain(|_, backoff| now < backoff.next_time + MAX_TRANSFER_BACKOFF);
+        self.incoming_nodes.drop_deleted_groups(view);
+        (self.mismatch_times).retain(|&group, _| view.find_group_nodes(group).is_some());
+    }
+
+    /// Returns why `group` is listed as a problem, if it serves and its move is older than [`MOVE_TIMEOUT`].
+    pub fn describe_overdue_move(
+        &self,
+        now: Duration,
+        group: GroupId,
+        overview: &GroupOverview,
+    ) -> Option<String> {
+        let is_overdue = overview.state == GroupState::Serving
+            && !is_same_node_set(&overview.replica_nodes, &overview.target_nodes)
+            && (self.mismatch_times.get(&group)).is_some_and(|&time| now >= time + MOVE_TIMEOUT);
+        is_overdue.then(|| format!(
+            "a move has not finished within {MOVE_TIMEOUT:?}; unless a large state is being copied, connect the leader to the target_replicas of `zinc-flux status --json`, or drain the one that it cannot reach"
+        ))
+    }
+
+    /// Returns the next step for `group`, whose leader has just reported, unless its move `is_delayed`.
+    pub fn plan_directive(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        group: GroupId,
+        is_delayed: bool,
+    ) -> Option<Directive> {
+        let directive = (!is_delayed)
+            .then(|| self.choose_directive(view, observations, group))
+            .flatten();
+        let report = observations.get_group_report(group)?;
+        (self.incoming_nodes).record_report(observations.now, view, report, directive.as_ref());
+        let target_nodes = view.find_group_nodes(group);
+        if target_nodes.is_none_or(|nodes| is_same_node_set(&report.voter_nodes, nodes)) {
+            self.mismatch_times.remove(&group);
+        } else {
+            self.mismatch_times.entry(group).or_insert(observations.now);
+        }
+        directive
+    }
+
+    fn choose_directive(
+        &mut self,
+        view: &ClusterView,
+        observations: &Observations,
+        group: GroupId,
+    ) -> Option<Directive> {
+        let leader = observations.get_leader(group)?;
+        let voter_nodes = &observations.get_group_report(group)?.voter_nodes;
+        let target_nodes = view
+            .find_group_nodes(group)
+            .filter(|nodes| !nodes.is_empty())?;
+        let can_lead = |node: &NodeId| {
+            voter_nodes.contains(node)
+                && (view.world.is_none() || observations.is_healthy(group, *node))
+                && accepts_leadership(observations, *node)
+        };
+        if !target_nodes.contains(&leader) {
+            // A leader never removes itself: it transfers the leadership, with a field checkpoint.
+            if let Some(&successor) = target_nodes.iter().find(|node| can_lead(node)) {
+                return Some(Directive::TransferLeadership(group, successor));
+            }
+            let nodes = Topology::new(&view.members).extend_set([leader][..].into(), target_nodes);
+            return plan_membership_change(observations, group, nodes);
+        }
+        if !observations.is_placed_on(group, target_nodes) {
+            return plan_membership_change(observations, group, target_nodes.clone());
+        }
+        let preferred_leader = target_nodes[0];
+        if group == GroupId::DIRECTORY || preferred_leader == leader || !can_lead(&preferred_leader)
+        {
+            return None;
+        }
+        let now = observations.now;
+        let backoff = self
+            .transfer_backoffs
+            .entry(group)
+            .or_insert(TransferBackoff {
+                next_time: now + FAILBACK_DELAY,
+                attempt_count: 3,
+            });
+        if now < backoff.next_time {
+            return None;
+        }
+        backoff.attempt_count += 1;
+        backoff.next_time = now
+            + compute_backoff(
+                MIN_TRANSFER_BACKOFF,
+                MAX_TRANSFER_BACKOFF,
+                backoff.attempt_count,
+            );
+        Some(Directive::TransferLeadership(group, preferred_leader))
+    }
+}
+
+/// Returns the change to `nodes`, without those that are down and have no replica yet, because one
+/// unreachable learner delays the promotion of the others. A group never shrinks.
+fn plan_membership_change(
+    observations: &Observations,
+    group: GroupId,
+    mut nodes: ReplicaNodes,
+) -> Option<Directive> {
+    let voter_nodes = &observations.get_group_report(group)?.voter_nodes;
+    nodes
+        .retain(|node| voter_nodes.contains(node) || observations.get_live_report(*node).is_some());
+    let is_useful = nodes.len() >= voter_nodes.len().min(REPLICA_COUNT)
+        && !observations.is_placed_on(group, &nodes);
+    is_useful.then_some(Directive::SetNodes(group, nodes))
+}
