@@ -12,6 +12,7 @@ mod context;
 pub mod control;
 mod error;
 mod event;
+mod histogram;
 mod local_regions;
 mod message;
 mod metrics;
@@ -28,6 +29,7 @@ pub use context::FRAME_CHANNEL;
 pub use context::has_only_frames;
 pub use error::{FatalError, PacketError};
 pub use event::{CommitId, CommitOutcome, HostEvent, HostEventKind};
+pub use histogram::DurationHistogram;
 pub use message::{
     AccountLocation, CellRange, CellSample, ChangeCursor, ChangeSet, DegradedLink,
     DuplicateAccount, LinkDiscrepancy, MAX_BATCH_COMMAND_COUNT, MAX_FEED_PAGE_ENTRY_COUNT,

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, LockResult, MutexGuard, OnceLock, Weak, mpsc};
+use std::sync::{Arc, Condvar, OnceLock, Weak, mpsc};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -21,9 +21,9 @@ use zinc_flux_storage::{WalWriter, WriteBatch};
 
 use crate::Clock;
 use crate::event_queue::EventQueue;
+use crate::node_lock::{NodeGuard, NodeLock};
 use crate::poller::{Poller, SocketEvent, TIMER_TOKEN};
 use crate::transport::{Transport, TransportEvent};
-use crate::turnstile_mutex::TurnstileMutex;
 
 type Responses = Vec<(ResponseCallback, RequestResult)>;
 /// Responses, and the source to flush after their callbacks.
@@ -41,7 +41,7 @@ const MAX_CHAIN_LENGTH: usize = 1024;
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3600);
 
 pub(crate) type ResponseCallback = Box<dyn FnOnce(RequestResult) + Send>;
-type StateGuard<'a> = MutexGuard<'a, DriverState>;
+type StateGuard<'a> = NodeGuard<'a, DriverState>;
 
 /// Connections that the node serves when it is awake anyway. It calls them without its lock.
 pub(crate) trait RequestSource: Send + Sync {
@@ -111,7 +111,7 @@ pub(crate) struct Driver {
     pub request_source: OnceLock<Weak<dyn RequestSource>>,
     poller: Poller,
     /// The I/O threads acquire it in order.
-    state: TurnstileMutex<DriverState>,
+    state: NodeLock<DriverState>,
     /// Signals a stop, a lifecycle event, or any event while `event_waiter_count` is positive.
     state_changed: Condvar,
 }
@@ -160,7 +160,7 @@ impl Driver {
             clock,
             request_source: OnceLock::new(),
             poller,
-            state: TurnstileMutex::new(state),
+            state: NodeLock::new(state),
             state_changed: Condvar::new(),
         }
     }
@@ -211,12 +211,11 @@ impl Driver {
     }
 
     /// A panic under the lock means that an invariant is broken, so the node must not continue.
-    fn stop_if_poisoned<'a>(&self, result: LockResult<StateGuard<'a>>) -> StateGuard<'a> {
-        result.unwrap_or_else(|error| {
-            let mut state = error.into_inner();
+    fn stop_if_poisoned<'a>(&self, mut state: StateGuard<'a>) -> StateGuard<'a> {
+        if self.state.is_poisoned() {
             self.stop_node(&mut state, Err(NodeFailure::Panic));
-            state
-        })
+        }
+        state
     }
 
     /// Closes the sockets and the log. The I/O threads then fail the pending requests and exit.
@@ -246,15 +245,9 @@ impl Driver {
         timeout: Duration,
         is_satisfied: impl Fn(&DriverState) -> bool,
     ) -> StateGuard<'a> {
-        let result = self
-            .state_changed
-            .wait_timeout_while(state, timeout, |state| {
-                state.exit_result.is_none() && !is_satisfied(state)
-            });
-        self.stop_if_poisoned(match result {
-            Ok((state, _)) => Ok(state),
-            Err(error) => Err(std::sync::PoisonError::new(error.into_inner().0)),
-        })
+        self.stop_if_poisoned(state.wait_while(&self.state_changed, timeout, |state| {
+            state.exit_result.is_none() && !is_satisfied(state)
+        }))
     }
 
     /// Runs the node on a host thread, and leaves any disk write to an I/O thread. An I/O thread that

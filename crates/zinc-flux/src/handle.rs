@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use zinc_flux_cluster::control::ClusterView;
 use zinc_flux_cluster::{
-    HostEvent, NodeCore, Now, RegionRequest, RegionResponse, Request, RequestError, RequestResult,
-    Response, TickError,
+    DurationHistogram, HostEvent, NodeCore, Now, RegionRequest, RegionResponse, Request,
+    RequestError, RequestResult, Response, TickError,
 };
 use zinc_flux_ledger::{AccountId, ClaimStatus, CommandKey, RegionId};
 
@@ -234,6 +234,16 @@ impl NodeHandle {
     /// Returns the node's network and disk counters.
     pub fn get_io_metrics(&self) -> IoMetrics {
         self.get_driver().lock_state().get_metrics()
+    }
+
+    /// Returns the durations for which threads have held the node's lock since its start.
+    pub fn get_lock_holds(&self) -> DurationHistogram {
+        self.get_driver().lock_state().get_holds()
+    }
+
+    /// Returns the longest hold of the node's lock that has ended since the previous call.
+    pub fn take_max_lock_hold(&self) -> Duration {
+        self.get_driver().lock_state().take_max_hold()
     }
 
     /// Reads the files of the `[tls]` table again, for future connections. The node also does this

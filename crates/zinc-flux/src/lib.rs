@@ -21,6 +21,7 @@ mod http;
 mod layout;
 mod listener;
 mod node;
+mod node_lock;
 mod poller;
 mod quantizer;
 mod scheduler;
@@ -28,7 +29,6 @@ mod tick;
 mod token_hash;
 mod topology;
 mod transport;
-mod turnstile_mutex;
 
 pub use certificates::{
     CertificateAuthority, CertificateError, NodeCertificate, get_certificate_name,

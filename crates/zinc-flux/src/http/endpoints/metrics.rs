@@ -9,13 +9,15 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 use zinc_flux_api::{Audit, ClusterStatus, DegradedLink, GroupState, RegionStatus};
-use zinc_flux_cluster::{CoreMetrics, GroupId};
+use zinc_flux_cluster::{CoreMetrics, DurationHistogram, GroupId};
 
 use super::audits::fetch_audits;
 use super::health::check_readiness;
@@ -43,6 +45,8 @@ pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<im
     );
     register_core_metrics(&mut registry, &node.inspect_core(|core| core.get_metrics()));
     register_io_metrics(&mut registry, &node.get_io_metrics());
+    let lock_holds = ConstHistogram(node.get_lock_holds());
+    registry.register("lock_hold_seconds", "Holds of the node's lock", lock_holds);
     register_config_metrics(&mut registry, node);
     session.server.metrics.register_metrics(&mut registry);
     if let Ok(Ok(audits)) = timeout(DIRECTORY_TIMEOUT, fetch_audits(&session, 1)).await
@@ -63,6 +67,24 @@ pub async fn get_metrics(Extension(session): Extension<Session>) -> ApiResult<im
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .map_err(ApiError::from_internal)?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text))
+}
+
+#[derive(Debug)]
+struct ConstHistogram(DurationHistogram);
+
+impl EncodeMetric for ConstHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let buckets = self.0.list_buckets().map(|(bound, count)| match bound {
+            Duration::MAX => (f64::MAX, count),
+            _ => (bound.as_secs_f64(), count),
+        });
+        let (sum, count) = (self.0.get_sum().as_secs_f64(), self.0.count_samples());
+        encoder.encode_histogram::<NoLabelSet>(sum, count, &Vec::from_iter(buckets), None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 fn register_counters(registry: &mut Registry, counters: &[(&str, &str, u64)]) {
