@@ -2,7 +2,8 @@
 //!
 //! Invariant checked: at most one region holds an account, and its final balances and region equal
 //! the effects of all its acknowledged commands, none of its refused ones, and some subset of
-//! those without a reply.
+//! those without a reply. A balance may lack only payments, offers and carried units that the cut
+//! shows in flight.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
@@ -12,6 +13,7 @@ use zinc_flux_ledger::{AccountId, QuantityId, RegionId};
 
 use super::Correctness;
 use super::cuts::Cut;
+use super::in_flight::UnitsInFlight;
 use crate::history::{CommandObservation, FIRST_PROBE_ACCOUNT, PlayerAction, ReplyOutcome};
 use crate::random::mix_bits;
 
@@ -63,6 +65,8 @@ struct Account {
     /// The sum of the acknowledged effects on each variable.
     applied_sums: Vec<Effect>,
     unknown_effects: Vec<Effect>,
+    /// The sum of the incoming payments and own offers that were not refused, for each balance.
+    receivable_sums: Vec<Effect>,
     effect_filter: EffectFilter,
     /// The source and destination of each carry that was not refused, without repeats.
     carries: Vec<(RegionId, RegionId)>,
@@ -100,7 +104,9 @@ impl Accounts {
                 amount,
             } => self.add_payment([command.account, partner], quantity, amount, outcome),
             // It is refunded unless it is accepted.
-            PlayerAction::Offer { .. } => {}
+            PlayerAction::Offer {
+                quantity, amount, ..
+            } => account.add_receivable(quantity, amount, outcome),
             PlayerAction::Accept {
                 partner,
                 quantity,
@@ -133,12 +139,14 @@ impl Accounts {
             (self.0.entry(id).or_default())
                 .add_effect((Variable::Balance(quantity.0.into()), change), outcome);
         }
+        (self.0.entry(payee).or_default()).add_receivable(quantity, amount, outcome);
     }
 
     /// `is_truncated(first_region)` tells whether a failed host may have lost such commands.
     pub fn check_final_cut(
         self,
         cut: &Cut<'_>,
+        mut in_flight: UnitsInFlight,
         is_truncated: impl Fn(Option<RegionId>) -> bool,
         result: &mut Correctness,
     ) {
@@ -157,15 +165,23 @@ impl Accounts {
                     "account {id} is in regions {first} and {second}"
                 ));
             }
-            if id >= FIRST_PROBE_ACCOUNT
-                || is_truncated(account.first_region)
-                || (final_states.is_empty() && account.may_be_in_transit(cut))
-            {
+            if id >= FIRST_PROBE_ACCOUNT || is_truncated(account.first_region) {
                 continue;
             }
             result.verified_account_count += 1;
+            let is_in_transit = final_states.is_empty() && account.may_be_in_transit(cut);
+            let mut is_explained = |excess: Effect| match (excess.0, account.find_shortfall(excess))
+            {
+                (_, Some(0)) => true,
+                (Variable::Presence(_), _) => is_in_transit,
+                (Variable::Balance(quantity), Some(units)) => {
+                    (is_in_transit || units <= account.get_receivable_units(excess.0))
+                        && in_flight.add_shortfall(id, quantity, units)
+                }
+                (Variable::Balance(_), None) => false,
+            };
             let mut excesses = account.calculate_excesses(&final_states).into_iter();
-            let Some(excess) = excesses.find(|&excess| !account.is_explained(excess)) else {
+            let Some(excess) = excesses.find(|&excess| !is_explained(excess)) else {
                 continue;
             };
             // One more execution of some command may explain the excess.
@@ -179,6 +195,14 @@ impl Accounts {
                 excess.0, excess.1
             ));
         }
+        in_flight.check_shortfalls(result);
+    }
+}
+
+fn add_to_sums(sums: &mut Vec<Effect>, effect: Effect) {
+    match sums.iter_mut().find(|(variable, _)| *variable == effect.0) {
+        Some((_, sum)) => *sum += effect.1,
+        None => sums.push(effect),
     }
 }
 
@@ -186,23 +210,37 @@ impl Account {
     fn add_effect(&mut self, effect: Effect, outcome: ReplyOutcome) {
         self.effect_filter.insert(effect);
         match outcome {
-            ReplyOutcome::Applied => {
-                match (self.applied_sums.iter_mut()).find(|(variable, _)| *variable == effect.0) {
-                    Some((_, sum)) => *sum += effect.1,
-                    None => self.applied_sums.push(effect),
-                }
-            }
+            ReplyOutcome::Applied => add_to_sums(&mut self.applied_sums, effect),
             ReplyOutcome::Unknown => self.unknown_effects.push(effect),
             ReplyOutcome::Refused => {}
         }
     }
 
-    /// Returns whether the account may be in a parcel on a link that has not drained.
+    fn add_receivable(&mut self, quantity: QuantityId, amount: u64, outcome: ReplyOutcome) {
+        if outcome != ReplyOutcome::Refused {
+            let effect = (Variable::Balance(quantity.0.into()), amount.into());
+            add_to_sums(&mut self.receivable_sums, effect);
+        }
+    }
+
+    fn get_receivable_units(&self, variable: Variable) -> i128 {
+        let mut sums = self.receivable_sums.iter();
+        sums.find(|sum| sum.0 == variable).map_or(0, |sum| sum.1)
+    }
+
+    /// Returns whether the account may be on a link that has not drained, or in a delivery.
     fn may_be_in_transit(&self, cut: &Cut<'_>) -> bool {
-        self.carries.iter().any(|(source, destination)| {
-            let sent = (cut.get(source)).and_then(|region| region.outbound.get(destination));
-            let applied = (cut.get(destination)).and_then(|region| region.inbound.get(source));
-            sent.map(|end| end.sequence) > applied.map(|end| end.sequence)
+        self.carries.iter().any(|(source_id, destination_id)| {
+            let (Some(source), Some(destination)) = (cut.get(source_id), cut.get(destination_id))
+            else {
+                return false;
+            };
+            match source.outbound.get(destination_id) {
+                Some(sent) => {
+                    Some(sent.sequence) > destination.inbound.get(source_id).map(|end| end.sequence)
+                }
+                None => source.pending_deliveries.iter().any(|&units| units > 0),
+            }
         })
     }
 
@@ -229,8 +267,9 @@ impl Account {
         excesses
     }
 
-    /// Returns whether a subset of the unknown effects on `variable` sums to `excess`.
-    fn is_explained(&self, (variable, excess): Effect) -> bool {
+    /// Returns the least amount by which `excess` is below the sum of a subset of the unknown
+    /// effects on `variable`, or `None` if it exceeds every such sum.
+    fn find_shortfall(&self, (variable, excess): Effect) -> Option<i128> {
         let effects = self
             .unknown_effects
             .iter()
@@ -239,12 +278,12 @@ impl Account {
         if changes.len() > MAX_ENUMERATED_EFFECT_COUNT {
             let minimum: i128 = changes.iter().filter(|change| **change < 0).sum();
             let maximum: i128 = changes.iter().filter(|change| **change > 0).sum();
-            return (minimum..=maximum).contains(&excess);
+            return (excess <= maximum).then_some((minimum - excess).max(0));
         }
         let mut sums = BTreeSet::from([0]);
         for change in changes {
             sums = sums.iter().flat_map(|&sum| [sum, sum + change]).collect();
         }
-        sums.contains(&excess)
+        sums.range(excess..).next().map(|sum| sum - excess)
     }
 }

@@ -8,6 +8,7 @@ mod accounts;
 mod commands;
 mod correctness;
 mod cuts;
+mod in_flight;
 mod probes;
 pub(crate) mod timeline;
 mod transfers;
@@ -23,6 +24,7 @@ use crate::link_table::LinkTable;
 use crate::plan::Plan;
 use commands::CommandChecker;
 pub use correctness::Correctness;
+use in_flight::UnitsInFlight;
 use timeline::{Tick, Timeline};
 use transfers::LinkChecker;
 
@@ -231,7 +233,8 @@ impl Checker {
                     })
             })
         };
-        accounts.check_final_cut(&final_cut, is_truncated, &mut result);
+        let in_flight = UnitsInFlight::from_cut(&final_cut, self.plan.world.quantities.len());
+        accounts.check_final_cut(&final_cut, in_flight, is_truncated, &mut result);
         result
     }
 }

@@ -371,3 +371,109 @@ fn detects_duplicated_lost_and_undrained_deliveries() {
         assert_violations(&run, &[expected_field]);
     }
 }
+
+/// Appends a command of `account` in `CENTER`, and its replies.
+fn append_command(
+    run: &mut ReferenceRun,
+    account: AccountId,
+    action: PlayerAction,
+    outcomes: &[ReplyOutcome],
+) {
+    let key = CommandKey(run.observations.len() as u128);
+    run.observations
+        .push(Observation::Command(CommandObservation {
+            key,
+            region: CENTER,
+            account,
+            scheduled_us: 0,
+            action,
+            is_duplicated: outcomes.len() > 1,
+        }));
+    for &outcome in outcomes {
+        run.observations.push(Observation::Reply(ReplyObservation {
+            key,
+            time_us: 0,
+            outcome,
+        }));
+    }
+}
+
+#[test]
+fn counts_payments_and_offers_in_flight_and_detects_other_differences() {
+    let quantity = QuantityId(0);
+    let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+    // Account 0 pays 700 units to account 1, which have not arrived, and 500 to account 2, which
+    // have. Account 3 has an open offer of 300 units.
+    let cut = find_center_cut(&mut run);
+    let ids: Vec<AccountId> = cut.accounts.iter().map(|account| account.0).collect();
+    for (index, change) in [(0, -1200), (2, 500), (3, -300)] {
+        cut.accounts[index].1[0] += change;
+    }
+    (
+        cut.net_deliveries[0],
+        cut.pending_deliveries[0],
+        cut.held_totals[0],
+    ) = (700, 700, 300);
+    for (partner, amount) in [(ids[1], 700), (ids[2], 500)] {
+        let action = PlayerAction::Transfer {
+            partner,
+            quantity,
+            amount,
+        };
+        append_command(&mut run, ids[0], action, &[ReplyOutcome::Applied]);
+    }
+    let action = PlayerAction::Offer {
+        partner: ids[0],
+        offer: OfferId(1),
+        quantity,
+        amount: 300,
+        price_quantity: quantity,
+    };
+    append_command(&mut run, ids[3], action, &[ReplyOutcome::Applied]);
+    assert_violations(&run, &["escrow_units_after_drain"]);
+    let observations = run.observations.clone();
+    for (index, change) in [
+        // More than its payment.
+        (1, -1),
+        // Less than its payment, but the other accounts lack all the units in flight.
+        (2, -1),
+        // More than its offer.
+        (3, -1),
+        // An account that receives nothing.
+        (4, -1),
+        // A doubled payment.
+        (2, 500),
+    ] {
+        run.observations.clone_from(&observations);
+        let cut = find_center_cut(&mut run);
+        cut.accounts[index].1[0] += change;
+        cut.cell_totals[0] -= change;
+        let result = run.build_report().correctness;
+        let error_count =
+            result.lost_acknowledged_command_count + result.duplicate_command_effect_count;
+        assert_eq!(error_count, 1, "index {index}, change {change}");
+    }
+}
+
+#[test]
+fn counts_the_balances_of_a_teleport_in_flight() {
+    let undrained = "escrow_units_after_drain";
+    for (lost_units, expected_fields) in [
+        (0, &[undrained][..]),
+        (1, &["lost_acknowledged_command_count", undrained]),
+    ] {
+        let mut run = ReferenceRun::record(Scenario::FaultFree, &[]);
+        let cut = find_center_cut(&mut run);
+        let mut regions = (0..).map(RegionId);
+        let destination = regions.find(|id| *id != CENTER && !cut.outbound.contains_key(id));
+        let index = cut.accounts.iter().position(|account| account.1[0] > 1);
+        let (account, mut balances) = cut.accounts.remove(index.unwrap());
+        balances[0] -= lost_units;
+        cut.cell_totals[0] += lost_units;
+        (cut.net_deliveries, cut.pending_deliveries) = (balances.clone(), balances);
+        let destination = destination.unwrap();
+        let action = PlayerAction::Teleport { destination };
+        append_command(&mut run, account, action, &[ReplyOutcome::Applied]);
+        assert_violations(&run, expected_fields);
+    }
+}
