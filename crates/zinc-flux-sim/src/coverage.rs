@@ -17,6 +17,8 @@ pub enum FaultPath {
     WriteFailed,
     /// A node started on a corrupt log.
     LogCorrupt,
+    /// A `cpu_steal` pause delayed an event of a node.
+    CpuStolen,
     /// A disk was replaced with an earlier copy.
     DiskRolledBack,
     /// A disk was emptied.

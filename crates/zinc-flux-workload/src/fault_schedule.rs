@@ -11,6 +11,7 @@ use std::time::Duration;
 use zinc_flux_ledger::RegionId;
 
 use crate::conditions::{ActiveFault, Conditions};
+use crate::cpu_steal::StealPauses;
 use crate::file::FaultKind;
 use crate::history::{FaultObservation, to_microseconds};
 use crate::plan::Plan;
@@ -50,6 +51,8 @@ pub enum FaultAction {
     PauseNode(u32),
     /// Resume the node if it is suspended.
     ResumeNode(u32),
+    /// Also suspend the node during each of these pauses, whichever process it has then.
+    StealCpu(u32, StealPauses),
     /// Retain the current state of the node's disk under this ID.
     CreateRestorePoint(u32, usize),
     /// Release the node's restore point with this ID.
@@ -68,6 +71,7 @@ impl FaultAction {
             | Self::StartNode(node)
             | Self::PauseNode(node)
             | Self::ResumeNode(node)
+            | Self::StealCpu(node, _)
             | Self::CreateRestorePoint(node, _)
             | Self::DeleteRestorePoint(node, _)
             | Self::DamageDisk(node, _) => Some(node),
@@ -80,6 +84,7 @@ enum Step {
     CreateRestorePoints { fault_index: usize },
     Begin { fault_index: usize },
     EndCondition { fault_index: usize },
+    EndSteal,
     Stop { node: u32, mode: StopMode },
     Restart { node: u32 },
     Resume { node: u32 },
@@ -190,6 +195,8 @@ impl FaultSchedule {
                 self.actions
                     .push_back(FaultAction::SetConditions(self.conditions.clone()));
             }
+            // The pauses end by themselves. This step only keeps the schedule from ending earlier.
+            Step::EndSteal => {}
             Step::Stop { node, mode } => self.stop_node(node, mode),
             Step::Restart { node } => {
                 let counts = &mut self.nodes[node as usize];
@@ -260,6 +267,25 @@ impl FaultSchedule {
                     self.actions.push_back(FaultAction::PauseNode(node));
                     self.add_step(end, Step::Resume { node });
                 }
+            }
+            FaultKind::CpuSteal {
+                percent,
+                max_pause_ms,
+                ..
+            } => {
+                let workload = &self.plan.workload;
+                self.actions.extend(nodes.iter().map(|&node| {
+                    let pauses = StealPauses::new(
+                        workload.run.seed,
+                        fault_index,
+                        workload.deployment.get_machine_index(node),
+                        start..end,
+                        percent,
+                        Duration::from_secs_f64(max_pause_ms / 1e3),
+                    );
+                    FaultAction::StealCpu(node, pauses)
+                }));
+                self.add_step(end, Step::EndSteal);
             }
             FaultKind::RollingRestart { interval_s, .. } => {
                 for (position, &node) in nodes.iter().enumerate() {

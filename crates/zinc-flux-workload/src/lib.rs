@@ -10,6 +10,7 @@
 
 pub mod check;
 mod conditions;
+mod cpu_steal;
 mod fault_schedule;
 pub mod file;
 mod frame_loop;
@@ -26,6 +27,7 @@ mod tick_schedule;
 
 pub use check::{Checker, Correctness};
 pub use conditions::{Conditions, Delivery, DiskCondition};
+pub use cpu_steal::StealPauses;
 pub use fault_schedule::{DiskDamage, FaultAction, FaultSchedule, StopMode};
 pub use file::{Workload, WorkloadError};
 pub use frame_loop::{DueTick, FrameLoop};

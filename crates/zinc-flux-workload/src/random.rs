@@ -17,6 +17,7 @@ pub(crate) enum Stream {
     InitialCells,
     PlayerRegion,
     SourcePool,
+    StealPauses,
 }
 
 /// The SplitMix64 finalizer.

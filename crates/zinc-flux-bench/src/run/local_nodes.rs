@@ -11,7 +11,9 @@ use std::vec::Drain;
 use anyhow::Context;
 use rustix::process::Signal;
 use zinc_flux::{NodeConfig, get_node_config_path};
-use zinc_flux_workload::{Conditions, DiskDamage, FaultAction, Observation, Plan, StopMode};
+use zinc_flux_workload::{
+    Conditions, DiskDamage, FaultAction, Observation, Plan, StealPauses, StopMode,
+};
 
 use super::process::NodeProcess;
 use crate::clock::RunClock;
@@ -42,6 +44,8 @@ struct LocalNode {
     next_log_path: PathBuf,
     process: Option<NodeProcess>,
     state: NodeState,
+    /// The pauses of each `cpu_steal` fault so far, which also apply to a later process.
+    steal_pauses: Vec<StealPauses>,
 }
 
 /// The nodes that this host runs, by node index.
@@ -77,6 +81,7 @@ impl LocalNodes {
                 next_log_path: config.data_dir.with_extension("log"),
                 process: None,
                 state: NodeState::Running,
+                steal_pauses: Vec::new(),
             };
             (config.node_id.0, node)
         });
@@ -193,6 +198,11 @@ impl LocalNodes {
             FaultAction::ResumeNode(_) if node.state != NodeState::PoweredOff => {
                 node.send_signal(Signal::CONT)
             }
+            FaultAction::StealCpu(_, ref pauses) => {
+                node.steal_pauses.push(pauses.clone());
+                node.steal_cpu(pauses);
+                Ok(())
+            }
             FaultAction::CreateRestorePoint(_, id) => node.set_restore_point(id, true),
             FaultAction::DeleteRestorePoint(_, id) => node.set_restore_point(id, false),
             FaultAction::DamageDisk(_, damage) => {
@@ -218,6 +228,7 @@ impl LocalNodes {
         let process =
             NodeProcess::spawn(&self.executable, &node.settings, &node.log_path, ring_bytes);
         node.process = Some(process.with_context(|| format!("cannot start node {index}"))?);
+        (node.steal_pauses.iter()).for_each(|pauses| node.steal_cpu(pauses));
         node.state = if node.is_disk_full(index) {
             NodeState::DiskFailed
         } else {
@@ -245,6 +256,12 @@ impl LocalNode {
         self.process
             .as_ref()
             .map_or(Ok(()), |process| process.send_signal(signal))
+    }
+
+    fn steal_cpu(&self, pauses: &StealPauses) {
+        if let (Some(process), Some(clock)) = (&self.process, self.settings.clock) {
+            process.steal_cpu(pauses.clone(), clock);
+        }
     }
 
     fn reap_process(&mut self, observations: &mut Vec<Observation>) -> io::Result<()> {

@@ -121,6 +121,13 @@ fn disk_latency_delays_commits() {
 }
 
 #[test]
+fn cpu_steal_delays_ticks() {
+    let (report, _) =
+        run_fault("kind='cpu_steal', node_range=[0, 3], percent=60, max_pause_ms=80, duration_s=2");
+    assert!(report.performance.border_latency_ms.p99 >= 40.0);
+}
+
+#[test]
 fn network_degradation_delays_frames() {
     let (report, _) = run_fault(
         "kind='network_degradation', loss_percent=5, duplicate_percent=50, reorder_percent=20, jitter_ms=40, duration_s=2",

@@ -8,11 +8,12 @@ mod host;
 mod process;
 
 use std::collections::BTreeMap;
+use std::iter::Peekable;
 use std::time::Duration;
 
 use zinc_flux_cluster::{NodeCore, RequestError};
 use zinc_flux_storage::{DiskImage, SimulatedFileSystem};
-use zinc_flux_workload::{DiskDamage, StopMode};
+use zinc_flux_workload::{DiskDamage, StealPauses, StopMode};
 
 use crate::FaultPath;
 pub(crate) use added_regions::FIRST_ADDED_REGION;
@@ -26,6 +27,8 @@ pub(crate) struct Node {
     pub restore_points: BTreeMap<usize, DiskImage>,
     pub process: Option<Box<Process>>,
     pub is_paused: bool,
+    /// The remaining pauses of each `cpu_steal` fault.
+    pub steal_pauses: Vec<Peekable<StealPauses>>,
     /// False for a spare that the operator has not added.
     pub has_started: bool,
     /// A powered machine refuses connections to a stopped node; otherwise they go silent.
@@ -45,6 +48,7 @@ impl Node {
             restore_points: BTreeMap::new(),
             process: None,
             is_paused: false,
+            steal_pauses: Vec::new(),
             has_started: false,
             is_powered: true,
             inputs: BTreeMap::new(),
@@ -84,7 +88,13 @@ impl Node {
             self.input_count += 1;
         }
         loop {
-            let time = self.get_next_event_time(environment).max(self.context.time);
+            let mut time = self.get_next_event_time(environment).max(self.context.time);
+            while time < end
+                && let Some(pause_end) = self.find_pause_end(environment, time)
+            {
+                self.context.coverage.mark_path(FaultPath::CpuStolen);
+                time = pause_end;
+            }
             if time >= end {
                 return time;
             }
@@ -104,6 +114,16 @@ impl Node {
                 self.stop_process(environment, StopMode::Kill);
             }
         }
+    }
+
+    /// Returns the end of a `cpu_steal` pause that covers `time`, and drops the pauses before it.
+    fn find_pause_end(&mut self, environment: &Environment, time: Duration) -> Option<Duration> {
+        let load_start = environment.load_start?;
+        self.steal_pauses.iter_mut().find_map(|pauses| {
+            while (pauses.next_if(|pause| load_start + pause.end <= time)).is_some() {}
+            let pause = pauses.peek()?;
+            (load_start + pause.start <= time).then_some(load_start + pause.end)
+        })
     }
 
     fn handle_input(&mut self, environment: &Environment, input: Input) {

@@ -120,6 +120,9 @@ pub(super) fn add_random_faults(scenario: &mut Scenario, rng: &mut Rng) {
         5..9 => generator.add_slow_quorum(),
         _ => {}
     }
+    if generator.rng.u8(..8) == 0 {
+        generator.add_cpu_steal();
+    }
 }
 
 impl Generator<'_> {
@@ -338,6 +341,19 @@ impl Generator<'_> {
             target: Some(FaultTarget::NodeRange([0, self.node_count - 1])),
             kind,
         });
+    }
+
+    /// Steals CPU for the rest of the load, so that the other faults meet slow machines.
+    fn add_cpu_steal(&mut self) {
+        let load_duration_s = self.scenario.workload.run.duration_s;
+        let at_s = self.rng.f64() * load_duration_s / 2.0;
+        let kind = FaultKind::CpuSteal {
+            percent: choose_value(self.rng, &[10.0, 30.0, 50.0, 80.0]),
+            duration_s: load_duration_s - at_s,
+            max_pause_ms: choose_value(self.rng, &[5.0, 50.0, 200.0]),
+        };
+        let target = Some(FaultTarget::NodeRange(self.draw_node_range()));
+        (self.scenario.workload.faults).push(Fault { at_s, target, kind });
     }
 
     fn add_creation_fault(&mut self) {

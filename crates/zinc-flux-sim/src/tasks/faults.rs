@@ -63,6 +63,9 @@ fn apply_action(cluster: &mut Cluster, action: FaultAction) {
         FaultAction::ResumeNode(index) => {
             cluster.update_node(index as usize, |node, _| node.is_paused = false)
         }
+        FaultAction::StealCpu(index, pauses) => cluster.update_node(index as usize, |node, _| {
+            node.steal_pauses.push(pauses.peekable())
+        }),
         FaultAction::DamageDisk(index, damage) => {
             cluster.update_node(index as usize, |node, _| node.damage_disk(damage))
         }

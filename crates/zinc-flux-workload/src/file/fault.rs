@@ -133,6 +133,16 @@ pub enum FaultKind {
         /// Length of the fault.
         duration_s: f64,
     },
+    /// Random pauses take a share of the time, as other guests of a hypervisor do.
+    CpuSteal {
+        /// Share of the time in which the target does not run.
+        percent: f64,
+        /// Length of the fault.
+        duration_s: f64,
+        /// Length of the longest pause.
+        #[serde(default = "get_default_max_pause_ms")]
+        max_pause_ms: f64,
+    },
     /// SIGTERM, one node per interval.
     RollingRestart {
         /// Time between consecutive nodes.
@@ -163,6 +173,10 @@ pub enum FaultKind {
         /// Signed size of the step.
         step_ms: f64,
     },
+}
+
+fn get_default_max_pause_ms() -> f64 {
+    50.0
 }
 
 /// Parameters of a `network_degradation` fault.
@@ -206,6 +220,7 @@ impl FaultKind {
             | Self::DiskFull { duration_s }
             | Self::DiskLatency { duration_s, .. }
             | Self::ProcessPause { duration_s }
+            | Self::CpuSteal { duration_s, .. }
             | Self::Partition { duration_s, .. }
             | Self::OneWayPartition { duration_s, .. }
             | Self::NetworkDegradation(NetworkDegradation { duration_s, .. }) => duration_s,

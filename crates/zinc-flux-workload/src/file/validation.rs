@@ -363,6 +363,14 @@ impl Workload {
                 added_sync_latency_ms,
                 ..
             } => require_within("added_sync_latency_ms", added_sync_latency_ms, TIME_RANGE),
+            FaultKind::CpuSteal {
+                percent,
+                max_pause_ms,
+                ..
+            } => {
+                require_within("percent", percent, 0.1..=99.0)?;
+                require_within("max_pause_ms", max_pause_ms, 1.0..=1e5)
+            }
             FaultKind::RollingRestart { interval_s, .. } => {
                 require_within("interval_s", interval_s, TIME_RANGE)
             }

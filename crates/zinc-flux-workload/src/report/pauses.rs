@@ -67,6 +67,7 @@ fn can_disable_leader(plan: &Plan, fault: &FaultObservation) -> bool {
         (plan.workload.faults.get(fault.fault_index)).map(|fault| fault.kind),
         Some(
             FaultKind::DiskLatency { .. }
+                | FaultKind::CpuSteal { .. }
                 | FaultKind::NetworkDegradation(_)
                 | FaultKind::RollingRestart { .. }
                 | FaultKind::WallClockStep { .. }

@@ -134,3 +134,28 @@ fn drain_timeout_starts_after_the_last_fault() {
         Duration::from_secs(1 + 3 + 10 + 5)
     );
 }
+
+#[test]
+fn cpu_steal_takes_its_share_of_each_machine_in_bounded_pauses() {
+    for (keys, expected_share, max_pause_ms) in [
+        ("percent=50", 0.5, 50),
+        ("percent=30, max_pause_ms=200", 0.3, 200),
+        ("percent=90, max_pause_ms=5", 0.9, 5),
+    ] {
+        let fault =
+            format!("{{at_s=1, kind='cpu_steal', node_range=[0, 2], duration_s=600, {keys}}}");
+        let pauses = Vec::from_iter(list_actions(&fault).into_iter().map(|action| match action {
+            (1, StealCpu(_, pauses)) => Vec::from_iter(pauses),
+            action => panic!("unexpected action {action:?}"),
+        }));
+        // Nodes 0 and 1 share a machine.
+        assert!(pauses[0] == pauses[1] && pauses[0] != pauses[2]);
+        let lengths = pauses[2].iter().map(|pause| pause.end - pause.start);
+        let share = lengths.clone().sum::<Duration>().as_secs_f64() / 600.0;
+        assert!((share - expected_share).abs() < 0.02, "{keys}: {share}");
+        assert_eq!(lengths.max().unwrap().as_millis(), max_pause_ms - 1);
+        assert!(pauses[2].is_sorted_by(|first, second| first.end < second.start));
+        assert!(pauses[2][0].start >= Duration::from_secs(1));
+        assert!(pauses[2].last().unwrap().end <= Duration::from_secs(601));
+    }
+}
