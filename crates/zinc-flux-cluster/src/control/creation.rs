@@ -202,6 +202,7 @@ impl Control {
             .nodes
             .iter()
             .rposition(|&node| context.replication.has_peer_failed(node))
+            && staged.nodes.len() == REPLICA_COUNT
         {
             staged.nodes.remove(index);
         }

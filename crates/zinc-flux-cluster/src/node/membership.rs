@@ -58,5 +58,13 @@ impl NodeCore {
     /// Records that a peer whose access version is `version` refused this node as removed.
     pub fn handle_removal_notice(&mut self, version: LogId) {
         self.control.handle_removal_notice(version);
+        if self.has_been_removed() {
+            self.context.outbound_requests.stop_retransmissions();
+        }
+    }
+
+    /// Whether this node knows that its peers refuse it.
+    pub(super) fn has_been_removed(&self) -> bool {
+        self.get_access_status(self.context.now.monotonic) == AccessStatus::Removed
     }
 }

@@ -13,8 +13,8 @@ use zinc_flux_replication::GroupId;
 use super::NodeCore;
 use crate::config::Now;
 use crate::message::{
-    ControlRequest, ControlResponse, Destination, LOCATOR_TIMEOUT, RegionRequest, Request,
-    RequestError, RequestId, RequestResult, Response, get_group_id,
+    ControlError, ControlRequest, ControlResponse, Destination, LOCATOR_TIMEOUT, RegionRequest,
+    Request, RequestError, RequestId, RequestResult, Response, get_group_id,
 };
 use crate::request::Requester;
 
@@ -48,6 +48,11 @@ impl NodeCore {
     /// outcome exactly once, at the latest when the request's timeout passes.
     pub fn submit_request(&mut self, now: Now, request: Request) -> RequestId {
         self.context.set_time(now);
+        if self.has_been_removed() {
+            let cause = "this node was removed from the cluster; use another node".to_owned();
+            let error = ControlError::Unavailable(cause).into();
+            return (self.context.outbound_requests).refuse_request(Requester::Driver, error);
+        }
         // A retransmission to the next leader must not execute the request again.
         let request = request.with_key(|| {
             let random_bits = self.context.random.u128(..);

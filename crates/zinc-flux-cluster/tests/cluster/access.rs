@@ -97,6 +97,25 @@ fn requests_of_a_removed_node_are_not_served() {
 }
 
 #[test]
+fn node_that_learns_of_its_removal_ends_its_requests() {
+    let mut cluster = start_world(4, 4);
+    remove_node(&mut cluster, 3);
+    cluster.run_for(Duration::from_secs(2));
+    let request = Request::Control(ControlRequest::Audit {
+        retains_state: false,
+    });
+    let pending_id = cluster.submit_request(3, request.clone());
+    let (start_time, view) = (cluster.time, cluster.get_core(0).get_cluster_view());
+    let version = view.get_access_version();
+    cluster.get_core(3).handle_removal_notice(version);
+    let error = cluster.wait_for_response(pending_id).err();
+    assert_eq!(error, Some(RequestError::Timeout));
+    let error = cluster.execute_request(3, request).unwrap_err();
+    assert!(error.to_string().contains("was removed"), "{error}");
+    assert!(cluster.time < start_time + Duration::from_secs(1));
+}
+
+#[test]
 fn partner_that_missed_a_removal_rejoins_without_the_removed_node() {
     let mut cluster = start_world(6, 6);
     cluster.kill_process(4);

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use zinc_flux_cluster::{Now, Request, RequestResult};
-use zinc_flux_replication::NodeId;
+use zinc_flux_replication::{LogId, NodeId};
 use zinc_flux_workload::{Conditions, NodeTiming, Observation, Plan, TickGenerator};
 
 use crate::{Coverage, FaultPath, SimulationOptions};
@@ -46,6 +46,8 @@ pub(crate) enum Input {
     /// A packet that the node may reject.
     DamagedPacket(NodeId, Bytes),
     Disconnected(NodeId),
+    /// A peer with this access version refuses the node as removed.
+    RemovalNotice(LogId),
     Request(Box<Request>, ReplySender),
 }
 
@@ -149,11 +151,14 @@ impl NodeContext {
 
     /// Tells `peer` that its connection is closed or refused, unless a partition hides that.
     pub fn reset_connection(&mut self, environment: &Environment, peer: NodeId) {
+        self.send_notice(environment, peer, Input::Disconnected(self.id));
+    }
+
+    /// Sends `peer` an event of its transport, unless a partition hides that.
+    pub fn send_notice(&mut self, environment: &Environment, peer: NodeId, notice: Input) {
         if !environment.conditions.is_partitioned(self.id.0, peer.0) {
             let arrival = self.draw_arrival(environment, peer);
-            self.outputs
-                .messages
-                .push((arrival, peer, Input::Disconnected(self.id)));
+            self.outputs.messages.push((arrival, peer, notice));
         }
     }
 

@@ -197,6 +197,11 @@ impl Process {
     ) {
         let now = context.read_clocks(environment);
         match input {
+            Input::Packet(peer, _) if self.core.get_removed_nodes().contains(&peer) => {
+                let version = self.core.get_cluster_view().get_access_version();
+                context.send_notice(environment, peer, Input::RemovalNotice(version));
+            }
+            Input::RemovalNotice(version) => self.core.handle_removal_notice(version),
             Input::Packet(peer, packet) => {
                 self.inbound_peers.insert(peer);
                 if let Err(error) = self.core.handle_packet(now, peer, packet) {

@@ -115,6 +115,13 @@ impl OutboundRequests {
         self.completed.pop_front()
     }
 
+    /// Makes each pending request time out instead of being retransmitted.
+    pub(crate) fn stop_retransmissions(&mut self) {
+        for pending in self.pending.values_mut() {
+            pending.lease_end_time = Duration::ZERO;
+        }
+    }
+
     /// Returns the ID of a request that fails with `error` without being sent.
     pub(crate) fn refuse_request(
         &mut self,

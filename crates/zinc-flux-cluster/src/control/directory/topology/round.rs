@@ -495,12 +495,22 @@ impl Round {
             let snapshot = state.encode_snapshot();
             let transfer_duration = estimate_slow_transfer_duration(snapshot.len(), 1);
             self.transfer_duration = self.transfer_duration.max(transfer_duration);
+            // The creator may not monitor a failed node, and its group would wait for it.
+            let mut nodes = attempt.nodes.to_vec();
+            let is_unusable = |&node: &NodeId| !is_usable(input.view, input.observations, node);
+            if let Some(index) = nodes
+                .iter()
+                .rposition(is_unusable)
+                .filter(|&index| index > 0)
+            {
+                nodes.remove(index);
+            }
             let request = PeerRequest::StageRegion(StagedRegion {
                 region,
                 boot_id: attempt.boot_id,
                 view_version: input.view.version,
                 term,
-                nodes: attempt.nodes.to_vec(),
+                nodes,
                 snapshot: snapshot.into(),
             });
             let id = context.send_control_request(
