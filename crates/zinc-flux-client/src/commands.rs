@@ -1,19 +1,18 @@
-//! Submits and retries commands.
-//!
-//! Invariant: every attempt of a command has the same key and region, and a failure is reported as
-//! definite only if no earlier attempt can have taken effect.
+//! Checks and encodes commands, and passes them to the dispatcher.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use tokio::sync::mpsc::{self, UnboundedSender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, timeout};
-use zinc_flux_api::{Command, CommandKey, CommandResult, Operation, Problem};
+use tokio::time::timeout;
+use zinc_flux_api::{Command, CommandKey, CommandResult, Operation};
 
+use crate::capacity::Capacity;
 use crate::connection::{EncodedCommand, MAX_COMMAND_BYTES};
-use crate::dispatcher::{Dispatcher, Outcome, Submission, create_region_error};
-use crate::transport::{Backoff, encode_json};
+use crate::dispatcher::{Dispatcher, create_region_error};
+use crate::pending::{PendingCommand, create_unknown_outcome};
+use crate::transport::encode_json;
 use crate::{Client, ClientConfig, ClientError};
 
 /// Returns a new idempotency key, dated by the system clock.
@@ -24,27 +23,20 @@ pub fn generate_command_key() -> CommandKey {
 /// The entrance to the dispatcher.
 pub(crate) struct CommandQueue {
     /// It is closed before the first command, and after the dispatcher's runtime has ended.
-    sender: RwLock<UnboundedSender<Submission>>,
-    capacity: Arc<Semaphore>,
+    sender: RwLock<UnboundedSender<PendingCommand>>,
+    capacity: Arc<Capacity>,
 }
 
 impl CommandQueue {
     pub fn new(config: &ClientConfig) -> Self {
         Self {
             sender: RwLock::new(mpsc::unbounded_channel().0),
-            capacity: Arc::new(Semaphore::new(config.max_pending_command_count as usize)),
+            capacity: Capacity::new(config.max_pending_command_count),
         }
-    }
-
-    /// Admits a command for all its attempts. The dispatcher shares the permit, because it keeps a
-    /// command whose caller has dropped the future.
-    fn acquire_permit(&self) -> Result<Arc<OwnedSemaphorePermit>, ClientError> {
-        let permit = self.capacity.clone().try_acquire_owned();
-        permit.map(Arc::new).map_err(|_| ClientError::QueueFull)
     }
 }
 
-fn encode_command(command: &Command) -> Result<Arc<EncodedCommand>, ClientError> {
+fn encode_command(command: &Command) -> Result<EncodedCommand, ClientError> {
     if uuid::Uuid::from_u128(command.key.0).get_version_num() != 7 {
         let message = format!("key {} is not a UUIDv7", command.key);
         return Err(ClientError::Invalid(message));
@@ -57,20 +49,11 @@ fn encode_command(command: &Command) -> Result<Arc<EncodedCommand>, ClientError>
         );
         return Err(ClientError::Invalid(message));
     }
-    Ok(Arc::new(EncodedCommand {
+    Ok(EncodedCommand {
         region: command.region,
         get_count: command.count_gets(),
         json,
-    }))
-}
-
-/// Returns whether an attempt that ended with `error` may have executed its command.
-fn is_outcome_unknown(error: &ClientError) -> bool {
-    match error {
-        ClientError::Problem(problem) => matches!(problem.status, 410 | 500..),
-        ClientError::Invalid(_) => false,
-        _ => true,
-    }
+    })
 }
 
 impl Client {
@@ -93,50 +76,21 @@ impl Client {
     /// Executes `command` at most once, and retries until its outcome is known or `retry_timeout`
     /// passes. Concurrent commands share a stream and have no defined order.
     ///
+    /// If the region is overloaded, it fails with an error that [`ClientError::is_shed`], at once
+    /// or after up to 5 s.
+    ///
     /// After any error except [`ClientError::OutcomeUnknown`], this call had no effect.
     pub async fn execute_command(&self, command: &Command) -> Result<CommandResult, ClientError> {
-        let mut backoff = Backoff::new(self.transport.config.retry_timeout);
-        let (encoded, mut may_have_executed) = (encode_command(command)?, false);
-        let permit = self.command_queue.acquire_permit()?;
-        loop {
-            let deadline = backoff.get_deadline();
-            let (result, was_repeated) = self
-                .submit_command(encoded.clone(), permit.clone(), Some(deadline))
-                .await;
-            let error = match result {
-                Err(error) if !error.as_problem().is_some_and(Problem::is_final_outcome) => error,
-                result => return result,
-            };
-            may_have_executed |= was_repeated || is_outcome_unknown(&error);
-            match backoff.wait_for_retry(error).await {
-                Err(cause) if may_have_executed => {
-                    return Err(ClientError::OutcomeUnknown {
-                        key: command.key,
-                        cause: cause.into(),
-                    });
-                }
-                result => result?,
-            }
-        }
+        (self.submit_command(command, Some(self.transport.config.retry_timeout))).await
     }
 
     /// Makes one attempt at `command`, for callers with their own retry policy.
     ///
     /// After any error except [`ClientError::OutcomeUnknown`], this call had no effect.
     pub async fn send_command_once(&self, command: &Command) -> Result<CommandResult, ClientError> {
-        let encoded = encode_command(command)?;
-        let attempt = self.submit_command(encoded, self.command_queue.acquire_permit()?, None);
-        let result = match timeout(self.transport.config.command_attempt_timeout, attempt).await {
-            Ok((result, _)) => result,
-            Err(error) => Err(create_region_error(command.region, error)),
-        };
-        result.map_err(|error| match is_outcome_unknown(&error) {
-            true => ClientError::OutcomeUnknown {
-                key: command.key,
-                cause: error.into(),
-            },
-            false => error,
-        })
+        let attempt = self.submit_command(command, None);
+        let result = timeout(self.transport.config.command_attempt_timeout, attempt).await;
+        result.unwrap_or_else(|error| Err(create_unanswered_error(command, error)))
     }
 
     /// Loads the intended replicas of every region. The first command does this by itself.
@@ -144,22 +98,20 @@ impl Client {
         self.transport.refresh_routes().await
     }
 
+    /// Without a `retry_timeout`, the command gets one attempt.
     async fn submit_command(
         &self,
-        command: Arc<EncodedCommand>,
-        permit: Arc<OwnedSemaphorePermit>,
-        repeat_deadline: Option<Instant>,
-    ) -> Outcome {
+        command: &Command,
+        retry_timeout: Option<Duration>,
+    ) -> Result<CommandResult, ClientError> {
         let queue = &self.command_queue;
-        let (region, (sender, receiver)) = (command.region, oneshot::channel());
-        let submission = Submission {
-            command,
-            repeat_deadline,
-            sender,
-            _permit: permit,
-        };
-        let result = queue.sender.read().send(submission);
-        if let Err(mpsc::error::SendError(submission)) = result {
+        // A refusal costs no encoding.
+        let permit =
+            (queue.capacity.acquire_permit(command.region)).ok_or(ClientError::QueueFull)?;
+        let (pending_command, receiver) =
+            PendingCommand::new(encode_command(command)?, command.key, retry_timeout, permit);
+        let result = queue.sender.read().send(pending_command);
+        if let Err(mpsc::error::SendError(pending_command)) = result {
             let mut sender = queue.sender.write();
             if sender.is_closed() {
                 let submissions;
@@ -170,10 +122,14 @@ impl Client {
                 ));
             }
             // If the runtime is ending, `receiver` reports it.
-            let _ = sender.send(submission);
+            let _ = sender.send(pending_command);
         }
         // Without a task budget, each poll of a `FuturesUnordered` would wake all its commands again.
-        let outcome = tokio::task::coop::unconstrained(receiver).await;
-        outcome.unwrap_or_else(|error| (Err(create_region_error(region, error)), true))
+        let result = tokio::task::coop::unconstrained(receiver).await;
+        result.unwrap_or_else(|error| Err(create_unanswered_error(command, error)))
     }
+}
+
+fn create_unanswered_error(command: &Command, cause: impl ToString) -> ClientError {
+    create_unknown_outcome(command.key, create_region_error(command.region, cause))
 }

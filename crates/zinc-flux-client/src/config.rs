@@ -24,7 +24,8 @@ pub struct ClientConfig {
     /// The shortest time between two writes to one node. The default is zero.
     pub batch_interval: Duration,
     /// Further commands fail with [`ClientError::QueueFull`](crate::ClientError::QueueFull) until
-    /// earlier ones are answered. The default is 65,536.
+    /// earlier ones are answered, except in regions that have less than a 64th of this number.
+    /// The default is 65,536.
     pub max_pending_command_count: u32,
 }
 

@@ -1,66 +1,31 @@
-//! The task that sends each command to the leader of its region, and to other nodes if that is silent.
+//! The task that passes commands and replies between the callers, the regions and the connections.
 //!
-//! Invariant: commands repeat only if their region is silent or has moved, so a slow region gets no
-//! duplicates. An earlier attempt stays open, and the first result of any attempt counts.
+//! Invariant: the work of a step depends on its submissions, replies and due retries, and not on the
+//! number of pending commands.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep_until};
 use zinc_flux_api::LeaderHint;
 
 use crate::ClientError;
-use crate::connection::{Attempt, AttemptResult, ConnectionEvent, EncodedCommand};
-use crate::pool::{MIN_SILENCE, Pool};
+use crate::connection::ConnectionEvent;
+use crate::pending::PendingCommand;
+use crate::pool::{CommandId, Pool};
+use crate::region::{Region, Retry, SharedResult};
 use crate::routes::{NodeUrl, parse_node_url};
 use crate::transport::Transport;
 
-/// Further commands of a region wait in the client, so that they do not block a node's other regions.
-const MAX_SENT_COUNT: usize = 1 << 15;
-/// A region counts as silent after this multiple of its latest reply time.
-const SILENCE_MULTIPLE: u32 = 3;
-/// The permitted silence doubles after this many nodes have been tried in vain.
-const FAILURES_PER_DOUBLING: u32 = 3;
-/// Until a silent region answers, each further node gets only this many of its earlier commands, so
-/// that a pause of a busy leader does not double its load.
-const MAX_PROBE_COUNT: usize = 64;
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Failures reload the route table at most this often.
 const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// One step takes at most this many submissions or events.
+/// One step takes at most this many submissions, events and retries.
 const MAX_STEP_LENGTH: usize = 4096;
-
-/// A result, and whether the command was sent more than once.
-pub(crate) type Outcome = (AttemptResult, bool);
-
-pub(crate) struct Submission {
-    pub command: Arc<EncodedCommand>,
-    /// Until this time, the command may be sent to further nodes.
-    pub repeat_deadline: Option<Instant>,
-    pub sender: oneshot::Sender<Outcome>,
-    pub _permit: Arc<OwnedSemaphorePermit>,
-}
-
-impl Submission {
-    fn create_attempt(&self) -> Attempt {
-        Attempt {
-            command: self.command.clone(),
-            deadline: self.repeat_deadline,
-        }
-    }
-
-    fn send_outcome(self, outcome: Outcome) {
-        drop(self._permit);
-        // The caller may have dropped its future.
-        let _ = self.sender.send(outcome);
-    }
-}
 
 pub(crate) fn create_region_error(region: u32, cause: impl ToString) -> ClientError {
     ClientError::Transport {
@@ -73,35 +38,19 @@ pub(crate) fn create_queue_timeout_error(region: u32) -> ClientError {
     create_region_error(region, "retry_timeout passed while the command was queued")
 }
 
-struct SentCommand {
-    submission: Submission,
-    /// The streams on which an attempt is open, each with the time at which it began.
-    attempts: SmallVec<[(u64, Instant); 1]>,
-    was_repeated: bool,
-}
-
-struct Region {
-    target: NodeUrl,
-    sent_count: usize,
-    queue: VecDeque<Submission>,
-    /// Since when the region has owed a result without giving one.
-    silence_start: Option<Instant>,
-    reply_duration: Duration,
-    /// The number of changes of `target` since the last result.
-    failure_count: u32,
-    /// Whether some commands may have no attempt at `target`.
-    has_stragglers: bool,
-    /// The number of commands repeated since the last failure.
-    probe_count: usize,
-}
-
 pub(crate) struct Dispatcher {
     transport: Arc<Transport>,
     pool: Pool,
     regions: FxHashMap<u32, Region>,
-    commands: FxHashMap<u64, SentCommand>,
-    last_id: u64,
+    /// The regions that have had commands since the last check.
+    busy_regions: FxHashSet<u32>,
+    /// The regions whose window or target the current step may have changed.
+    changed_regions: FxHashSet<u32>,
+    /// By their time and a serial number.
+    retries: BTreeMap<(Instant, u64), Retry>,
+    retry_count: u64,
     now: Instant,
+    check_time: Instant,
     route_refresh_time: Instant,
 }
 
@@ -109,21 +58,24 @@ impl Dispatcher {
     /// Serves `submissions` until every sender is dropped.
     pub async fn run_dispatcher(
         transport: Arc<Transport>,
-        mut submissions: UnboundedReceiver<Submission>,
+        mut submissions: UnboundedReceiver<PendingCommand>,
     ) {
-        let (event_sender, mut events) = mpsc::unbounded_channel();
+        let (now, (event_sender, mut events)) = (Instant::now(), mpsc::unbounded_channel());
         let mut dispatcher = Self {
             pool: Pool::new(transport.clone(), event_sender),
             transport,
             regions: FxHashMap::default(),
-            commands: FxHashMap::default(),
-            last_id: 0,
-            now: Instant::now(),
-            route_refresh_time: Instant::now(),
+            busy_regions: FxHashSet::default(),
+            changed_regions: FxHashSet::default(),
+            retries: BTreeMap::new(),
+            retry_count: 0,
+            now,
+            check_time: now,
+            route_refresh_time: now,
         };
         dispatcher.refresh_routes();
         let (mut new_submissions, mut new_events) = (Vec::new(), Vec::new());
-        let mut timer = std::pin::pin!(sleep_until(dispatcher.now));
+        let mut timer = std::pin::pin!(sleep_until(now));
         loop {
             tokio::select! {
                 _ = events.recv_many(&mut new_events, MAX_STEP_LENGTH) => {}
@@ -132,34 +84,41 @@ impl Dispatcher {
                         return;
                     }
                 }
-                () = &mut timer, if dispatcher.pool.has_streams() => {}
+                () = &mut timer, if dispatcher.needs_timer() => {}
             }
             dispatcher.now = Instant::now();
             for (stream_id, event) in new_events.drain(..) {
                 dispatcher.handle_event(stream_id, event);
             }
-            new_submissions
-                .drain(..)
-                .for_each(|submission| dispatcher.submit_command(submission));
+            dispatcher.queue_due_retries();
             // A reply that waits in `events` is no silence.
-            let is_check_due = dispatcher.now >= timer.deadline() && events.is_empty();
-            if is_check_due {
+            if dispatcher.now >= dispatcher.check_time && events.is_empty() {
                 dispatcher.check_regions();
             }
-            let check_time = dispatcher.now + dispatcher.get_check_interval();
-            if is_check_due || check_time < timer.deadline() {
-                timer.as_mut().reset(check_time);
+            dispatcher.advance_changed_regions();
+            for command in new_submissions.drain(..) {
+                dispatcher.submit_command(command);
             }
             dispatcher.pool.flush_streams();
+            let wake_time = dispatcher.schedule_wake_up();
+            if wake_time != timer.deadline() {
+                timer.as_mut().reset(wake_time);
+            }
         }
     }
 
-    fn get_check_interval(&self) -> Duration {
-        if self.commands.is_empty() {
-            IDLE_CHECK_INTERVAL
-        } else {
-            BUSY_CHECK_INTERVAL
+    fn needs_timer(&self) -> bool {
+        self.pool.has_streams() || !self.retries.is_empty() || !self.busy_regions.is_empty()
+    }
+
+    fn schedule_wake_up(&mut self) -> Instant {
+        if !self.busy_regions.is_empty() {
+            self.check_time = self.check_time.min(self.now + BUSY_CHECK_INTERVAL);
         }
+        let first_retry = self.retries.first_key_value();
+        first_retry.map_or(self.check_time, |(_, retry)| {
+            retry.time.min(self.check_time)
+        })
     }
 
     /// Without the table, routes are learned from replies.
@@ -171,32 +130,30 @@ impl Dispatcher {
         }
     }
 
-    fn submit_command(&mut self, submission: Submission) {
-        let region_id = submission.command.region;
-        let region = self.regions.entry(region_id).or_insert_with(|| Region {
-            target: self.transport.routes.lock().select_node(Some(region_id)),
-            sent_count: 0,
-            queue: VecDeque::new(),
-            silence_start: None,
-            reply_duration: Duration::ZERO,
-            failure_count: 0,
-            has_stragglers: false,
-            probe_count: 0,
+    fn submit_command(&mut self, command: PendingCommand) {
+        let id = command.get_region();
+        let region = self.regions.entry(id).or_insert_with(|| {
+            let target = self.transport.routes.lock().select_node(Some(id));
+            Region::new(id, target, self.transport.config.command_attempt_timeout)
         });
-        if region.sent_count >= MAX_SENT_COUNT {
-            return region.queue.push_back(submission);
+        if region.is_idle() {
+            self.busy_regions.insert(id);
         }
-        region.sent_count += 1;
-        region.silence_start.get_or_insert(self.now);
-        self.last_id += 1;
-        let attempt = submission.create_attempt();
-        let stream_id = (self.pool).send_command(self.now, &region.target, self.last_id, attempt);
-        let command = SentCommand {
-            submission,
-            attempts: [(stream_id, self.now)].into(),
-            was_repeated: false,
-        };
-        self.commands.insert(self.last_id, command);
+        region.submit_command(self.now, &mut self.pool, command);
+    }
+
+    fn queue_due_retries(&mut self) {
+        for _ in 0..MAX_STEP_LENGTH {
+            let entry = self.retries.first_entry();
+            let Some(entry) = entry.filter(|entry| entry.get().time <= self.now) else {
+                return;
+            };
+            let retry = entry.remove();
+            let id = retry.command.get_region();
+            get_region(&mut self.regions, id).queue_retry(retry);
+            self.busy_regions.insert(id);
+            self.changed_regions.insert(id);
+        }
     }
 
     fn handle_event(&mut self, stream_id: u64, event: ConnectionEvent) {
@@ -210,16 +167,17 @@ impl Dispatcher {
             ConnectionEvent::Alive => {}
             ConnectionEvent::Leader(hint) => self.follow_hint(&url, &hint),
             ConnectionEvent::Results(indexes, result) => {
+                let result = result.map_err(Arc::new);
                 for index in indexes {
                     if let Some(id) = self.pool.take_command_id(stream_id, index) {
-                        self.finish_attempt(id, stream_id, &url, &result);
+                        self.finish_attempt(id, (stream_id, &url), &result);
                     }
                 }
             }
             ConnectionEvent::Closed(error) => {
-                let result = Err(error);
+                let result = Err(Arc::new(error));
                 for id in self.pool.remove_stream(self.now, stream_id) {
-                    self.finish_attempt(id, stream_id, &url, &result);
+                    self.finish_attempt(id, (stream_id, &url), &result);
                 }
             }
         }
@@ -235,153 +193,56 @@ impl Dispatcher {
                 url = sender_url.clone();
             }
             self.transport.routes.lock().set_leader(hint.region, &url);
-            region.has_stragglers |= region.target != url;
-            region.target = url;
+            region.set_target(url);
         }
     }
 
-    fn finish_attempt(&mut self, id: u64, stream_id: u64, url: &NodeUrl, result: &AttemptResult) {
-        let Some(command) = self.commands.get_mut(&id) else {
-            return;
-        };
-        let Some(index) = command
-            .attempts
-            .iter()
-            .position(|attempt| attempt.0 == stream_id)
-        else {
-            return;
-        };
-        let (_, start_time) = command.attempts.swap_remove(index);
-        let region_id = command.submission.command.region;
-        let region = self
-            .regions
-            .get_mut(&region_id)
-            .expect("every command has a region");
-        let failure = (result.as_ref().err())
-            .filter(|error| error.is_retryable() && error.get_status() != Some(429));
-        let is_finished = failure.is_none() || command.attempts.is_empty();
-        region.sent_count -= usize::from(is_finished);
-        let next_submission = is_finished
-            .then(|| region.take_queued_submission(self.now))
-            .flatten();
-        let max_silence = self.transport.config.command_attempt_timeout;
-        match failure {
-            None => {
-                region.silence_start = (region.sent_count > 0).then_some(self.now);
-                (region.reply_duration, region.failure_count) = (self.now - start_time, 0);
-            }
-            // An overloaded leader is still the best node. If it is cut off, the silence shows that.
-            Some(ClientError::Problem(problem))
-                if problem.code == "overloaded" && !region.is_silent(self.now, max_silence) => {}
-            Some(_) if region.target == *url => self.change_target(region_id),
-            Some(_) => {}
+    fn finish_attempt(&mut self, id: CommandId, stream: (u64, &NodeUrl), result: &SharedResult) {
+        let region = get_region(&mut self.regions, id.region);
+        if let Some(retry) = region.finish_attempt(self.now, id.serial_number, stream, result) {
+            self.retry_count += 1;
+            self.retries.insert((retry.time, self.retry_count), retry);
         }
-        if is_finished
-            && let Some(SentCommand {
-                submission,
-                was_repeated,
-                ..
-            }) = self.commands.remove(&id)
-        {
-            submission.send_outcome((result.clone(), was_repeated));
-        }
-        if let Some(submission) = next_submission {
-            self.submit_command(submission);
-        }
+        self.changed_regions.insert(id.region);
     }
 
-    fn change_target(&mut self, region_id: u32) {
-        let region = self
-            .regions
-            .get_mut(&region_id)
-            .expect("the caller has found the region");
-        let mut routes = self.transport.routes.lock();
-        routes.record_failure(&region.target, Some(region_id));
-        for _ in 0..FAILURES_PER_DOUBLING {
-            region.target =
-                routes.choose_alternative(region_id, &region.target, region.failure_count);
-            region.failure_count += 1;
-            if !self.pool.is_suspected(self.now, &region.target) {
-                break;
-            }
-        }
-        region.silence_start = (region.sent_count > 0).then_some(self.now);
-        (region.has_stragglers, region.probe_count) = (true, 0);
-        drop(routes);
-        self.refresh_routes();
-    }
-
-    /// Moves each silent region to another node, and repeats its commands there.
+    /// Silence counts only until the check was due, because a starved client has not read its replies.
     fn check_regions(&mut self) {
-        self.pool.check_streams(self.now);
-        let max_silence = self.transport.config.command_attempt_timeout;
-        let silent_regions: Vec<u32> = (self.regions.iter())
-            .filter(|(_, region)| region.sent_count > 0 && region.is_silent(self.now, max_silence))
-            .map(|(&region_id, _)| region_id)
-            .collect();
-        for region_id in silent_regions {
-            self.change_target(region_id);
-        }
-        let has_stragglers = (self.regions.values_mut()).fold(false, |found, region| {
-            found | std::mem::take(&mut region.has_stragglers)
+        let due_time = std::mem::replace(&mut self.check_time, self.now + IDLE_CHECK_INTERVAL);
+        self.pool.check_streams(due_time);
+        let mut busy_regions = std::mem::take(&mut self.busy_regions);
+        busy_regions.retain(|&id| {
+            get_region(&mut self.regions, id).check_silence(due_time);
+            self.advance_region(id);
+            let region = get_region(&mut self.regions, id);
+            region.repeat_stragglers(self.now, &mut self.pool);
+            !region.is_idle()
         });
-        if has_stragglers {
-            self.repeat_stragglers();
-        }
+        self.busy_regions = busy_regions;
     }
 
-    /// Sends each command to the target of its region, unless its earlier node may still answer.
-    fn repeat_stragglers(&mut self) {
-        for (&id, command) in &mut self.commands {
-            let encoded = &command.submission.command;
-            let region =
-                (self.regions.get_mut(&encoded.region)).expect("every command has a region");
-            if command.submission.repeat_deadline <= Some(self.now)
-                || command
-                    .attempts
-                    .iter()
-                    .any(|attempt| self.pool.get_url(attempt.0) == Some(&region.target))
-            {
-                continue;
-            }
-            let is_recent = |attempt: &(u64, Instant)| self.now - attempt.1 < MIN_SILENCE;
-            let must_wait = match region.failure_count {
-                0 => command.attempts.iter().any(is_recent),
-                _ => region.probe_count >= MAX_PROBE_COUNT,
-            };
-            if must_wait {
-                region.has_stragglers = true;
-            } else {
-                let attempt = command.submission.create_attempt();
-                let stream_id = (self.pool).send_command(self.now, &region.target, id, attempt);
-                command.attempts.push((stream_id, self.now));
-                command.was_repeated = true;
-                region.probe_count += 1;
-            }
+    fn advance_changed_regions(&mut self) {
+        let mut changed_regions = std::mem::take(&mut self.changed_regions);
+        for id in changed_regions.drain() {
+            self.advance_region(id);
+        }
+        self.changed_regions = changed_regions;
+    }
+
+    /// Moves a region away from a failed node, and sends what its window permits.
+    fn advance_region(&mut self, id: u32) {
+        let region = get_region(&mut self.regions, id);
+        let has_target_failed = region.has_target_failed();
+        if has_target_failed {
+            region.change_target(self.now, &mut self.pool, &mut self.transport.routes.lock());
+        }
+        region.send_queued_commands(self.now, &mut self.pool);
+        if has_target_failed {
+            self.refresh_routes();
         }
     }
 }
 
-impl Region {
-    /// Skips abandoned submissions, and fails those whose deadline has passed.
-    fn take_queued_submission(&mut self, now: Instant) -> Option<Submission> {
-        while let Some(submission) = self.queue.pop_front() {
-            if submission
-                .repeat_deadline
-                .is_some_and(|deadline| now >= deadline)
-            {
-                let error = create_queue_timeout_error(submission.command.region);
-                submission.send_outcome((Err(error), false));
-            } else if !submission.sender.is_closed() {
-                return Some(submission);
-            }
-        }
-        None
-    }
-
-    fn is_silent(&self, now: Instant, max_silence: Duration) -> bool {
-        let factor = 1 << (self.failure_count / FAILURES_PER_DOUBLING).min(8);
-        let silence = (self.reply_duration * SILENCE_MULTIPLE).max(MIN_SILENCE) * factor;
-        (self.silence_start).is_some_and(|start| now - start >= silence.min(max_silence))
-    }
+fn get_region(regions: &mut FxHashMap<u32, Region>, id: u32) -> &mut Region {
+    regions.get_mut(&id).expect("a command creates its region")
 }

@@ -18,8 +18,9 @@ pub enum ClientError {
     /// The response is not a document of this API.
     #[error("the response is malformed: {0}")]
     MalformedResponse(String),
-    /// The client has `max_pending_command_count` unanswered commands. Nothing was sent.
-    #[error("max_pending_command_count commands are unanswered")]
+    /// The client has `max_pending_command_count` unanswered commands, or earlier commands of the
+    /// region kept this one queued until its timeout. Nothing was sent.
+    #[error("the command was not sent, because too many earlier ones are unanswered")]
     QueueFull,
     /// The command with `key` may have taken effect. Executing it again with that key is safe;
     /// with a new key it may take effect twice. An administrative call gets this error too, with

@@ -5,18 +5,22 @@
 //! Start with [`Client::new`] and [`Client::execute_operations`].
 
 mod admin;
+mod capacity;
 mod commands;
 mod config;
 mod connection;
 mod dispatcher;
 mod error;
 mod idle_timeout;
+mod pending;
 mod pool;
 mod reads;
+mod region;
 mod routes;
 mod status;
 mod topology;
 mod transport;
+mod window;
 
 use std::sync::Arc;
 

@@ -24,14 +24,21 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Further regions share the overflow streams of a node.
 const MAX_OVERFLOW_STREAM_COUNT: usize = 4;
 
+/// Identifies a sent command.
+#[derive(Clone, Copy)]
+pub(super) struct CommandId {
+    pub region: u32,
+    pub serial_number: u64,
+}
+
 struct Stream {
     url: NodeUrl,
     sender: UnboundedSender<Vec<Line>>,
     task: AbortHandle,
     unsent_lines: Vec<Line>,
     next_index: u64,
-    /// The dispatcher's ID and the get count of each unanswered command, by its number on the connection.
-    command_ids: FxHashMap<u64, (u64, usize)>,
+    /// The ID and the get count of each unanswered command, by its number on the connection.
+    command_ids: FxHashMap<u64, (CommandId, usize)>,
     unanswered_get_count: usize,
     /// The region that owns this overflow stream, or `None` for the node's main stream.
     overflow_region: Option<u32>,
@@ -134,8 +141,18 @@ impl Pool {
 
     /// Queues `attempt` for the node at `url` until the next [`flush_streams`](Self::flush_streams),
     /// and returns the ID of its stream.
-    pub fn send_command(&mut self, now: Instant, url: &NodeUrl, id: u64, attempt: Attempt) -> u64 {
+    pub fn send_command(
+        &mut self,
+        now: Instant,
+        url: &NodeUrl,
+        serial_number: u64,
+        attempt: Attempt,
+    ) -> u64 {
         let command = &attempt.command;
+        let id = CommandId {
+            region: command.region,
+            serial_number,
+        };
         let (mut stream_id, get_count) = (self.open_stream(now, url), command.get_count);
         let overflows = get_count > 0
             && self.streams[&stream_id].unanswered_get_count + get_count >= MAX_BATCH_GET_COUNT;
@@ -180,8 +197,8 @@ impl Pool {
         }
     }
 
-    /// Returns the dispatcher's ID of the command that has the number `index` on a stream.
-    pub fn take_command_id(&mut self, stream_id: u64, index: u64) -> Option<u64> {
+    /// Returns the ID of the command that has the number `index` on a stream.
+    pub fn take_command_id(&mut self, stream_id: u64, index: u64) -> Option<CommandId> {
         let stream = self.streams.get_mut(&stream_id)?;
         let (id, get_count) = stream.command_ids.remove(&index)?;
         stream.unanswered_get_count -= get_count;
@@ -189,7 +206,7 @@ impl Pool {
     }
 
     /// Removes a failed stream, and returns the IDs of its unanswered commands.
-    pub fn remove_stream(&mut self, now: Instant, stream_id: u64) -> Vec<u64> {
+    pub fn remove_stream(&mut self, now: Instant, stream_id: u64) -> Vec<CommandId> {
         let Some(stream) = self.streams.remove(&stream_id) else {
             return Vec::new();
         };

@@ -30,8 +30,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger upload can saturate the network, so that a probe of a healthy node times out.
 const MAX_MONITORED_BODY_BYTES: usize = 16 << 10;
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+pub(crate) const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 pub(crate) type BoxedError = Box<dyn Error + Send + Sync>;
 
@@ -429,7 +429,10 @@ impl Backoff {
         if !error.is_retryable() {
             return Err(error);
         }
-        let retry_time = Instant::now() + self.delay.mul_f64(0.5 + fastrand::f64());
+        let min_delay_ms = (error.as_problem()).and_then(|problem| problem.retry_after_ms);
+        let retry_time = Instant::now()
+            + Duration::from_millis(min_delay_ms.unwrap_or(0).into())
+            + self.delay.mul_f64(0.5 + fastrand::f64());
         tokio::time::sleep_until(retry_time.min(self.get_deadline())).await;
         if Instant::now() >= self.get_deadline() {
             return Err(error);

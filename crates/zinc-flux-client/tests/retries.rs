@@ -13,6 +13,7 @@ use zinc_flux_client::api::{Command, Operation};
 use zinc_flux_client::{Client, ClientConfig, ClientError};
 
 const SWITCHING_PROTOCOLS: u16 = 101;
+const RETRY_AFTER_MS: u64 = 20;
 
 /// Returns the status of a command, or `None` to leave it unanswered.
 type Responder = Arc<dyn Fn(&Command) -> Option<u16> + Send + Sync>;
@@ -20,6 +21,9 @@ type Responder = Arc<dyn Fn(&Command) -> Option<u16> + Send + Sync>;
 fn build_result(status: u16) -> Value {
     match status {
         200 => json!({"applied": {"tick": 1, "outputs": []}}),
+        429 => {
+            json!({"problem": {"status": status, "type": "", "title": "", "code": "not_admitted", "detail": "", "retry_after_ms": RETRY_AFTER_MS}})
+        }
         _ => {
             json!({"problem": {"status": status, "type": "", "title": "", "code": "test", "detail": ""}})
         }
@@ -305,4 +309,81 @@ async fn a_single_attempt_fails_definitely_only_if_it_cannot_have_run() {
             matches!(error, ClientError::OutcomeUnknown { key, .. } if key == command.key);
         assert_eq!(has_key, is_unknown, "{status:?}: {error}");
     }
+}
+
+#[tokio::test]
+async fn a_refusal_never_hides_an_earlier_attempt() {
+    for (first_status, is_unknown) in [(429, false), (503, true)] {
+        let has_answered = AtomicBool::new(false);
+        let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |_| {
+            Some(match has_answered.swap(true, Ordering::Relaxed) {
+                true => 429,
+                false => first_status,
+            })
+        })
+        .await;
+        config.retry_timeout = Duration::from_millis(10 * RETRY_AFTER_MS);
+        config.command_attempt_timeout = Duration::from_secs(60);
+        let client = Client::new(config).unwrap();
+        let error = client.execute_operations(0, vec![]).await.unwrap_err();
+        assert_eq!(
+            (
+                matches!(error, ClientError::OutcomeUnknown { .. }),
+                error.is_shed()
+            ),
+            (is_unknown, !is_unknown),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_overloaded_region_gets_few_retries_and_then_all_its_commands() {
+    const COMMAND_COUNT: usize = 2_000;
+    let (sender, mut refusals) = tokio::sync::mpsc::unbounded_channel();
+    let is_overloaded = Arc::new(AtomicBool::new(true));
+    let flag = is_overloaded.clone();
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, move |command| {
+        let is_refused = command.region == 0 && flag.load(Ordering::Relaxed);
+        Some(if is_refused && sender.send(()).is_ok() {
+            429
+        } else {
+            200
+        })
+    })
+    .await;
+    config.max_pending_command_count = COMMAND_COUNT as u32;
+    let (client, start_time) = (Client::new(config).unwrap(), Instant::now());
+    let mut tasks = JoinSet::new();
+    for _ in 0..COMMAND_COUNT {
+        let client = client.clone();
+        tasks.spawn(async move { client.execute_operations(0, vec![]).await });
+    }
+    let retry_count = 200;
+    for _ in 0..COMMAND_COUNT + retry_count {
+        refusals.recv().await.unwrap();
+    }
+    // The budget grows with time, so it holds at any speed.
+    let delay_count = start_time.elapsed().as_millis() as usize / RETRY_AFTER_MS as usize;
+    assert!(retry_count <= 16 * delay_count, "{delay_count} delays");
+    assert_eq!(client.execute_operations(1, vec![]).await.unwrap().tick, 1);
+
+    is_overloaded.store(false, Ordering::Relaxed);
+    // A stall of this process can outlast the 5 s after which commands are shed.
+    for result in tasks.join_all().await {
+        assert!(
+            result.is_ok() || start_time.elapsed().as_secs() >= 5,
+            "{result:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_overloaded_region_sheds_commands_before_the_retry_timeout() {
+    let mut config = start_mock_node(SWITCHING_PROTOCOLS, |_| Some(429)).await;
+    (config.retry_timeout, config.command_attempt_timeout) =
+        (Duration::MAX, Duration::from_secs(60));
+    let client = Client::new(config).unwrap();
+    let error = client.execute_operations(0, vec![]).await.unwrap_err();
+    assert!(error.is_shed(), "{error}");
 }

@@ -1,0 +1,341 @@
+//! The commands of one region: which are sent, which wait, and when they repeat.
+//!
+//! Invariant: an open command repeats only if its region is silent or has moved, so a slow region
+//! gets no duplicates. The earlier attempt stays open, and the first final result counts. No call
+//! visits more than [`MAX_SCAN_LENGTH`] commands that it neither sends nor ends.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tokio::time::Instant;
+use zinc_flux_api::{CommandResult, Problem};
+
+use crate::ClientError;
+use crate::pending::PendingCommand;
+use crate::pool::{MIN_SILENCE, Pool};
+use crate::routes::{NodeUrl, Routes};
+use crate::window::Window;
+
+/// A region counts as silent after this multiple of its latest reply time.
+const SILENCE_MULTIPLE: u32 = 3;
+/// The permitted silence doubles after this many nodes have been tried in vain.
+const FAILURES_PER_DOUBLING: u32 = 3;
+/// Until a silent region answers, each further node gets only this many of its earlier commands, so
+/// that a pause of a busy leader does not double its load.
+const MAX_PROBE_COUNT: usize = 64;
+const MAX_SCAN_LENGTH: usize = 4096;
+/// The delay after a refusal that states none.
+const DEFAULT_REFUSAL_DELAY: Duration = Duration::from_millis(25);
+/// A region counts as overloaded for this time after a `not_admitted`.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+
+/// The result of the attempts that one reply answers.
+pub(crate) type SharedResult = Result<CommandResult, Arc<ClientError>>;
+
+struct SentCommand {
+    command: PendingCommand,
+    /// The streams on which an attempt is open, each with the time at which it began.
+    attempts: SmallVec<[(u64, Instant); 1]>,
+}
+
+/// A command that waits until `time` for its next attempt.
+pub(crate) struct Retry {
+    pub time: Instant,
+    pub command: PendingCommand,
+    has_slot: bool,
+}
+
+pub(crate) struct Region {
+    id: u32,
+    target: NodeUrl,
+    window: Window,
+    /// The commands with an open attempt, by an ID that grows with their first one.
+    sent_commands: BTreeMap<u64, SentCommand>,
+    next_id: u64,
+    /// Commands that wait for a slot. Those that have had an attempt go first.
+    retry_queue: VecDeque<PendingCommand>,
+    new_queue: VecDeque<PendingCommand>,
+    max_silence: Duration,
+    /// Since when the region has owed a result without giving one.
+    silence_start: Option<Instant>,
+    reply_duration: Duration,
+    /// The number of changes of `target` since the last result.
+    failure_count: u32,
+    /// Whether `target` has failed, and [`Region::change_target`] is due.
+    has_target_failed: bool,
+    /// The commands that may have no attempt at `target`.
+    straggler_ids: Range<u64>,
+    /// The number of commands repeated since the last failure.
+    probe_count: usize,
+    /// The time of the latest result from a node other than `target`.
+    indirect_result_time: Option<Instant>,
+    not_admitted_time: Option<Instant>,
+}
+
+impl Region {
+    pub fn new(id: u32, target: NodeUrl, max_silence: Duration) -> Self {
+        Self {
+            id,
+            target,
+            window: Window::new(),
+            sent_commands: BTreeMap::new(),
+            next_id: 0,
+            retry_queue: VecDeque::new(),
+            new_queue: VecDeque::new(),
+            max_silence,
+            silence_start: None,
+            reply_duration: Duration::ZERO,
+            failure_count: 0,
+            has_target_failed: false,
+            straggler_ids: 0..0,
+            probe_count: 0,
+            indirect_result_time: None,
+            not_admitted_time: None,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.sent_commands.is_empty() && self.retry_queue.is_empty() && self.new_queue.is_empty()
+    }
+
+    pub fn submit_command(&mut self, now: Instant, pool: &mut Pool, command: PendingCommand) {
+        self.send_queued_commands(now, pool);
+        if self.window.has_free_slot() {
+            self.send_command(now, pool, command);
+        } else {
+            self.new_queue.push_back(command);
+        }
+    }
+
+    pub fn queue_retry(&mut self, retry: Retry) {
+        if retry.has_slot {
+            self.window.release_slot();
+        }
+        self.retry_queue.push_back(retry.command);
+    }
+
+    /// Fills the window from the queues, and fails the expired commands at their heads.
+    pub fn send_queued_commands(&mut self, now: Instant, pool: &mut Pool) {
+        let is_overloaded =
+            (self.not_admitted_time).is_some_and(|time| now < time + OVERLOAD_DURATION);
+        loop {
+            for queue in [&mut self.retry_queue, &mut self.new_queue] {
+                while let Some(command) =
+                    queue.pop_front_if(|command| command.is_expired(now, is_overloaded))
+                {
+                    command.send_failure();
+                }
+            }
+            if !self.window.has_free_slot() {
+                return;
+            }
+            match (self.retry_queue.pop_front()).or_else(|| self.new_queue.pop_front()) {
+                Some(command) => self.send_command(now, pool, command),
+                None => return,
+            }
+        }
+    }
+
+    fn send_command(&mut self, now: Instant, pool: &mut Pool, command: PendingCommand) {
+        self.window.acquire_slot();
+        self.silence_start.get_or_insert(now);
+        let stream_id =
+            pool.send_command(now, &self.target, self.next_id, command.create_attempt());
+        let attempts = [(stream_id, now)].into();
+        (self.sent_commands).insert(self.next_id, SentCommand { command, attempts });
+        self.next_id += 1;
+    }
+
+    /// Handles the `result` that the node at `url` has given to command `id` on a stream. Returns the
+    /// command if it needs another attempt.
+    pub fn finish_attempt(
+        &mut self,
+        now: Instant,
+        id: u64,
+        (stream_id, url): (u64, &NodeUrl),
+        result: &SharedResult,
+    ) -> Option<Retry> {
+        let is_silent = result.is_err() && self.is_silent(now);
+        let Entry::Occupied(mut entry) = self.sent_commands.entry(id) else {
+            return None;
+        };
+        let attempts = &mut entry.get_mut().attempts;
+        let index = attempts.iter().position(|attempt| attempt.0 == stream_id)?;
+        let (_, start_time) = attempts.swap_remove(index);
+        let error = match result {
+            Err(error) if error.is_retryable() => error,
+            _ => {
+                report_result(entry.remove(), result);
+                self.record_result(now, now - start_time, url);
+                return None;
+            }
+        };
+        entry.get_mut().command.record_error(error);
+        let problem = error.as_problem();
+        let is_refused = error.get_status() == Some(429);
+        let is_overloaded = problem.is_some_and(|problem| problem.code == "overloaded");
+        // An overloaded leader is still the best node. If it is cut off, the silence shows that.
+        self.has_target_failed |=
+            !is_refused && (!is_overloaded || is_silent) && self.target == *url;
+        let has_open_attempt = !entry.get().attempts.is_empty();
+        if has_open_attempt && !is_refused {
+            return None;
+        }
+        let mut command = entry.remove().command;
+        if has_open_attempt {
+            command.abandon_attempt();
+        }
+        if is_refused && self.sent_commands.is_empty() {
+            self.silence_start = None;
+        }
+        self.plan_retry(
+            now,
+            command,
+            problem.filter(|_| is_refused || is_overloaded),
+        )
+    }
+
+    fn record_result(&mut self, now: Instant, reply_duration: Duration, url: &NodeUrl) {
+        self.window.release_slot();
+        self.window.record_result(now, reply_duration);
+        self.silence_start = (!self.sent_commands.is_empty()).then_some(now);
+        (self.reply_duration, self.failure_count) = (reply_duration, 0);
+        if !self.straggler_ids.is_empty() && self.target != *url {
+            self.indirect_result_time = Some(now);
+        }
+    }
+
+    /// `refusal` is the latest attempt's problem, if load has caused it.
+    fn plan_retry(
+        &mut self,
+        now: Instant,
+        mut command: PendingCommand,
+        refusal: Option<&Problem>,
+    ) -> Option<Retry> {
+        let delay = match refusal {
+            None => command.advance_backoff(),
+            Some(problem) => {
+                self.window.record_refusal(now);
+                if problem.code == Problem::NOT_ADMITTED {
+                    self.not_admitted_time = Some(now);
+                }
+                (problem.retry_after_ms).map_or(DEFAULT_REFUSAL_DELAY, |delay_ms| {
+                    Duration::from_millis(delay_ms.max(1).into())
+                })
+            }
+        };
+        let deadline = command.find_retry_deadline(now);
+        let has_slot = refusal.is_some() && deadline.is_some();
+        if !has_slot {
+            self.window.release_slot();
+        }
+        let Some(deadline) = deadline else {
+            if self.sent_commands.is_empty() {
+                self.silence_start = None;
+            }
+            command.send_failure();
+            return None;
+        };
+        // A stated delay is a minimum.
+        let min_factor = if refusal.is_some() { 1.0 } else { 0.5 };
+        Some(Retry {
+            time: deadline.min(now + delay.mul_f64(min_factor + fastrand::f64())),
+            command,
+            has_slot,
+        })
+    }
+
+    fn is_silent(&self, now: Instant) -> bool {
+        let factor = 1 << (self.failure_count / FAILURES_PER_DOUBLING).min(8);
+        let silence = (self.reply_duration * SILENCE_MULTIPLE).max(MIN_SILENCE) * factor;
+        (self.silence_start).is_some_and(|start| now - start >= silence.min(self.max_silence))
+    }
+
+    /// Fails the target if the region was silent until `time`.
+    pub fn check_silence(&mut self, time: Instant) {
+        self.has_target_failed |= !self.sent_commands.is_empty() && self.is_silent(time);
+    }
+
+    pub fn has_target_failed(&self) -> bool {
+        self.has_target_failed
+    }
+
+    pub fn change_target(&mut self, now: Instant, pool: &mut Pool, routes: &mut Routes) {
+        routes.record_failure(&self.target, Some(self.id));
+        for _ in 0..FAILURES_PER_DOUBLING {
+            self.target = routes.choose_alternative(self.id, &self.target, self.failure_count);
+            self.failure_count += 1;
+            if !pool.is_suspected(now, &self.target) {
+                break;
+            }
+        }
+        self.silence_start = (!self.sent_commands.is_empty()).then_some(now);
+        (self.straggler_ids, self.probe_count) = (0..self.next_id, 0);
+        self.has_target_failed = false;
+    }
+
+    pub fn set_target(&mut self, url: NodeUrl) {
+        if self.target != url {
+            (self.target, self.straggler_ids) = (url, 0..self.next_id);
+            self.has_target_failed = false;
+        }
+    }
+
+    /// Sends earlier commands to the target, unless their nodes may still answer.
+    pub fn repeat_stragglers(&mut self, now: Instant, pool: &mut Pool) {
+        let is_recent = |time: Instant| now - time < MIN_SILENCE;
+        if self.straggler_ids.is_empty()
+            || (self.failure_count == 0 && self.indirect_result_time.is_some_and(is_recent))
+        {
+            return;
+        }
+        let stragglers = self.sent_commands.range_mut(self.straggler_ids.clone());
+        for (scan_length, (&id, SentCommand { command, attempts })) in stragglers.enumerate() {
+            self.straggler_ids.start = id;
+            if scan_length == MAX_SCAN_LENGTH {
+                return;
+            }
+            let is_at_target =
+                |attempt: &(u64, Instant)| pool.get_url(attempt.0) == Some(&self.target);
+            if command.find_retry_deadline(now).is_none() || attempts.iter().any(is_at_target) {
+                continue;
+            }
+            let must_wait = match self.failure_count {
+                0 => attempts.iter().any(|attempt| is_recent(attempt.1)),
+                _ => self.probe_count >= MAX_PROBE_COUNT,
+            };
+            if must_wait {
+                return;
+            }
+            let stream_id = pool.send_command(now, &self.target, id, command.create_attempt());
+            attempts.push((stream_id, now));
+            self.probe_count += 1;
+        }
+        self.straggler_ids = 0..0;
+    }
+}
+
+/// Ends a command with a `result` that permits no retry.
+fn report_result(sent_command: SentCommand, result: &SharedResult) {
+    let SentCommand {
+        mut command,
+        attempts,
+    } = sent_command;
+    match result {
+        Ok(result) => command.send_result(Ok(result.clone())),
+        Err(error) if error.as_problem().is_some_and(Problem::is_final_outcome) => {
+            command.send_result(Err(ClientError::clone(error)));
+        }
+        Err(error) => {
+            command.record_error(error);
+            if !attempts.is_empty() {
+                command.abandon_attempt();
+            }
+            command.send_failure();
+        }
+    }
+}
